@@ -6,6 +6,8 @@ import picocli.CommandLine.Command;
 
 @Command(name = "cold", description = "Steady traffic on several times more data than memory.")
 final class Cold extends Steady {
+  private static final int COLD_RATIO = 6;
+
   Cold() {
     traffic.accounts = 8_000_000;
     venue.heapMegabytes = 768;
@@ -17,8 +19,19 @@ final class Cold extends Steady {
     super.play(session);
     ObjectNode summary = session.summary();
     long dataMegabytes = ((long) traffic.accounts * traffic.detailsBytes) >> 20;
-    summary.put("data_mb", dataMegabytes);
-    summary.put(
-        "data_to_rss", Figures.rounded(dataMegabytes / summary.path("peak_rss_mb").asDouble()));
+    long allowedMegabytes = session.meter().memoryAllowedBytes() >> 20;
+    double ratio = (double) dataMegabytes / allowedMegabytes;
+    summary
+        .put("data_mb", dataMegabytes)
+        .put("memory_allowed_mb", allowedMegabytes)
+        .put("data_to_memory", Figures.rounded(ratio))
+        .put(
+            "disk_to_memory",
+            Figures.rounded(summary.path("data_disk_mb").asDouble() / allowedMegabytes));
+    if (ratio < COLD_RATIO) {
+      session.say(
+          "Note: this was not a cold run, as a node may use %,d MB, page cache included. Start each under a memory limit of at most %,d MB"
+              .formatted(allowedMegabytes, dataMegabytes / COLD_RATIO));
+    }
   }
 }

@@ -65,6 +65,11 @@ final class Meter {
         .findFirst();
   }
 
+  /** The most memory that any node may use. */
+  synchronized long memoryAllowedBytes() {
+    return most(samples, Counters::getMemoryAllowedBytes);
+  }
+
   /** The nodes' figures between two values of {@link System#nanoTime}. */
   synchronized ObjectNode between(long fromNanos, long toNanos) {
     List<Sample> span =
@@ -85,6 +90,7 @@ final class Meter {
         .put("driver_cpu_us_per_tx", perCommit(leading, Sample::driverCpuMicros))
         .put("peak_rss_mb", most(span, Counters::getPeakRssBytes) >> 20)
         .put("rss_mb", most(span, Counters::getRssBytes) >> 20)
+        .put("data_disk_mb", most(span, Counters::getDataDiskBytes) >> 20)
         .put("history_mb", most(span, Counters::getHistoryBytes) >> 20)
         .put("writes_shed", total(leading, s -> s.counters().getWritesShed()));
     Multiset<String> limits = HashMultiset.create();

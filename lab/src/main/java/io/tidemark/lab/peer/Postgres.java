@@ -87,6 +87,10 @@ record Postgres(String address, String password) {
     return number("SELECT pg_current_wal_flush_lsn() - '0/0'");
   }
 
+  long checkpointsBegun() throws SQLException {
+    return number("SELECT num_timed + num_requested FROM pg_stat_checkpointer");
+  }
+
   /** Waits until this standby has replayed the primary's log up to a place. */
   void awaitReplay(long position) throws SQLException, InterruptedException {
     long deadline = System.nanoTime() + REPLAY_PATIENCE.toNanos();

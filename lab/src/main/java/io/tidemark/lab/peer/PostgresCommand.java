@@ -145,12 +145,14 @@ public final class PostgresCommand implements Callable<Integer> {
                 .then(rate, Duration.ofSeconds(seconds));
         var sources = Source.openLoop(shared, shared.population().allBanks(), schedule);
         long logBefore = primary.flushed();
+        long checkpointsBefore = primary.checkpointsBegun();
         Tally tally =
             new Drive(banks, sources, steps.size(), Duration.ZERO, violations, _ -> {}).await();
         expected.add(tally.implied());
         ObjectNode step = Figures.ofPhase(tally, schedule, schedule.phases().size() - 1);
         long commits = Math.max(1, tally.count(Tally.Count.COMMITTED));
         step.put("log_bytes_per_tx", (primary.flushed() - logBefore) / commits);
+        step.put("checkpoints_begun", primary.checkpointsBegun() - checkpointsBefore);
         steps.add(step);
         say(step.toString());
         report.details().set("timeline", Figures.timeline(tally, schedule.endNanos()));

@@ -1,5 +1,6 @@
 package io.tidemark.server.metrics;
 
+import io.tidemark.server.config.Memory;
 import io.tidemark.wire.v1.Counters;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -9,6 +10,8 @@ import java.util.List;
 
 /** What this process has cost so far. */
 public final class ProcessUsage {
+  private static final long ALLOWED_BYTES = Memory.given().allowedBytes();
+
   private ProcessUsage() {}
 
   /** Counters with the process's own fields set. Resident sizes are zero outside Linux. */
@@ -19,6 +22,7 @@ public final class ProcessUsage {
     return Counters.newBuilder()
         .setCpuMicros(system.getProcessCpuTime() / 1000)
         .setHeapUsedBytes(ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed())
+        .setMemoryAllowedBytes(ALLOWED_BYTES)
         .setRssBytes(bytes(kernel, "VmRSS:"))
         .setPeakRssBytes(bytes(kernel, "VmHWM:"));
   }

@@ -12,6 +12,7 @@ import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.server.transfer.InstalledPosition;
@@ -66,11 +67,17 @@ record Storage(DataFolder folder, RocksEngine engine, SegmentedLog log, Witness 
 
   static Storage open(NodeConfig config, DataFolder folder, Witness witness) {
     NodeConfig.Budget budget = config.budget();
+    Memory memory = Memory.given();
+    LOG.info(
+        "Of {} MiB of memory, the heap takes {} and the engine {}",
+        memory.allowedBytes() >> 20,
+        memory.heapBytes() >> 20,
+        memory.engineBytes(budget) >> 20);
     RocksEngine engine =
         RocksEngine.open(
             folder.enginePath(),
             new EngineOptions(
-                budget.memoryBytes(),
+                memory.engineBytes(budget),
                 budget.historyRetention(),
                 budget.historyDiskBytes(),
                 budget.requestRetention()));

@@ -8,6 +8,7 @@ import io.tidemark.log.LogWriter;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.Vote;
+import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Pem;
 import io.tidemark.store.engine.EngineOptions;
@@ -39,7 +40,8 @@ public record Restoration(TxId backedUp, TxId position) {
     try (var data = DataFolder.openToRestore(config.data(), config.cluster(), config.name())) {
       Folders.deleteTree(data.enginePath());
       Folders.deleteTree(data.logPath());
-      var options = EngineOptions.DEFAULT.withMemoryBytes(config.budget().memoryBytes());
+      var options =
+          EngineOptions.DEFAULT.withMemoryBytes(Memory.given().engineBytes(config.budget()));
       TxId position;
       try (var engine = RocksEngine.open(data.enginePath(), options)) {
         position = restore.into(engine, term, System.currentTimeMillis());

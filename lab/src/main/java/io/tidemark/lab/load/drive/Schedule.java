@@ -38,6 +38,13 @@ public record Schedule(List<Phase> phases) {
     return new Schedule(List.copyOf(longer));
   }
 
+  /** This schedule, with its phases from one on, which have one rate, as a single phase. */
+  public Schedule joinedFrom(int index) {
+    Phase first = phases.get(index);
+    return new Schedule(phases.subList(0, index))
+        .then(first.firstRate(), Duration.ofNanos(endNanos() - first.startNanos()));
+  }
+
   public long endNanos() {
     return phases.isEmpty() ? 0 : phases.getLast().endNanos();
   }

@@ -45,6 +45,17 @@ public record Tally(List<PhaseTally> phases, Timeline timeline, Balances implied
     return counts[what.ordinal()];
   }
 
+  /** This tally, with its phases from one on added up into one. The rest is shared. */
+  public Tally joinedFrom(int index) {
+    var joined = new PhaseTally(phases.get(index).bankExcess().size());
+    phases.subList(index, phases.size()).forEach(joined::add);
+    return new Tally(
+        Stream.concat(phases.stream().limit(index), Stream.of(joined)).toList(),
+        timeline,
+        implied,
+        counts);
+  }
+
   public void add(Tally other) {
     for (int i = 0; i < phases.size(); i++) {
       phases.get(i).add(other.phases.get(i));
