@@ -62,6 +62,7 @@ final class Attempt implements Write {
   @Override
   public void pending(Outcome.Applied outcome) {
     answered(outcome, TxStatus.PENDING);
+    node.finals().await(outcome.id(), status -> settled(outcome, status));
   }
 
   @Override

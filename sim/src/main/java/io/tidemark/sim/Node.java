@@ -6,6 +6,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.WitnessState;
 import io.tidemark.server.replica.Core;
 import io.tidemark.server.replica.Environment;
+import io.tidemark.server.replica.Finals;
 import io.tidemark.server.replica.Inquiry;
 import io.tidemark.server.replica.Reception;
 import io.tidemark.server.replica.Replica;
@@ -33,6 +34,7 @@ final class Node implements Core {
   private final Storage storage;
   private final Replica replica;
   private final Reception reception;
+  private final Finals finals;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final List<Runnable> frozen = new ArrayList<>();
@@ -69,6 +71,7 @@ final class Node implements Core {
     reception =
         new Reception(
             replica, storage.store(), new Preparer(CATALOG, clocks), this, machine::clock);
+    finals = reception.newFinals(Runnable::run);
     stepWithin(0);
   }
 
@@ -86,6 +89,10 @@ final class Node implements Core {
 
   Reception reception() {
     return reception;
+  }
+
+  Finals finals() {
+    return finals;
   }
 
   Standing standing() {

@@ -16,6 +16,7 @@ import io.tidemark.store.txn.Preparer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,13 @@ public final class Reception implements ReplicaService {
   @Override
   public CompletableFuture<TxStatus> whenFinal(TxId id) {
     return watch(id, Until.FINAL, Watches.NO_DEADLINE);
+  }
+
+  @Override
+  public Finals newFinals(Executor thread) {
+    var finals = new Finals(replica::standing, thread);
+    replica.watches().add(finals);
+    return finals;
   }
 
   @Override

@@ -126,7 +126,7 @@ public final class Replica {
     inquiries.ask(now.leader(), nowNanos);
     outbox.forEach(Runnable::run);
     outbox.clear();
-    writes.answer(now, nowNanos);
+    writes.answer(now);
     watches.answer(now, nowNanos);
     applier.answered();
     reporter.observe(now);

@@ -5,6 +5,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.store.Snapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ public interface ReplicaService {
 
   /** Completes once the ID is final here. The caller sets the deadline, and cancels at it. */
   CompletableFuture<TxStatus> whenFinal(TxId id);
+
+  /** Gives a thread a place for its writes to wait until they are final. Ask once for each. */
+  Finals newFinals(Executor thread);
 
   /**
    * Completes once a current read here includes the ID. Fails with {@code ROLLED_BACK} if it is

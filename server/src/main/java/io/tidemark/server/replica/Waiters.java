@@ -41,6 +41,10 @@ final class Waiters {
     }
   }
 
+  boolean isEmpty() {
+    return inOrder.isEmpty() && outOfOrder.isEmpty();
+  }
+
   void removeIf(Predicate<Waiter> done) {
     inOrder.removeIf(done);
     outOfOrder.removeIf(done);

@@ -4,9 +4,11 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Requests that wait for an ID to become visible or final on this node. */
@@ -27,6 +29,8 @@ final class Watches {
   private final AtomicInteger size = new AtomicInteger();
   private final Waiters forVisible = new Waiters();
   private final Waiters forFinal = new Waiters();
+  private final List<Finals> threads = new CopyOnWriteArrayList<>();
+  private TxId settled = TxId.ZERO;
   private long nextSweepNanos = Long.MIN_VALUE;
 
   /**
@@ -47,7 +51,18 @@ final class Watches {
     return watch.result;
   }
 
+  /** Any thread. Wakes these waits from now on, for as long as the replica runs. */
+  void add(Finals thread) {
+    threads.add(thread);
+  }
+
   void answer(Standing standing, long nowNanos) {
+    // A node that does not serve answers nothing, so its return to service wakes the threads too.
+    TxId before = settled;
+    settled = standing.serving() ? standing.committed() : TxId.ZERO;
+    if (!settled.equals(before)) {
+      threads.forEach(Finals::wake);
+    }
     for (Watch watch = arrivals.poll(); watch != null; watch = arrivals.poll()) {
       if (!watch.tryAnswer(standing, nowNanos)) {
         (watch.until == Until.FINAL ? forFinal : forVisible).add(watch);

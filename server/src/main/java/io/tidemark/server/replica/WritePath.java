@@ -19,8 +19,8 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes writes from the intake to their final status. The sequencer runs only while this node may
- * propose, so every outcome, a conflict included, was computed under the lease.
+ * Takes writes from the intake to their IDs. The sequencer runs only while this node may propose,
+ * so every outcome, a conflict included, was computed under the lease.
  */
 final class WritePath {
   /** Each entry costs every replica a message, a sync and a reply, so entries are spaced out. */
@@ -53,7 +53,6 @@ final class WritePath {
   private final Environment environment;
   private final Intake intake = new Intake();
   private final List<Answer> answers = new ArrayList<>();
-  private final Waiters unsettled = new Waiters();
 
   private @Nullable Term term;
   private long nextEntryNanos = Long.MIN_VALUE;
@@ -109,7 +108,7 @@ final class WritePath {
     return log.last().seqno() > last.seqno();
   }
 
-  /** Refuses what has no ID yet. What has one stays until its status is final. */
+  /** Refuses what has no ID yet. */
   void abandon() {
     if (term != null) {
       term.close();
@@ -118,21 +117,21 @@ final class WritePath {
   }
 
   /** Tells the writers what this step decided. The standing must be published by now. */
-  void answer(Standing standing, long nowNanos) {
+  void answer(Standing standing) {
     for (Answer answer : answers) {
       switch (answer.outcome()) {
         case Outcome.Refused(var error) -> answer.write().refused(error);
         case Outcome.Applied applied -> {
-          var waiter = new Unsettled(answer.write(), applied);
-          if (!waiter.tryAnswer(standing, nowNanos)) {
+          TxStatus status = standing.finalStatus(applied.id());
+          if (status == null) {
             answer.write().pending(applied);
-            unsettled.add(waiter);
+          } else {
+            answer.write().settled(applied, status);
           }
         }
       }
     }
     answers.clear();
-    unsettled.answer(standing, nowNanos);
   }
 
   /** How long the core may sleep. While entries are flowing, new writes need not wake it. */
@@ -151,22 +150,6 @@ final class WritePath {
   }
 
   private record Answer(Write write, Outcome outcome) {}
-
-  private record Unsettled(Write write, Outcome.Applied outcome) implements Waiters.Waiter {
-    @Override
-    public TxId id() {
-      return outcome.id();
-    }
-
-    @Override
-    public boolean tryAnswer(Standing standing, long nowNanos) {
-      TxStatus status = standing.finalStatus(outcome.id());
-      if (status != null) {
-        write.settled(outcome, status);
-      }
-      return status != null;
-    }
-  }
 
   /** One term of leadership, and its sequencer. */
   private final class Term implements Sequencer.Output<Write> {

@@ -82,6 +82,7 @@ final class Administration {
     var operation = new Operation.ServerWrite(List.of(row));
     var write =
         new OwnWrite(
+            replica,
             io.tidemark.store.txn.Request.of(caller.principal(), operation),
             new CompletableFuture<>());
     if (!caller.account().executors().offer(write, System.nanoTime())) {
@@ -135,10 +136,25 @@ final class Administration {
     return AdminReply.newBuilder().setMessage(message).build();
   }
 
-  private record OwnWrite(io.tidemark.store.txn.Request request, CompletableFuture<TxId> committed)
+  private record OwnWrite(
+      ReplicaService replica,
+      io.tidemark.store.txn.Request request,
+      CompletableFuture<TxId> committed)
       implements Job {
     @Override
-    public void pending(Outcome.Applied outcome) {}
+    public void pending(Outcome.Applied outcome) {
+      var _ =
+          replica
+              .whenFinal(outcome.id())
+              .whenComplete(
+                  (status, thrown) -> {
+                    if (thrown == null) {
+                      settled(outcome, status);
+                    } else {
+                      committed.completeExceptionally(thrown);
+                    }
+                  });
+    }
 
     @Override
     public void settled(Outcome.Applied outcome, TxStatus status) {

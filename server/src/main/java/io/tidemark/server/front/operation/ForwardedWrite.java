@@ -7,6 +7,7 @@ import io.tidemark.server.front.admission.Credit;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.replica.Finals;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.Wire;
@@ -28,12 +29,15 @@ final class ForwardedWrite {
   private final ReplicaService replica;
   private final Origin origin;
   private final Ticket ticket;
+  private final Finals finals;
   private final boolean wantsPending;
 
-  ForwardedWrite(ReplicaService replica, Origin origin, Ticket ticket, boolean wantsPending) {
+  ForwardedWrite(
+      ReplicaService replica, Origin origin, Ticket ticket, Finals finals, boolean wantsPending) {
     this.replica = replica;
     this.origin = origin;
     this.ticket = ticket;
+    this.finals = finals;
     this.wantsPending = wantsPending;
   }
 
@@ -73,10 +77,7 @@ final class ForwardedWrite {
   }
 
   private void settle(TxId id, WriteReply.Builder reply) {
-    then(
-        replica.whenFinal(id),
-        status -> ticket.settled(reply, Wire.status(status)),
-        error -> lost(id, reply, error));
+    finals.await(id, status -> ticket.settled(reply, Wire.status(status)));
   }
 
   /** The write has an ID, so no error from here on may say that it was refused. */

@@ -5,6 +5,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.server.front.admission.Job;
 import io.tidemark.server.front.admission.Throttle;
 import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.replica.Finals;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
@@ -16,14 +17,16 @@ final class LocalWrite implements Job {
   private final Request request;
   private final Origin origin;
   private final Ticket ticket;
+  private final Finals finals;
   private final boolean wantsPending;
   private final Throttle.Share throttle;
   private long beganNanos;
 
-  LocalWrite(Request request, Origin origin, Ticket ticket, boolean wantsPending) {
+  LocalWrite(Request request, Origin origin, Ticket ticket, Finals finals, boolean wantsPending) {
     this.request = request;
     this.origin = origin;
     this.ticket = ticket;
+    this.finals = finals;
     this.wantsPending = wantsPending;
     this.throttle = origin.caller().account().throttle();
   }
@@ -41,31 +44,35 @@ final class LocalWrite implements Job {
 
   @Override
   public void pending(Outcome.Applied outcome) {
-    if (wantsPending) {
-      origin.mailbox().post(() -> ticket.pending(describe(outcome)));
-    } else {
-      origin.issued(outcome.id());
-    }
+    origin.mailbox().post(() -> follow(outcome));
   }
 
   @Override
   public void settled(Outcome.Applied outcome, TxStatus status) {
-    origin
-        .mailbox()
-        .post(
-            () -> {
-              throttle.end();
-              if (status == TxStatus.COMMITTED && !outcome.duplicate()) {
-                throttle.committed(beganNanos, System.nanoTime());
-              }
-              ticket.settled(describe(outcome), Wire.status(status));
-            });
+    origin.mailbox().post(() -> finish(outcome, status));
   }
 
   @Override
   public void refused(TidemarkException reason) {
     throttle.end();
     origin.mailbox().post(() -> ticket.failed(reason));
+  }
+
+  private void follow(Outcome.Applied outcome) {
+    if (wantsPending) {
+      ticket.pending(describe(outcome));
+    } else {
+      origin.issued(outcome.id());
+    }
+    finals.await(outcome.id(), status -> finish(outcome, status));
+  }
+
+  private void finish(Outcome.Applied outcome, TxStatus status) {
+    throttle.end();
+    if (status == TxStatus.COMMITTED && !outcome.duplicate()) {
+      throttle.committed(beganNanos, System.nanoTime());
+    }
+    ticket.settled(describe(outcome), Wire.status(status));
   }
 
   private static WriteReply.Builder describe(Outcome.Applied outcome) {

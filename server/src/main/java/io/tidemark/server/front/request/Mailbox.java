@@ -28,6 +28,10 @@ public final class Mailbox {
     this.loop = loop;
   }
 
+  public EventExecutor loop() {
+    return loop;
+  }
+
   /** Runs the task on the loop, after those posted before it. Any thread may call this. */
   public void post(Runnable task) {
     tasks.add(task);

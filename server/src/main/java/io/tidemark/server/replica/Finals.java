@@ -1,0 +1,59 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One thread's writes that have an ID and await their final status. That thread keeps them, and
+ * judges them by the published standing. The core thread only wakes it when the watermark moves, so
+ * a commit or a rollback costs the core the same however many wait. Admission bounds their number.
+ */
+public final class Finals {
+  private final Supplier<Standing> standing;
+  private final Executor thread;
+  private final Waiters waiters = new Waiters();
+  private volatile boolean waiting;
+
+  Finals(Supplier<Standing> standing, Executor thread) {
+    this.standing = standing;
+    this.thread = thread;
+  }
+
+  /** Calls {@code then} on this thread once the ID is final, which may be at once. */
+  public void await(TxId id, Consumer<TxStatus> then) {
+    // Before the standing is read: the core publishes one and then looks here, so neither misses.
+    if (!waiting) {
+      waiting = true;
+    }
+    var waiter = new Waiter(id, then);
+    if (!waiter.tryAnswer(standing.get(), 0)) {
+      waiters.add(waiter);
+    }
+  }
+
+  /** The core thread calls this after it publishes a standing that settles more IDs. */
+  void wake() {
+    if (waiting) {
+      thread.execute(this::answer);
+    }
+  }
+
+  private void answer() {
+    waiters.answer(standing.get(), 0);
+    waiting = !waiters.isEmpty();
+  }
+
+  private record Waiter(TxId id, Consumer<TxStatus> then) implements Waiters.Waiter {
+    @Override
+    public boolean tryAnswer(Standing standing, long nowNanos) {
+      TxStatus status = standing.serving() ? standing.finalStatus(id) : null;
+      if (status != null) {
+        then.accept(status);
+      }
+      return status != null;
+    }
+  }
+}
