@@ -18,6 +18,8 @@ by reading. The tests were written with the fixes; sizes at 400 GB are arithmeti
 | To a node without an application's jar, its tables were plain | They looked empty, or took raw writes | Layouts are recorded in `sys.tables`, and a node that differs withholds the table | `DifferentJarsIT` |
 | Outside a UTF-8 locale, Java turned `é` in an argument into U+FFFD | `put` and `call` would store that | Such arguments are refused | `CommandsIT` |
 | Direct I/O was given heap buffers | Java 25 drops its cached staging buffer, unfreed, whenever that is unaligned | The log has aligned buffers of its own | `BlockFileTest` |
+| The client reported `TOO_LARGE` as a refusal even after an attempt of unknown outcome | A procedure's size can depend on state, so the first attempt may have paid | It is `UNKNOWN` | `WritesTest` |
+| A current read named only the client's newest write | After a change of leader it could lack an earlier write, before the client heard that this was Invalid | The read is retried until that status is known | `ReadsTest` |
 
 Repairing at once on a bad read was the obvious fix, and a dangerous one: a client tries each node in
 turn, so one bad block that all of them share would have emptied them all. Hence the turns in `Repair`.
@@ -52,4 +54,4 @@ These were checked in our own code only:
 | Nothing reads cold data to look for damage | `tidemark compare` does, on request |
 | A payment is not indexed by request ID | One more key for every payment. A resend or `ledger.payments` finds it |
 | Clients do not learn of a node's revoked certificate | A replaced machine that still runs can serve its old committed reads, which name their version |
-| `TOO_LARGE` is reported as a refusal even after an attempt of unknown outcome | Wrong only if the size depends on state that changes between the two attempts |
+

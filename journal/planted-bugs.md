@@ -30,9 +30,14 @@ and `972b267`.
 | `no-check-quorum` | A leader that hears nobody never steps down by itself | 4 of 30,000 | `PROGRESS` |
 | `vote-before-sync` | A vote is sent before it is on disk and in the witness | 3 of 30,000 | `UNIQUE_IDS` |
 | `roll-call-once` | A roll call takes one pass | 1 of 30,000 | `COMMITTED_FOR_GOOD` |
-| `no-drift-margin` | Promises and leases leave no margin for clock drift | 0 of 30,000 | Not by the simulator; `TimingTest` |
+| `no-lease-discount` | A follower's lease leaves no margin for clock drift | 21 of 48 | `DRIFT_MARGIN` |
+| `no-promise-margin` | Nor does a promise | 20 of 465 | `DRIFT_MARGIN` |
+| `serve-own-watermark` | A restarted follower serves once it has applied its own log | 20 of 7,072 | `WATERMARK_FALLS` |
 
-The drift margin is 10 ms, less than an election takes, so no run ends in a wrong answer without it. Its patch is no longer in the folder. The rarest four need more seeds than CI's 1,500; of
+The last three came later, with their checks. The drift margin is 10 ms, less than an election takes, so
+none of 30,000 runs without it ended in a wrong answer; `Leases` now compares each promise and lease with
+the leader's lease in true time. The third was a [real fault](status-and-visibility.md#a-watermark-that-fell).
+The rarest four need more seeds than CI's 1,500; of
 those, `roll-call-once` also fails a scenario in `RejoinTest`.
 
 ## What the first round taught

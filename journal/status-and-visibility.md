@@ -66,6 +66,18 @@ watermark and the durable position is drained.
 - A restarted node serves nothing until it has heard a leader in office. Serving committed reads from
   its disk would be correct, but its watermark would be seen to fall.
 
+## A watermark that fell
+
+A node that was repairing itself showed the watermark 0.0 in `/v1/status`. That alone breaks no promise:
+the figure is a lower bound, `confirmed` is false beside it, and such a node refuses every read and status
+question. It stays, because it is how an operator follows a catch-up.
+
+The claim behind it was that a *serving* node's watermark never falls, and nothing checked that. Once the
+simulator did, 9 of 3,000 seeds failed at `b026774`. A follower can know that an entry is committed before
+it has synced it. Killed then, it resumed from its witness, and waited only for the leader's watermark *as
+far as its own log reached*, so its committed reads stepped back. It now waits for all that the leader
+announces. A follower that was down for long therefore also stays out of service until it has caught up.
+
 ## Rejected
 
 - **The lease as a range** ("covers up to seqno n") on followers. The first version of `Standing` had

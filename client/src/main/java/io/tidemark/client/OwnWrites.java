@@ -47,25 +47,37 @@ final class OwnWrites {
     if (isExplicit(options) || options.getView() == View.VIEW_LINEARIZABLE) {
       return options;
     }
-    TxId after = committed;
-    if (options.getView() == View.VIEW_CURRENT
-        && !pending.isEmpty()
-        && pending.last().compareTo(after) > 0) {
-      after = pending.last();
-    }
+    TxId after = options.getView() == View.VIEW_CURRENT ? newest() : committed;
     return after.equals(TxId.ZERO)
         ? options
         : options.toBuilder().setAfter(Wire.version(after)).build();
   }
 
-  /** Fails the first current read after a write was undone, which would otherwise just lack it. */
+  /**
+   * Fails the first current read after a write was undone, which would otherwise just lack it. A
+   * read is retried while a write of an earlier term than its {@code after} is unsettled: the node
+   * has said nothing of that one, and it may be Invalid.
+   */
   void requireNoStepBack(ReadOptions options) {
-    if (undone != null && options.getView() == View.VIEW_CURRENT && !isExplicit(options)) {
+    if (options.getView() != View.VIEW_CURRENT || isExplicit(options)) {
+      return;
+    }
+    if (undone != null) {
       throw TidemarkException.about(
           ErrorCode.ROLLED_BACK,
           undone,
           "this client's write " + undone + " is Invalid; read again to go on without it");
     }
+    if (!pending.isEmpty() && pending.first().term() < newest().term()) {
+      throw TidemarkException.unavailable(
+          "the status of this client's write " + pending.first() + " is not known yet");
+    }
+  }
+
+  private TxId newest() {
+    return pending.isEmpty() || pending.last().compareTo(committed) < 0
+        ? committed
+        : pending.last();
   }
 
   private static boolean isExplicit(ReadOptions options) {

@@ -37,10 +37,10 @@ abstract class WriteOperation<T> extends Operation<T> {
     inDoubt |= error.code() == ErrorCode.UNKNOWN;
   }
 
-  /** A refusal speaks for its own attempt, and for earlier ones only if the request is at fault. */
+  /** A refusal speaks for its own attempt only: an earlier one may have met another state. */
   @Override
   TidemarkException verdict(TidemarkException error) {
-    if (!inDoubt || error.code() == ErrorCode.TOO_LARGE) {
+    if (!inDoubt) {
       return error;
     }
     return new TidemarkException(

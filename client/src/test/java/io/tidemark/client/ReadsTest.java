@@ -61,6 +61,25 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
+  void aReadAfterAWriteOfALaterTermDoesNotHideThatAnEarlierOneIsInvalid() throws Exception {
+    n2.close();
+    var doomed = client.submitAsync(put());
+    n1.answer(n1.take(), "1.5", TxStatus.PENDING);
+    doomed.get();
+    var later = client.writeAsync(put());
+    n1.answer(n1.take(), "2.6", TxStatus.COMMITTED);
+    later.get();
+
+    var read = client.getAsync("t", KEY, View.CURRENT);
+    n3.reply(n3.take(), absent());
+    Request again = n1.take();
+    n1.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
+    n1.reply(again, absent());
+
+    assertThat(failure(read)).isEqualTo(ErrorCode.ROLLED_BACK);
+  }
+
+  @Test
   void aScanCarriesOnFromItsVersionAndLastKeyWhenItsNodeGoesSilent() throws Exception {
     n2.close();
     var keys =

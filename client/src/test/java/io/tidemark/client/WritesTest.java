@@ -123,7 +123,7 @@ class WritesTest extends ClientFixture {
     var inDoubt = client.writeAsync(put());
     n1.take();
     n3.announce(2, "n2");
-    n2.refuse(n2.take(), TidemarkException.forbidden("no"));
+    n2.refuse(n2.take(), new TidemarkException(ErrorCode.TOO_LARGE, "the range has grown"));
     assertThat(failure(inDoubt)).isEqualTo(ErrorCode.UNKNOWN);
   }
 

@@ -31,6 +31,7 @@ final class Cluster {
   private final Profile profile;
   private final Network network;
   private final History history = new History();
+  private final Leases leases = new Leases();
   private final Contract contract;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byName = new HashMap<>();
@@ -127,6 +128,7 @@ final class Cluster {
 
   void send(Machine from, String to, Message message) {
     Machine receiver = machine(to);
+    leases.onSent(from, message, world.now());
     if (tap.pass(from, receiver, message)) {
       network.send(from, receiver, message);
     }
@@ -143,5 +145,6 @@ final class Cluster {
 
   void afterStep(Node node) {
     contract.afterStep(node);
+    leases.check(node);
   }
 }

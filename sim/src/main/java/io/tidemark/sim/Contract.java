@@ -20,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * a published standing is as good as an answer, since any thread may be about to send one from it.
  */
 final class Contract {
-  /** How far one process has been looked at. */
+  /** How far one machine's process has been looked at, and what all of its processes served. */
   private static final class Seen {
     private @Nullable Node node;
     private TxId last = TxId.ZERO;
     private TxId durable = TxId.ZERO;
     private TxId committed = TxId.ZERO;
+    private TxId served = TxId.ZERO;
   }
 
   private final Cluster cluster;
@@ -72,6 +73,11 @@ final class Contract {
       if (history.commit(committed, cluster.quorum(), node)) {
         cluster.nodes().forEach(this::checkStanding);
       }
+    }
+    if (standing.serving()) {
+      boolean kept = committed.seqno() >= before.served.seqno();
+      Violation.unless(kept, Rule.WATERMARK_FALLS, node, committed, "after", before.served);
+      before.served = committed;
     }
     checkStanding(node);
     runAll(answers);

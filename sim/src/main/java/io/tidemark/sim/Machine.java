@@ -57,6 +57,11 @@ final class Machine {
     return clockOffset + (long) (world.now() * clockRate);
   }
 
+  /** When this machine's clock shows the reading, unless it is rebooted first. */
+  long trueTimeAt(long reading) {
+    return (long) ((reading - clockOffset) / clockRate);
+  }
+
   Folder folder() {
     return folder;
   }

@@ -19,6 +19,10 @@ final class Violation extends RuntimeException {
     INVALID_IS_GONE,
     /** 3: by the time of an election, no lease covers an entry that the winner lacks. */
     LEASE_OUTLIVES_TERM,
+    /** 2, 3: in true time, a promise outlasts the leader's lease, and that a follower's. */
+    DRIFT_MARGIN,
+    /** 4, 10: a node that serves has a watermark no lower than any it served before a restart. */
+    WATERMARK_FALLS,
     /** 4, 5: a read sees exactly one version, rows and index alike. */
     READS_ONE_VERSION,
     /** 4: a committed read is committed, and a linearizable one is also fresh. */

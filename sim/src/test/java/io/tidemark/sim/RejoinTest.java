@@ -5,11 +5,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogOptions;
+import io.tidemark.server.replica.View;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +27,27 @@ class RejoinTest {
   @Test
   void aHolderWithARestoredDiskCannotEither() {
     holderForgets(Machine::restoreBackup);
+  }
+
+  @Test
+  void aRestartedFollowerServesNothingOlderThanItDidBefore() {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    Machine follower = s.allBut(leader).getFirst();
+    follower.stallDisk(true);
+    TxId id = s.commit(leader);
+    assertThat(s.read(follower, View.COMMITTED, id).version()).isEqualTo(id);
+
+    follower.kill();
+    follower.stallDisk(false);
+    s.cluster.setTap((_, to, message) -> !(to.equals(follower) && message instanceof Message.Bulk));
+    follower.start();
+    s.run(ofSeconds(1));
+
+    assertThat(follower.running().standing().committed()).isLessThan(id);
+    assertThat(s.read(follower, View.COMMITTED, null).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(s.status(follower, id).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+    s.healAndSettle();
   }
 
   private static void holderForgets(Consumer<Machine> loss) {

@@ -56,7 +56,7 @@ record ClusterStatus(
     return new ClusterStatus(
         best.getClusterId(),
         best.getWritable(),
-        best.hasFailuresSurvivable() ? best.getFailuresSurvivable() : null,
+        leads(best) ? best.getFailuresSurvivable() : null,
         orNull(best.getLimitedBy()),
         orNull(best.getLeader()),
         best.getTerm(),

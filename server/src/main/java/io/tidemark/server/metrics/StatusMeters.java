@@ -28,7 +28,7 @@ final class StatusMeters {
     gauge(
         "failures.survivable",
         "How many more replicas may fail",
-        s -> s.hasFailuresSurvivable() ? s.getFailuresSurvivable() : Double.NaN);
+        NodeStatus::getFailuresSurvivable);
     gauge("pins", "Versions pinned by readers", NodeStatus::getPins);
     gauge(
         "oldest.pin.seqno",

@@ -22,7 +22,7 @@ final class Repair {
         now.getEpochSecond() % (TURN_SECONDS * names.size()) - TURN_SECONDS * names.indexOf(self);
     return intoTurn >= 0
         && intoTurn < BEGIN_WITHIN_SECONDS
-        && report.failuresSurvivable().orElse(0) > 0
+        && report.failuresSurvivable() > 0
         && report.members().stream().allMatch(member -> member.reachable() && member.confirmed());
   }
 }

@@ -191,12 +191,15 @@ public final class Reception implements ReplicaService {
   }
 
   private CompletableFuture<TxStatus> watchBriefly(TxId id, Until until) {
-    CompletableFuture<TxStatus> watch =
-        watch(id, until, clock.getAsLong() + Inquiries.DEADLINE_NANOS);
-    if (replica.farBehind()) {
-      watch.completeExceptionally(FAR_BEHIND);
+    Standing standing = standing();
+    long nowNanos = clock.getAsLong();
+    TxStatus known = until.statusIn(standing, id, nowNanos);
+    if (known != null) {
+      return completedFuture(known);
     }
-    return watch;
+    return replica.farBehind()
+        ? CompletableFuture.failedFuture(FAR_BEHIND)
+        : watch(id, until, nowNanos + Inquiries.DEADLINE_NANOS);
   }
 
   private CompletableFuture<TxStatus> watch(TxId id, Until until, long deadlineNanos) {

@@ -190,12 +190,13 @@ public final class Replica {
 
   private Standing currentStanding() {
     long leaseEndNanos = consensus.leaseUntilNanos();
-    // A restart forgets the watermark. Serving waits until it is back at what a leader in office
-    // has announced, so that nobody sees it fall.
+    // A restart forgets the watermark, and may lose an unsynced tail that was known to be
+    // committed.
+    // Serving waits until it is back at what a leader in office has announced, so it never falls.
     if (catchUpSeqno == Long.MAX_VALUE
         && !applier.suspended()
         && clock.getAsLong() < leaseEndNanos) {
-      catchUpSeqno = consensus.committed().seqno();
+      catchUpSeqno = Math.max(consensus.committed().seqno(), consensus.announcedSeqno());
     }
     TxId applied = applier.applied();
     // A leader's window speaks for the cluster only if it holds the whole log.

@@ -2,15 +2,14 @@ package io.tidemark.server.replica;
 
 import io.tidemark.api.TxId;
 import java.util.List;
-import java.util.OptionalInt;
 
 /**
  * A replica's health, for {@code status} and metrics.
  *
- * @param role {@code leader}, {@code follower}, {@code candidate} or {@code unconfirmed}
- * @param failuresSurvivable known to the leader only
+ * @param role as in {@code Overview}, or {@code unconfirmed}
+ * @param failuresSurvivable how many more of the members that this node reaches can be lost
  * @param limitedBy what stops or slows writes, in words; empty if nothing does
- * @param members every replica's progress; known to the leader only
+ * @param members every replica's progress, as this node knows it
  */
 public record Report(
     Standing standing,
@@ -18,12 +17,12 @@ public record Report(
     TxId durable,
     boolean hasLease,
     boolean writable,
-    OptionalInt failuresSurvivable,
+    int failuresSurvivable,
     String limitedBy,
     List<Member> members,
     Counters counters) {
 
-  /** One replica as the leader sees it. {@code lag} counts versions it has not acknowledged. */
+  /** One replica. {@code lag} counts the versions that it is behind this node's log. */
   public record Member(String name, boolean reachable, boolean confirmed, long lag) {}
 
   /** Totals since the process started, and the size and duration of the last rollback. */

@@ -3,7 +3,6 @@ package io.tidemark.server.replica;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.Overview;
 import io.tidemark.store.Store;
-import java.util.OptionalInt;
 
 /** Puts a replica's health into words and figures. Nothing is decided from them. */
 final class Reporter {
@@ -38,7 +37,7 @@ final class Reporter {
         overview.durable(),
         hasLease,
         hasLease && (!standing.leading() || (consensus.canPropose() && !store.isFull())),
-        OptionalInt.of(Math.max(0, overview.spareMembers())),
+        Math.max(0, overview.spareMembers()),
         limit(standing, overview, hasLease),
         overview.members().stream()
             .map(m -> new Report.Member(m.name(), m.reachable(), m.confirmed(), m.lag()))

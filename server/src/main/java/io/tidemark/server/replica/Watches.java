@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Requests that wait for an ID to become visible or final on this node. */
 final class Watches {
@@ -22,7 +23,15 @@ final class Watches {
   enum Until {
     /** A current read includes the ID, or it is Invalid. */
     VISIBLE,
-    FINAL
+    FINAL;
+
+    /** The status that ends the wait, or null if the standing gives none yet. */
+    @Nullable TxStatus statusIn(Standing standing, TxId id, long nowNanos) {
+      TxStatus status = standing.serving() ? standing.finalStatus(id) : null;
+      return status == null && this == VISIBLE && standing.mayShow(id, nowNanos)
+          ? TxStatus.PENDING
+          : status;
+    }
   }
 
   private final Queue<Watch> arrivals = new ConcurrentLinkedQueue<>();
@@ -96,10 +105,7 @@ final class Watches {
 
     @Override
     public boolean tryAnswer(Standing standing, long nowNanos) {
-      TxStatus status = standing.serving() ? standing.finalStatus(id) : null;
-      if (status == null && until == Until.VISIBLE && standing.mayShow(id, nowNanos)) {
-        status = TxStatus.PENDING;
-      }
+      TxStatus status = until.statusIn(standing, id, nowNanos);
       if (status == null) {
         return false;
       }

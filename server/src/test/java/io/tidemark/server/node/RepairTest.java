@@ -8,7 +8,6 @@ import io.tidemark.server.replica.Report;
 import io.tidemark.server.replica.Standing;
 import java.time.Instant;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +49,7 @@ class RepairTest {
         zero,
         true,
         true,
-        OptionalInt.of(spare),
+        spare,
         "",
         NAMES.stream().map(n -> new Report.Member(n, true, !unconfirmed.contains(n), 0)).toList(),
         new Report.Counters(0, 0, 0, 0, 0));

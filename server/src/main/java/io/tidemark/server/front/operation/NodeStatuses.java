@@ -99,13 +99,14 @@ public final class NodeStatuses {
             .setDurable(Wire.version(report.durable()))
             .setPending(standing.applied().seqno() - standing.committed().seqno())
             .setWritable(report.writable())
+            .setFailuresSurvivable(report.failuresSurvivable())
             .setLimitedBy(limit(report))
             .setConfirmed(standing.serving())
             .setHasLease(report.hasLease())
             .setOldestAvailable(Wire.version(sources.history().oldest()))
             .setPins(pins.size())
             .setCounters(counters(report.counters()));
-    report.failuresSurvivable().ifPresent(status::setFailuresSurvivable);
+
     pins.stream().findFirst().map(Wire::version).ifPresent(status::setOldestPin);
     node.members().forEach(member -> status.addReplicas(progress(member, report)));
     return status.build();
