@@ -8,6 +8,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.server.identity.Identity;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,12 +44,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** A frame with its length written, and room for a body of exactly that length. */
   static ByteBuf newFrame(Lane lane, int bodyBytes) {
-    if (bodyBytes > lane.maxMessageBytes()) {
-      throw new IllegalArgumentException(
-          "%d bytes are over the %s lane's limit of %d"
-              .formatted(bodyBytes, lane, lane.maxMessageBytes()));
-    }
+    lane.requireFits(bodyBytes);
     return ByteBufAllocator.DEFAULT.directBuffer(LENGTH_BYTES + bodyBytes).writeInt(bodyBytes);
+  }
+
+  /** The open connection with the shortest queue; of equal ones, the first from {@code turn} on. */
+  static @Nullable Connection leastQueued(List<Connection> connections, int turn) {
+    Connection best = null;
+    for (int i = 0, count = connections.size(); i < count; i++) {
+      Connection next = connections.get(Math.floorMod(turn + i, count));
+      if (next.isOpen() && (best == null || next.room() > best.room())) {
+        best = next;
+      }
+    }
+    return best;
   }
 
   String peer() {
@@ -68,7 +78,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** How many more bytes its queue takes. */
-  long room() {
+  private long room() {
     return channel.bytesBeforeUnwritable();
   }
 

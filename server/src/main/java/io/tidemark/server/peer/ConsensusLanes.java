@@ -31,7 +31,8 @@ public final class ConsensusLanes {
   }
 
   public void send(String to, Message.Control message) {
-    Connection connection = peers.pick(to, Lane.CONTROL);
+    boolean striped = message instanceof Message.Ack && peers.isConnected(to, Lane.ACK);
+    Connection connection = peers.pick(to, striped ? Lane.ACK : Lane.CONTROL);
     if (connection != null) {
       byte[] body = MessageCodec.encode(message);
       ByteBuf frame = Connection.newFrame(Lane.CONTROL, body.length);

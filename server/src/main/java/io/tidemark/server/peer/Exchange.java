@@ -1,11 +1,17 @@
 package io.tidemark.server.peer;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Ordered messages to a peer, and any number of replies to them. Nothing is lost silently: if a
- * message or a reply may have been lost, the sender gets {@link Handler#lost}.
+ * Messages to a peer, and any number of replies to them. Each arrives at most once, in any order.
+ * Nothing is lost silently: if a message or a reply may have been lost, the sender gets {@link
+ * Handler#lost}.
  */
 public final class Exchange {
   /** Called on the lane's one thread, and must not block. */
@@ -20,7 +26,7 @@ public final class Exchange {
     default void lost(String peer) {}
   }
 
-  /** The way back to a peer that sent a message. Equal for all messages of one connection. */
+  /** The way back to a peer that sent a message. Equal until that peer gets {@code lost}. */
   public interface Sender {
     String peer();
 
@@ -28,20 +34,17 @@ public final class Exchange {
     boolean reply(byte[] message);
   }
 
-  private record Via(Lane lane, Connection connection) implements Sender {
-    @Override
-    public String peer() {
-      return connection.peer();
-    }
-
-    @Override
-    public boolean reply(byte[] message) {
-      return connection.reply(frameOf(lane, message));
-    }
-  }
+  /**
+   * A peer has one conversation at a time, but the ends of earlier ones may still be on the way.
+   */
+  private static final int CONVERSATIONS_PER_PEER = 16;
 
   private final Peers peers;
   private final Lane lane;
+  private final Map<String, Conversation> begun = new ConcurrentHashMap<>();
+
+  /** Newest first. The lane's thread's. */
+  private final Map<String, Deque<Conversation>> joined = new HashMap<>();
 
   Exchange(Peers peers, Lane lane) {
     this.lane = lane;
@@ -49,40 +52,61 @@ public final class Exchange {
   }
 
   /**
-   * Sends a message that is not empty. Note it as outstanding first, since {@link Handler#lost} may
-   * be called before this returns.
+   * Sends a message. Note it as outstanding first, since {@link Handler#lost} may be called before
+   * this returns.
    *
    * @return false if the link is down or its queue is full: the message is never sent
    */
   public boolean send(String peer, byte[] message) {
-    Connection connection = peers.pick(peer, lane);
-    return connection != null && connection.send(frameOf(lane, message));
+    Conversation conversation =
+        begun.computeIfAbsent(peer, _ -> converse(ThreadLocalRandom.current().nextLong(), peer));
+    return conversation.send(peers.connections(peer, lane), message);
   }
 
-  private static ByteBuf frameOf(Lane lane, byte[] message) {
-    if (message.length == 0) {
-      throw new IllegalArgumentException("a message cannot be empty");
-    }
-    return Connection.newFrame(lane, message.length).writeBytes(message);
-  }
-
-  static LaneHandler dispatchingTo(Lane lane, Handler handler) {
+  LaneHandler dispatchingTo(Handler handler) {
     return new LaneHandler() {
       @Override
       public void frame(Connection connection, ByteBuf frame) {
-        if (connection.isDialled()) {
-          handler.reply(connection.peer(), ByteBufUtil.getBytes(frame));
-        } else {
-          handler.request(new Via(lane, connection), ByteBufUtil.getBytes(frame));
+        long id = frame.readLong();
+        String peer = connection.peer();
+        Conversation conversation = connection.isDialled() ? begun.get(peer) : join(id, peer);
+        if (conversation == null || conversation.id() != id) {
+          return; // A reply to what has been reported lost.
+        }
+        byte[] message = conversation.receive(connection, frame);
+        if (message != null && connection.isDialled()) {
+          handler.reply(peer, message);
+        } else if (message != null) {
+          handler.request(conversation, message);
         }
       }
 
       @Override
       public void closed(Connection connection) {
-        if (connection.isDialled()) {
+        Conversation conversation = begun.get(connection.peer());
+        if (conversation != null && conversation.endIfUsing(connection)) {
+          begun.remove(connection.peer());
           handler.lost(connection.peer());
         }
       }
     };
+  }
+
+  private Conversation join(long id, String peer) {
+    Deque<Conversation> known = joined.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+    for (Conversation conversation : known) {
+      if (conversation.id() == id) {
+        return conversation;
+      }
+    }
+    if (known.size() == CONVERSATIONS_PER_PEER) {
+      known.removeLast();
+    }
+    known.addFirst(converse(id, peer));
+    return known.getFirst();
+  }
+
+  private Conversation converse(long id, String peer) {
+    return new Conversation(id, peer, lane, () -> peers.roundTripNanos(peer));
   }
 }

@@ -1,15 +1,18 @@
 package io.tidemark.server.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.NodeTls;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,8 +46,7 @@ final class Link {
   private int silentTicks;
   private String lastReport = "";
 
-  /** Only spreads the load, so races on it do no harm. */
-  private int rotation;
+  private final Map<Lane, AtomicInteger> turns = new EnumMap<>(Lane.class);
 
   /** One connection that this node keeps dialled. */
   private static final class Stream {
@@ -71,6 +73,7 @@ final class Link {
     this.tls = tls;
     this.doorman = doorman;
     for (Lane lane : Lane.values()) {
+      turns.put(lane, new AtomicInteger());
       streams.put(
           lane, IntStream.range(0, lane.streams()).mapToObj(i -> new Stream(lane, i)).toList());
     }
@@ -78,17 +81,20 @@ final class Link {
 
   /** The lane's open connection with the shortest queue, taking equal ones in turn. */
   @Nullable Connection pick(Lane lane) {
-    List<Stream> candidates = streams.getOrDefault(lane, List.of());
+    return Connection.leastQueued(
+        connections(lane), requireNonNull(turns.get(lane)).getAndIncrement());
+  }
 
-    int first = candidates.size() == 1 ? 0 : rotation++;
-    Connection best = null;
-    for (int i = 0; i < candidates.size(); i++) {
-      Connection next = candidates.get(Math.floorMod(first + i, candidates.size())).ifOpen();
-      if (next != null && (best == null || next.room() > best.room())) {
-        best = next;
+  /** The lane's open connections. */
+  List<Connection> connections(Lane lane) {
+    List<Connection> open = new ArrayList<>(lane.streams());
+    for (Stream stream : streams.getOrDefault(lane, List.of())) {
+      Connection connection = stream.ifOpen();
+      if (connection != null) {
+        open.add(connection);
       }
     }
-    return best;
+    return open;
   }
 
   void tick() {
@@ -132,10 +138,7 @@ final class Link {
   }
 
   private List<Connection> dialled() {
-    return streams.values().stream()
-        .flatMap(List::stream)
-        .flatMap(stream -> Optional.ofNullable(stream.ifOpen()).stream())
-        .toList();
+    return streams.keySet().stream().flatMap(lane -> connections(lane).stream()).toList();
   }
 
   /** Takes a connection that the peer dialled. The one that it replaces is dead on that side. */

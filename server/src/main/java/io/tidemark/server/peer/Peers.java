@@ -11,6 +11,7 @@ import io.tidemark.server.identity.NodeTls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -69,19 +70,22 @@ public final class Peers implements AutoCloseable {
     var _ = sockets.setUpLoop().scheduleWithFixedDelay(this::tick, 0, tickMillis, MILLISECONDS);
   }
 
-  /** Opens the control and bulk lanes. The receiver is called on several threads. */
+  /** Opens the lanes of consensus. The receiver is called on several threads. */
   public ConsensusLanes openConsensus(Consumer<Message> receiver) {
     EventLoop bulkLoop = newLoop(Lane.BULK);
     var bulk = new BulkLane(this, config, receiver);
     open(Lane.BULK, bulk, bulkLoop);
-    open(Lane.CONTROL, ConsensusLanes.controlHandler(receiver), newLoop(Lane.CONTROL));
+    EventLoop controlLoop = newLoop(Lane.CONTROL);
+    open(Lane.ACK, ConsensusLanes.controlHandler(receiver), controlLoop);
+    open(Lane.CONTROL, ConsensusLanes.controlHandler(receiver), controlLoop);
     return new ConsensusLanes(this, bulk, bulkLoop);
   }
 
   /** Opens {@link Lane#FORWARD} or {@link Lane#QUESTION} for messages in both directions. */
   public Exchange openExchange(Lane lane, Exchange.Handler handler) {
-    open(lane, Exchange.dispatchingTo(lane, handler), newLoop(lane));
-    return new Exchange(this, lane);
+    var exchange = new Exchange(this, lane);
+    open(lane, exchange.dispatchingTo(handler), newLoop(lane));
+    return exchange;
   }
 
   /** Opens a lane, such as {@link Lane#TRANSFER}, for calls in both directions. */
@@ -104,7 +108,7 @@ public final class Peers implements AutoCloseable {
 
   /** Whether a message to {@code peer} on this lane would be sent now. */
   public boolean isConnected(String peer, Lane lane) {
-    return pick(peer, lane) != null;
+    return !connections(peer, lane).isEmpty();
   }
 
   public Traffic traffic(Lane lane) {
@@ -124,6 +128,11 @@ public final class Peers implements AutoCloseable {
   @Nullable Connection pick(String peer, Lane lane) {
     Link link = links.get(peer);
     return link == null ? null : link.pick(lane);
+  }
+
+  List<Connection> connections(String peer, Lane lane) {
+    Link link = links.get(peer);
+    return link == null ? List.of() : link.connections(lane);
   }
 
   private void open(Lane lane, LaneHandler handler, EventLoop loop) {

@@ -3,7 +3,7 @@
  * each other up. Start at {@link io.tidemark.server.peer.Peers}.
  *
  * <p>A node dials every peer once for each stream of each lane, and sends on those connections;
- * replies come back on the connection that asked. Only a member of this cluster with a node's
+ * replies come back on the connections that asked. Only a member of this cluster with a node's
  * certificate gets past the handshake.
  *
  * <p>One set-up thread owns dialling, handshakes and the watch for dead links. A finished

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Who gets past the handshake of node "a". */
 class AdmissionTest {
-  private static final String CONTROL = "tidemark-peer 1 CONTROL 0";
+  private static final String CONTROL = "tidemark-peer 2 CONTROL 0";
 
   private TestNetwork network;
   private Peers a;
@@ -78,8 +78,8 @@ class AdmissionTest {
   @Test
   void anUnknownGreetingIsRefused() throws IOException {
     Credential b = issueNode(network.authority, "b");
-    assertThat(isWelcomed(b, "tidemark-peer 2 CONTROL 0")).isFalse();
-    assertThat(isWelcomed(b, "tidemark-peer 1 CONTROL 9")).isFalse();
+    assertThat(isWelcomed(b, "tidemark-peer 3 CONTROL 0")).isFalse();
+    assertThat(isWelcomed(b, "tidemark-peer 2 CONTROL 9")).isFalse();
     assertThat(isWelcomed(b, "x".repeat(5000))).isFalse();
   }
 
