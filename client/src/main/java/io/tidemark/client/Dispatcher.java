@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher implements Link.Listener {
   private static final long TICK_MILLIS = 50;
 
+  /** Writes are taken from a stalled follower at most this often, so resends cannot snowball. */
+  private static final long RESCUE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** With this many writes unanswered on a link, the client's own backlog explains any wait. */
+  private static final int BACKLOG_WRITES = 4096;
+
   private final EventLoop loop;
   private final Duration timeout;
   private final Allowance allowance;
@@ -50,6 +56,7 @@ final class Dispatcher implements Link.Listener {
   /** No deadline falls before this, so a backlog is not searched at every tick. */
   private long sweepAtNanos = System.nanoTime();
 
+  private long rescueAtNanos = System.nanoTime();
   private @Nullable Future<?> ticker;
 
   private Dispatcher(Settings settings, EventLoop loop) {
@@ -151,22 +158,39 @@ final class Dispatcher implements Link.Listener {
     }
   }
 
-  /** Writes in flight elsewhere go to a new leader at once: their request IDs make that safe. */
+  /** Writes in flight go to a new leader at once: their request IDs make that safe. */
   @Override
   public void heard(Leadership leadership) {
-    if (!nodes.learn(leadership)) {
-      return;
+    if (nodes.learn(leadership)) {
+      parked.addAll(0, evict(operation -> operation.route.equals(Route.LEADER)));
+      var _ = loop.schedule(this::dispatchParked, Nodes.INTRODUCTION_NANOS, TimeUnit.NANOSECONDS);
     }
-    Predicate<Operation<?>> forLeader = operation -> operation.route.equals(Route.LEADER);
-    List<Operation<?>> moving = new ArrayList<>();
-    for (Link link : nodes.links()) {
-      if (!nodes.leads(link)) {
-        link.evict(forLeader, moving);
+    dispatchParked();
+  }
+
+  /** New writes already prefer another follower, which costs nothing if that was needless. */
+  @Override
+  public void overdue(Link link) {
+    if (mayRescueFrom(link)) {
+      link.probe();
+    }
+  }
+
+  /** One node answering in time shows that the cluster is not to blame for another's delay. */
+  @Override
+  public void punctual(Link link) {
+    for (Link other : nodes.links()) {
+      if (other.punctuality().isOverdue() && !other.equals(link) && beginRescue(other)) {
+        shun(other);
+        other.evict(WriteOperation.class::isInstance, parked);
+        dispatchParked();
       }
     }
-    retries.evict(forLeader, moving);
-    parked.addAll(0, moving);
-    dispatchParked();
+  }
+
+  @Override
+  public boolean missedProbe(Link link) {
+    return beginRescue(link);
   }
 
   @Override
@@ -185,6 +209,20 @@ final class Dispatcher implements Link.Listener {
       link.evict(_ -> true, parked);
     }
     reroute();
+  }
+
+  private boolean mayRescueFrom(Link link) {
+    return !nodes.leads(link)
+        && link.unansweredWrites() < BACKLOG_WRITES
+        && System.nanoTime() - rescueAtNanos >= 0;
+  }
+
+  private boolean beginRescue(Link link) {
+    boolean may = mayRescueFrom(link);
+    if (may) {
+      rescueAtNanos = System.nanoTime() + RESCUE_GAP_NANOS;
+    }
+    return may;
   }
 
   private void startTicking() {

@@ -31,6 +31,9 @@ final class Link {
   private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(100);
   private static final long PONG_GRACE_NANOS = MILLISECONDS.toNanos(150);
 
+  /** The same for a follower whose writes are overdue, as another can take its place at once. */
+  private static final long PROBE_GRACE_NANOS = MILLISECONDS.toNanos(20);
+
   /** TCP backs off on a dead path, so after this long a new connection is the quicker way. */
   private static final long REDIAL_AFTER_NANOS = SECONDS.toNanos(10);
 
@@ -52,6 +55,15 @@ final class Link {
 
     void replied(Link link, Operation<?> operation, Reply reply);
 
+    /** The node has not answered writes in the usual time. */
+    void overdue(Link link);
+
+    /** The node has answered a write in the usual time. */
+    void punctual(Link link);
+
+    /** The node did not answer a {@link #probe}. Returns whether that makes it silent. */
+    boolean missedProbe(Link link);
+
     /** The link became usable or ceased to be. */
     void changed(Link link);
   }
@@ -67,12 +79,14 @@ final class Link {
   private final EventLoop loop;
   private final Listener listener;
   private final Outstanding outstanding = new Outstanding();
+  private final Punctuality punctuality;
 
   private State state = State.DOWN;
   private @Nullable Session session;
   private @Nullable TidemarkException error;
   private String name;
   private String region = "";
+  private long followedTerm = -1;
   private long unusableSinceNanos = System.nanoTime();
   private long dialAtNanos = unusableSinceNanos;
   private long retryNanos = MIN_RETRY_NANOS;
@@ -83,11 +97,17 @@ final class Link {
   private long roundTripNanos;
   private boolean flushScheduled;
 
-  Link(String name, Supplier<ManagedChannel> dialer, EventLoop loop, Listener listener) {
+  Link(
+      String name,
+      Supplier<ManagedChannel> dialer,
+      EventLoop loop,
+      Patience patience,
+      Listener listener) {
     this.name = name;
     this.dialer = dialer;
     this.loop = loop;
     this.listener = listener;
+    punctuality = new Punctuality(patience, loop, () -> listener.overdue(this));
   }
 
   /** Empty for a seed that has never answered. */
@@ -105,6 +125,19 @@ final class Link {
 
   boolean isConnected() {
     return state == State.OPEN || state == State.SILENT;
+  }
+
+  /** The term whose leader the node last said that it hears, or -1. */
+  long followedTerm() {
+    return followedTerm;
+  }
+
+  Punctuality punctuality() {
+    return punctuality;
+  }
+
+  int unansweredWrites() {
+    return outstanding.unansweredWrites();
   }
 
   long unusableSinceNanos() {
@@ -137,6 +170,26 @@ final class Link {
 
   void evict(Predicate<Operation<?>> matches, List<Operation<?>> evicted) {
     outstanding.evict(matches, evicted);
+    if (unansweredWrites() == 0) {
+      punctuality.clear(System.nanoTime());
+    }
+  }
+
+  /** Finds out quickly whether the node is there at all. */
+  void probe() {
+    if (isUsable()) {
+      long probedNanos = System.nanoTime();
+      if (!pinged) {
+        ping(probedNanos);
+      }
+      Runnable judge =
+          () -> {
+            if (isUsable() && quietSinceNanos - probedNanos < 0 && listener.missedProbe(this)) {
+              fallSilent(System.nanoTime());
+            }
+          };
+      var _ = loop.schedule(judge, PROBE_GRACE_NANOS + 2 * roundTripNanos, NANOSECONDS);
+    }
   }
 
   /** Sends what is queued, unless the last message has only just left or the node is behind. */
@@ -161,7 +214,12 @@ final class Link {
       if (!outstanding.awaitsAnswer()) {
         quietSinceNanos = sentAtNanos;
       }
-      session.send(outstanding.nextMessage());
+      int writesBefore = unansweredWrites();
+      ClientMessage message = outstanding.nextMessage();
+      if (unansweredWrites() > writesBefore) {
+        punctuality.sent(message.getRequests(0).getTag(), sentAtNanos);
+      }
+      session.send(message);
     }
   }
 
@@ -189,14 +247,18 @@ final class Link {
   private void watchForSilence(long nowNanos) {
     if (pinged) {
       if (nowNanos - pingedAtNanos > PONG_GRACE_NANOS + 2 * roundTripNanos) {
-        state = State.SILENT;
-        unusableSinceNanos = nowNanos;
-        listener.changed(this);
+        fallSilent(nowNanos);
       }
     } else if ((outstanding.awaitsAnswer() || outstanding.hasSendable())
         && nowNanos - quietSinceNanos > PING_AFTER_NANOS) {
       ping(nowNanos);
     }
+  }
+
+  private void fallSilent(long nowNanos) {
+    state = State.SILENT;
+    unusableSinceNanos = nowNanos;
+    listener.changed(this);
   }
 
   private void ping(long nowNanos) {
@@ -219,7 +281,9 @@ final class Link {
     state = State.OPEN;
     deliver(message);
     if (message.hasLeadership()) {
-      listener.heard(message.getLeadership());
+      Leadership leadership = message.getLeadership();
+      followedTerm = leadership.getLeader().isEmpty() ? -1 : leadership.getTerm();
+      listener.heard(leadership);
     }
     if (!wasUsable) {
       listener.changed(this);
@@ -230,6 +294,10 @@ final class Link {
   private void deliver(ServerMessage message) {
     for (Reply reply : message.getRepliesList()) {
       Operation<?> operation = outstanding.answered(reply);
+      if (operation instanceof WriteOperation
+          && punctuality.answered(reply.getTag(), !reply.hasFailure(), quietSinceNanos)) {
+        listener.punctual(this);
+      }
       if (operation != null) {
         listener.replied(this, operation, reply);
       }

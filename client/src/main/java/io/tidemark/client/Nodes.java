@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class Nodes {
    * an election, so that followers are not flooded with writes for a leader that is dead.
    */
   private static final long DETOUR_AFTER_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** How long a busy cluster's followers get to hear of a new leader, before it is written to. */
+  static final long INTRODUCTION_NANOS = MILLISECONDS.toNanos(30);
 
   private static final long SHUN_NANOS = SECONDS.toNanos(1);
 
@@ -40,6 +44,7 @@ final class Nodes {
   private final EventLoop loop;
   private final Link.Listener listener;
   private final List<Link> links = new CopyOnWriteArrayList<>();
+  private final Patience patience = new Patience();
   private final Set<Link> discovered = new HashSet<>();
   private final Map<String, URI> advertised = new HashMap<>();
   private final Map<Link, Long> shunnedUntilNanos = new HashMap<>();
@@ -51,6 +56,7 @@ final class Nodes {
   private String clusterId;
   private long term = -1;
   private String leaderName = "";
+  private long electedNanos = startNanos - INTRODUCTION_NANOS;
   private boolean busy;
 
   Nodes(Settings settings, EventLoop loop, Link.Listener listener) {
@@ -86,6 +92,7 @@ final class Nodes {
     if (leadership.getLeader().isEmpty() || leadership.getTerm() <= term) {
       return false;
     }
+    electedNanos = term < 0 ? electedNanos : System.nanoTime();
     term = leadership.getTerm();
     leaderName = leadership.getLeader();
     return true;
@@ -168,7 +175,8 @@ final class Nodes {
   @CanIgnoreReturnValue
   private Link add(String name, Supplier<URI> url) {
     Link link =
-        new Link(name, () -> Transport.dial(url.get(), settings.tls(), loop), loop, listener);
+        new Link(
+            name, () -> Transport.dial(url.get(), settings.tls(), loop), loop, patience, listener);
     links.add(link);
     return link;
   }
@@ -176,7 +184,12 @@ final class Nodes {
   private @Nullable Link towardLeader(long nowNanos) {
     Link leader = leaderName.isEmpty() ? null : named(leaderName);
     if (leader != null && leader.isUsable()) {
-      return busy ? nearest(nowNanos) : leader;
+      if (!busy) {
+        return leader;
+      }
+      Link forwarder = nearest(link -> leads(link) || link.followedTerm() == term, nowNanos);
+      boolean tooSoon = leader.equals(forwarder) && nowNanos - electedNanos < INTRODUCTION_NANOS;
+      return tooSoon ? null : forwarder;
     }
     boolean mayYetConnect = leader != null || links.size() > 1;
     long sinceNanos = leader == null ? startNanos : leader.unusableSinceNanos();
@@ -184,10 +197,15 @@ final class Nodes {
   }
 
   private @Nullable Link nearest(long nowNanos) {
+    return nearest(_ -> true, nowNanos);
+  }
+
+  private @Nullable Link nearest(Predicate<Link> eligible, long nowNanos) {
     Link best = null;
     long bestDistance = Long.MAX_VALUE;
     for (Link link : links) {
-      long distance = link.isUsable() ? distance(link, nowNanos) : Long.MAX_VALUE;
+      long distance =
+          link.isUsable() && eligible.test(link) ? distance(link, nowNanos) : Long.MAX_VALUE;
       if (distance < bestDistance) {
         best = link;
         bestDistance = distance;
@@ -203,7 +221,9 @@ final class Nodes {
     }
     long distance = link.region().equals(settings.region()) ? 0 : FAR_NANOS + link.roundTripNanos();
     long spread = Math.floorMod(salt * link.hashCode(), NEAR_NANOS);
-    return distance + (leads(link) ? NEAR_NANOS : spread);
+    // When all followers are late, the leader is the cause, and has most need of being spared.
+    long lateness = link.punctuality().isLate(nowNanos) ? NEAR_NANOS : 0;
+    return distance + (leads(link) ? 2 * NEAR_NANOS : spread + lateness);
   }
 
   private boolean isShunned(Link link, long nowNanos) {

@@ -48,6 +48,10 @@ final class Outstanding {
     return !unsent.isEmpty() || (!unsentWrites.isEmpty() && window.hasRoom());
   }
 
+  int unansweredWrites() {
+    return window.unanswered();
+  }
+
   boolean awaitsAnswer() {
     return !sent.isEmpty() || !watches.isEmpty();
   }

@@ -19,6 +19,10 @@ final class WriteWindow {
     return unanswered < limit;
   }
 
+  int unanswered() {
+    return unanswered;
+  }
+
   void sent() {
     unanswered++;
   }

@@ -47,6 +47,7 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
   final AtomicInteger messagesWithRequests = new AtomicInteger();
   volatile List<Replica> members = List.of();
   volatile boolean silent;
+  volatile boolean busy;
 
   private final String region;
   private final Server server;
@@ -134,7 +135,7 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
     server.shutdownNow();
   }
 
-  private static Leadership.Builder leadership(long term, String leader) {
-    return Leadership.newBuilder().setTerm(term).setLeader(leader);
+  private Leadership.Builder leadership(long term, String leader) {
+    return Leadership.newBuilder().setTerm(term).setLeader(leader).setBusy(busy);
   }
 }
