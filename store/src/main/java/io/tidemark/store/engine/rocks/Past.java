@@ -35,13 +35,19 @@ final class Past {
     // write.
     for (boolean back = true; !runs.isEmpty(); back = !back) {
       long earliest = Long.MAX_VALUE;
-      for (UndoBlock block = blockOf(back ? runs.removeLast() : runs.removeFirst(), key);
-          block.nextOf(key); ) {
-        Versioned value = block.valueAt(seqno);
-        if (value != null) {
-          return value;
+      UndoRun run = back ? runs.removeLast() : runs.removeFirst();
+      int lowest = back ? 0 : run.lowestTier(seqno);
+      // A key's earlier records are in higher tiers, so none helps after one that starts too late.
+      for (int tier = UndoRun.TIERS - 1;
+          tier >= lowest && (earliest <= seqno || earliest == Long.MAX_VALUE);
+          tier--) {
+        for (UndoBlock block = blockOf(run, tier, key); block.nextOf(key); ) {
+          Versioned value = block.valueAt(seqno);
+          if (value != null) {
+            return value;
+          }
+          earliest = Math.min(earliest, block.firstSeqno());
         }
-        earliest = Math.min(earliest, block.firstSeqno());
       }
       if (back) {
         dropAfter(runs, earliest);
@@ -53,8 +59,13 @@ final class Past {
   Chunk read(byte[] from, byte[] to, int mostRows) {
     Chunk chunk = Chunk.read(generation, from, to, mostRows);
     long newest = chunk.removeNewerThan(seqno);
-    for (UndoRun run : runsToUndo(spacesOf(from, chunk.end), newest)) {
-      collect(run, from, chunk);
+    long spaces = spacesOf(from, chunk.end);
+    for (UndoRun run : runsToUndo(spaces, newest)) {
+      for (int tier = run.lowestTier(seqno); tier < UndoRun.TIERS; tier++) {
+        if (run.changes(spaces, tier)) {
+          collect(run, tier, from, chunk);
+        }
+      }
     }
     chunk.sort();
     return chunk;
@@ -67,12 +78,11 @@ final class Past {
     if (value != null) {
       found.add(new Revision(value.version(), value.bytes()));
     }
-    long space = UndoRun.spaceBit(key);
     List<UndoRun> runs = generation.runs();
     for (int i = runs.size() - 1; i >= 0 && !found.isCompleteFrom(runs.get(i).last()); i--) {
       boolean beginsInTime = i == 0 || runs.get(i - 1).last().seqno() < seqno;
-      if (beginsInTime && (runs.get(i).changedSpaces() & space) != 0) {
-        for (UndoBlock block = blockOf(runs.get(i), key); block.nextOf(key); ) {
+      for (int tier = 0; beginsInTime && tier < UndoRun.TIERS; tier++) {
+        for (UndoBlock block = blockOf(runs.get(i), tier, key); block.nextOf(key); ) {
           block.forEachRevision(found::add);
         }
       }
@@ -80,16 +90,19 @@ final class Past {
     return found.newestFirst();
   }
 
-  /** The one block of a run that can hold a key's records. */
-  private UndoBlock blockOf(UndoRun run, byte[] key) {
+  /** The one block of a tier that can hold a key's records. */
+  private UndoBlock blockOf(UndoRun run, int tier, byte[] key) {
     UndoBlock block = new UndoBlock();
-    run.scan(
-        generation,
-        key,
-        (_, bytes) -> {
-          block.open(bytes);
-          return false;
-        });
+    if (run.changes(UndoRun.spaceBit(key), tier)) {
+      run.scan(
+          generation,
+          tier,
+          key,
+          (_, bytes) -> {
+            block.open(bytes);
+            return false;
+          });
+    }
     return block;
   }
 
@@ -116,17 +129,18 @@ final class Past {
       UndoRun run = runs.get(i);
       deletesLater |= (run.deletedSpaces() & spaces) != 0;
       long begin = i == 0 ? 0 : runs.get(i - 1).last().seqno();
-      if ((run.changedSpaces() & spaces) != 0 && (deletesLater || begin < newestSeqno)) {
+      if (run.changes(spaces) && (deletesLater || begin < newestSeqno)) {
         needed.add(run);
       }
     }
     return needed.reversed();
   }
 
-  private void collect(UndoRun run, byte[] from, Chunk chunk) {
+  private void collect(UndoRun run, int tier, byte[] from, Chunk chunk) {
     UndoBlock block = new UndoBlock();
     run.scan(
         generation,
+        tier,
         from,
         (_, bytes) -> {
           for (block.open(bytes); block.next(); ) {

@@ -1,9 +1,11 @@
 package io.tidemark.store.engine.rocks;
 
+import io.tidemark.api.TxId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 
 /** Merges young runs into one, so that a reader visits few runs however often the drain wrote. */
 final class UndoMerge {
@@ -17,6 +19,7 @@ final class UndoMerge {
       Source source = new Source(run.last().seqno());
       run.scan(
           generation,
+          0,
           new byte[0],
           (key, block) -> {
             writes.delete(Column.YOUNG_UNDO, key);
@@ -28,14 +31,20 @@ final class UndoMerge {
       deletedSpaces |= run.deletedSpaces();
       run.delete(writes);
     }
-    UndoRunWriter out = new UndoRunWriter(writes, young.getLast().last(), false);
+    TxId last = young.getLast().last();
+    int before = generation.runs().indexOf(young.getFirst()) - 1;
+    long span = last.seqno() - (before < 0 ? 0 : generation.runs().get(before).last().seqno());
+    List<UndoRunWriter> tiers =
+        IntStream.range(0, UndoRun.TIERS)
+            .mapToObj(tier -> new UndoRunWriter(writes, last, false, tier))
+            .toList();
     for (Source least = sources.poll(); least != null; least = sources.poll()) {
-      out.copy(least.block);
+      tiers.get(UndoRun.tierOf(last.seqno() - least.block.firstSeqno(), span)).copy(least.block);
       if (least.next()) {
         sources.add(least);
       }
     }
-    return out.finish(young.getLast().millis(), deletedSpaces);
+    return UndoRunWriter.finish(tiers, span, young.getLast().millis(), deletedSpaces);
   }
 
   /** One run's records. Sources order by their present key, then by age. */

@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Space;
 import java.util.Arrays;
+import java.util.List;
 
 /** Packs undo records, given in key order, into the blocks that {@link UndoBlock} reads. */
 final class UndoRunWriter {
@@ -13,6 +14,7 @@ final class UndoRunWriter {
   private final Writes writes;
   private final TxId last;
   private final boolean young;
+  private final int tier;
   private final ByteWriter block = new ByteWriter(2 * BLOCK_BYTES);
   private final ByteWriter states = new ByteWriter(1024);
   private final ByteWriter previousKey = new ByteWriter(256);
@@ -23,6 +25,11 @@ final class UndoRunWriter {
   private long deletedSpaces;
 
   UndoRunWriter(Writes writes, TxId last, boolean young) {
+    this(writes, last, young, 0);
+  }
+
+  UndoRunWriter(Writes writes, TxId last, boolean young, int tier) {
+    this.tier = tier;
     this.writes = writes;
     this.last = last;
     this.young = young;
@@ -62,11 +69,18 @@ final class UndoRunWriter {
     source.copyRecord(block);
   }
 
+  /** Ends a young run, which has this one tier. */
   UndoRun finish(long millis, long copiedDeletedSpaces) {
-    endBlock();
-    UndoRun run =
-        new UndoRun(last, young, millis, bytes, changedSpaces, deletedSpaces | copiedDeletedSpaces);
-    run.put(writes);
+    return finish(List.of(this), 0, millis, deletedSpaces | copiedDeletedSpaces);
+  }
+
+  /** Ends the run that these writers hold the tiers of. */
+  static UndoRun finish(List<UndoRunWriter> tiers, long span, long millis, long deletedSpaces) {
+    tiers.forEach(UndoRunWriter::endBlock);
+    long bytes = tiers.stream().mapToLong(tier -> tier.bytes).sum();
+    List<Long> spaces = tiers.stream().map(tier -> tier.changedSpaces).toList();
+    UndoRun run = new UndoRun(tiers.getFirst().last, span, millis, bytes, spaces, deletedSpaces);
+    run.put(tiers.getFirst().writes);
     return run;
   }
 
@@ -94,7 +108,7 @@ final class UndoRunWriter {
 
   private void endBlock() {
     if (block.size() > 0) {
-      byte[] key = UndoRun.blockKey(last.seqno(), previousKey.toArray());
+      byte[] key = UndoRun.blockKey(last.seqno(), tier, previousKey.toArray());
       writes.put(UndoRun.column(young), key, block);
       bytes += key.length + block.size();
       block.truncate(0);

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +54,26 @@ class RocksModelTest {
         compare(rig, kept.get(random.nextInt(kept.size())), random, keys);
       }
       assertThat(rig.engine.oldest()).isGreaterThan(TxId.ZERO);
+    }
+  }
+
+  @Test
+  void valuesOfEveryAgeAreFoundAcrossHundredsOfRuns() {
+    Random random = new Random(5);
+    try (Rig rig = new Rig(folder, Rig.SMALLEST.withHistory(Duration.ofDays(1), 1 << 30))) {
+      for (int run = 0; run < 600; run++) {
+        for (int i = 0; i < 2; i++) {
+          // From a few keys that change in every run to many that change once in hundreds.
+          int keys = 1 << (1 + random.nextInt(9));
+          versions.add(rig.commit(writer -> writeSome(rig, writer, random, keys)));
+        }
+        rig.nowMillis += 11_000;
+        rig.engine.maintain();
+      }
+      rig.restart();
+      for (int i = 0; i < versions.size(); i += 23) {
+        compare(rig, versions.get(i), random, 512);
+      }
     }
   }
 
