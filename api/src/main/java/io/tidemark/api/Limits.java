@@ -22,6 +22,9 @@ public final class Limits {
   /** Rows in one page of a scan, and keys in one multi-get. */
   public static final int PAGE_ROWS = 10_000;
 
+  /** Rows in one page of a scan that asks for them packed. */
+  public static final int PACKED_PAGE_ROWS = 100_000;
+
   /** A page of a scan ends once it holds this much. */
   public static final int PAGE_BYTES = 2 << 20;
 

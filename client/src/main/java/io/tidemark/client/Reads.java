@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -54,9 +55,11 @@ final class Reads {
     return new Rows(
         dispatcher,
         view,
+        Limits.PACKED_PAGE_ROWS,
         (pageView, next, limit) -> {
           var rest = Wire.range(table, next == null ? range : new KeyRange(next, range.to()));
-          ScanRequest.Builder scan = ScanRequest.newBuilder().setRange(rest).setLimit(limit);
+          ScanRequest.Builder scan =
+              ScanRequest.newBuilder().setRange(rest).setLimit(limit).setPacked(true);
           return page(
               pageView,
               rest.getSerializedSize(),
@@ -68,6 +71,7 @@ final class Reads {
     return new Rows(
         dispatcher,
         view,
+        Limits.PAGE_ROWS,
         (pageView, next, limit) -> {
           IndexRequest.Builder lookup =
               IndexRequest.newBuilder()

@@ -1,10 +1,10 @@
 package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.wire.Pages;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.Reply;
@@ -33,8 +33,10 @@ public final class Rows implements Iterable<Row> {
   private final Dispatcher dispatcher;
   private final Source source;
   private final Page first;
+  private final int mostRows;
 
-  Rows(Dispatcher dispatcher, View view, Source source) {
+  Rows(Dispatcher dispatcher, View view, int mostRows, Source source) {
+    this.mostRows = mostRows;
     this.dispatcher = dispatcher;
     this.source = source;
     this.first = dispatcher.await(source.page(view, null, FIRST_PAGE_ROWS)).getPage();
@@ -61,7 +63,7 @@ public final class Rows implements Iterable<Row> {
 
   private final class Cursor implements Iterator<Row> {
     private Page page = first;
-    private int position;
+    private Iterator<Row> rows = Pages.rows(first);
     private int limit = FIRST_PAGE_ROWS;
 
     /** The page after this one, which is fetched while the caller works. */
@@ -69,14 +71,14 @@ public final class Rows implements Iterable<Row> {
 
     @Override
     public boolean hasNext() {
-      while (position == page.getRowsCount() && page.hasNext()) {
+      while (!rows.hasNext() && page.hasNext()) {
         CompletableFuture<Reply> next = ahead == null ? fetchNext() : ahead;
         ahead = null;
         page = dispatcher.await(next).getPage();
-        position = 0;
+        rows = Pages.rows(page);
         ahead = page.hasNext() ? fetchNext() : null;
       }
-      return position < page.getRowsCount();
+      return rows.hasNext();
     }
 
     @Override
@@ -84,11 +86,11 @@ public final class Rows implements Iterable<Row> {
       if (!hasNext()) {
         throw new NoSuchElementException();
       }
-      return Wire.row(page.getRows(position++));
+      return rows.next();
     }
 
     private CompletableFuture<Reply> fetchNext() {
-      limit = Math.min(8 * limit, Limits.PAGE_ROWS);
+      limit = Math.min(8 * limit, mostRows);
       return source.page(View.at(asOf()), Wire.bytes(page.getNext()), limit);
     }
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the books balance, given every row of the tables in {@link #BALANCES} at one version,
@@ -39,6 +40,8 @@ public final class Books {
   private final Map<Bytes, Long> heldWithoutHold = new TreeMap<>();
 
   private final List<String> overdrawn = new ArrayList<>();
+  private Bytes lastPosition = Bytes.EMPTY;
+  private @Nullable Book lastBook;
 
   /** One currency across all banks. */
   public record Total(String currency, long supply, long available, long held, long accounts) {}
@@ -157,7 +160,15 @@ public final class Books {
     if (amount < 0 && overdrawn.size() < MAX_FAULTS) {
       overdrawn.add("%s is overdrawn: %d".formatted(key.asUtf8(), amount));
     }
-    return weigh(Keys.accountOf(key), Keys.currencyOf(key), amount);
+    if (withHistory) {
+      return weigh(Keys.accountOf(key), Keys.currencyOf(key), amount);
+    }
+    // Scans come in key order, so nearly every balance belongs to the book of the one before.
+    if (lastBook == null || !Keys.isUnder(key, lastPosition)) {
+      lastPosition = Keys.position(Keys.bankOf(Keys.accountOf(key)), Keys.currencyOf(key));
+      lastBook = book(lastPosition);
+    }
+    return lastBook;
   }
 
   private void addHeld(Bytes key, long amount) {

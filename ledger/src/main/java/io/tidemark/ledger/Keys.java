@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.api.Bytes;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and takes apart the keys of {@link Tables}. */
@@ -47,6 +48,22 @@ public final class Keys {
   /** The currency in a {@link #balance} or {@link #position} key. */
   public static String currencyOf(Bytes key) {
     return key.slice(key.length() - CURRENCY_CHARS, key.length()).asUtf8();
+  }
+
+  /** Whether a {@link #balance} key has the bank and currency of a {@link #position} key. */
+  static boolean isUnder(Bytes balanceKey, Bytes positionKey) {
+    byte[] balance = balanceKey.array();
+    byte[] position = positionKey.array();
+    int bankEnd = position.length - CURRENCY_CHARS;
+    return balance.length > position.length
+        && Arrays.equals(balance, 0, bankEnd, position, 0, bankEnd)
+        && Arrays.equals(
+            balance,
+            balance.length - CURRENCY_CHARS,
+            balance.length,
+            position,
+            bankEnd,
+            position.length);
   }
 
   static String localPart(String name) {

@@ -103,7 +103,7 @@ final class Trial {
     for (KeyRange range = KeyRange.ALL; ; ) {
       List<Row> page;
       try (Snapshot snapshot = store.snapshotAt(version)) {
-        page = snapshot.scan(Tables.AVAILABLE, range, Limits.PAGE_ROWS);
+        page = snapshot.scan(Tables.AVAILABLE, range, Limits.PACKED_PAGE_ROWS, Limits.PAGE_BYTES);
       }
       if (page.isEmpty()) {
         break;

@@ -18,6 +18,7 @@ import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import io.tidemark.wire.Pages;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.GetRequest;
@@ -81,7 +82,8 @@ final class Reads {
   CompletableFuture<Page> scan(Origin origin, ScanRequest request) {
     Table table = catalog.table(request.getRange().getTable());
     KeyRange range = Wire.range(request.getRange());
-    int limit = rowLimit(request.getLimit());
+    boolean packed = request.getPacked();
+    int limit = rowLimit(request.getLimit(), packed ? Limits.PACKED_PAGE_ROWS : Limits.PAGE_ROWS);
     return read(
         origin,
         request.getOptions(),
@@ -89,7 +91,7 @@ final class Reads {
         (access, snapshot) -> {
           access.requireRange(table, range);
           List<Row> rows = snapshot.scan(table, range, limit, Limits.PAGE_BYTES);
-          return page(rows, limit, snapshot);
+          return page(rows, limit, packed, snapshot);
         });
   }
 
@@ -106,13 +108,17 @@ final class Reads {
         (access, snapshot) -> {
           access.requireIndexKey(index, indexKey);
           List<Row> rows = snapshot.lookup(table, index, indexKey, after, limit, Limits.PAGE_BYTES);
-          return page(rows, limit, snapshot);
+          return page(rows, limit, false, snapshot);
         });
   }
 
   /** The limit that a request asks for, which is unsigned on the wire. */
   static int rowLimit(int asked) {
-    Limits.require("a page's limit", Integer.toUnsignedLong(asked), Limits.PAGE_ROWS);
+    return rowLimit(asked, Limits.PAGE_ROWS);
+  }
+
+  private static int rowLimit(int asked, int most) {
+    Limits.require("a page's limit", Integer.toUnsignedLong(asked), most);
     return asked == 0 ? DEFAULT_ROWS : asked;
   }
 
@@ -156,9 +162,13 @@ final class Reads {
     return rows > mostRows ? caller.account().auditors() : caller.account().readers();
   }
 
-  private Page page(List<Row> rows, int limit, Snapshot snapshot) {
+  private Page page(List<Row> rows, int limit, boolean packed, Snapshot snapshot) {
     Page.Builder page = Page.newBuilder().setPoint(vouch(snapshot));
-    rows.forEach(row -> page.addRows(Wire.row(row)));
+    if (packed) {
+      page.setPacked(Pages.pack(rows));
+    } else {
+      rows.forEach(row -> page.addRows(Wire.row(row)));
+    }
     if (isFull(rows, limit)) {
       page.setNext(Wire.bytes(rows.getLast().key().successor()));
     }

@@ -1,0 +1,78 @@
+package io.tidemark.wire;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.wire.v1.PackedRows;
+import io.tidemark.wire.v1.Page;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+
+/** The rows of a page, to and from {@link PackedRows}. */
+public final class Pages {
+  private Pages() {}
+
+  public static PackedRows pack(List<Row> rows) {
+    int mostBytes = rows.stream().mapToInt(row -> row.key().length() + row.value().length()).sum();
+    ByteBuffer data = ByteBuffer.allocate(mostBytes);
+    PackedRows.Builder packed = PackedRows.newBuilder();
+    byte[] previous = {};
+    for (Row row : rows) {
+      byte[] key = row.key().array();
+      int shared = Math.max(0, Arrays.mismatch(previous, key));
+      data.put(key, shared, key.length - shared).put(row.value().array());
+      packed
+          .addSharedKeyBytes(shared)
+          .addKeyBytes(key.length - shared)
+          .addValueBytes(row.value().length())
+          .addTerms(row.version().term())
+          .addSeqnos(row.version().seqno());
+      previous = key;
+    }
+    return packed
+        .setData(UnsafeByteOperations.unsafeWrap(data.array(), 0, data.position()))
+        .build();
+  }
+
+  /** A page's rows, in whichever form it has them. */
+  public static Iterator<Row> rows(Page page) {
+    return page.hasPacked()
+        ? new Unpacker(page.getPacked())
+        : page.getRowsList().stream().map(Wire::row).iterator();
+  }
+
+  private static final class Unpacker implements Iterator<Row> {
+    private final PackedRows packed;
+    private final ByteBuffer data;
+    private byte[] key = {};
+    private int index;
+
+    Unpacker(PackedRows packed) {
+      this.packed = packed;
+      this.data = packed.getData().asReadOnlyByteBuffer();
+    }
+
+    @Override
+    public boolean hasNext() {
+      return index < packed.getSeqnosCount();
+    }
+
+    @Override
+    public Row next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      int shared = packed.getSharedKeyBytes(index);
+      key = Arrays.copyOf(key, shared + packed.getKeyBytes(index));
+      byte[] value = new byte[packed.getValueBytes(index)];
+      data.get(key, shared, key.length - shared).get(value);
+      var version = new TxId(packed.getTerms(index), packed.getSeqnos(index));
+      index++;
+      return new Row(Bytes.wrap(key), Bytes.wrap(value), version);
+    }
+  }
+}
