@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -84,6 +85,8 @@ final class Venue {
       description = "For each node's JVM; {node} becomes its name.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  private @Nullable LocalCluster started;
+
   /** A cluster to drive. Closing it stops the cluster only if the run started it. */
   record Reached(ClusterFile file, @Nullable LocalCluster local) implements AutoCloseable {
     @Override
@@ -147,8 +150,13 @@ final class Venue {
     if (folder == null || !Files.exists(folder)) {
       requireRoom(traffic);
     }
-    LocalCluster local = options.start();
-    return new Reached(local.file(), local);
+    started = options.start();
+    return new Reached(started.file(), started);
+  }
+
+  /** The cluster, if this run started it. */
+  Optional<LocalCluster> local() {
+    return Optional.ofNullable(started);
   }
 
   /** All replicas share one disk, and filling it would harm more than the run. */

@@ -6,7 +6,6 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.TxId;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /**
@@ -41,8 +40,11 @@ public interface Door extends AutoCloseable {
   /** Reads a key that exists and that nobody else writes, and replaces it in one transaction. */
   void update(Bytes key, UnaryOperator<Bytes> change);
 
-  /** Counts the table's changes after one version up to another. Empty if there is no feed. */
-  OptionalLong follow(TxId after, TxId through);
+  /** A door that has a feed, which the embedded store has not. */
+  interface WithFeed extends Door {
+    /** Counts the table's changes after one version up to another. */
+    long follow(TxId after, TxId through);
+  }
 
   @Override
   void close();

@@ -13,7 +13,6 @@ import io.tidemark.store.embedded.EmbeddedStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /**
@@ -85,11 +84,6 @@ public final class EmbeddedDoor implements Door {
               tx.put(ROWS, key, value);
               return value;
             }));
-  }
-
-  @Override
-  public OptionalLong follow(TxId after, TxId through) {
-    return OptionalLong.empty();
   }
 
   @Override

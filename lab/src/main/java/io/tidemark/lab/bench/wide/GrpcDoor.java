@@ -11,12 +11,11 @@ import io.tidemark.client.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
 
 /** The Java client. */
-public record GrpcDoor(TidemarkClient client) implements Door {
+public record GrpcDoor(TidemarkClient client) implements Door.WithFeed {
   @Override
   public String name() {
     return "grpc";
@@ -60,7 +59,7 @@ public record GrpcDoor(TidemarkClient client) implements Door {
   }
 
   @Override
-  public OptionalLong follow(TxId after, TxId through) {
+  public long follow(TxId after, TxId through) {
     long changes = 0;
     try (Feed feed = client.feed(after, List.of(TABLE))) {
       while (feed.position().compareTo(through) < 0) {
@@ -70,7 +69,7 @@ public record GrpcDoor(TidemarkClient client) implements Door {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted");
     }
-    return OptionalLong.of(changes);
+    return changes;
   }
 
   @Override

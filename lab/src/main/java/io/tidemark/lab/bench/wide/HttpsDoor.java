@@ -1,7 +1,8 @@
 package io.tidemark.lab.bench.wide;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -28,13 +29,33 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** JSON over HTTPS to one node, through the JDK's own client. */
-public final class HttpsDoor implements Door {
+public final class HttpsDoor implements Door.WithFeed {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final ObjectReader REPLIES =
+      Json.MAPPER
+          .readerFor(Body.class)
+          .without(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  /** The fields that are read from any reply, or from any part of one. */
+  private record Body(
+      Bytes value,
+      TxId version,
+      TxId asOf,
+      String status,
+      @Nullable String next,
+      List<Body> values,
+      List<Body> rows,
+      List<Body> transactions,
+      List<Body> changes,
+      TxId through) {}
 
   private final URI node;
   private final HttpClient http;
@@ -67,8 +88,7 @@ public final class HttpsDoor implements Door {
 
   @Override
   public TxId settle() {
-    JsonNode reply = post("/v1/get?view=linearizable", Map.of("keys", List.of()));
-    return TxId.parse(reply.path("as_of").asText());
+    return post("/v1/get?view=linearizable", Map.of("keys", List.of())).asOf();
   }
 
   @Override
@@ -78,13 +98,11 @@ public final class HttpsDoor implements Door {
             ? "?at=" + version
             : "?view=" + sight.name().toLowerCase(Locale.ROOT);
     if (keys.size() == 1) {
-      return List.of(value(json(request(path(keys.getFirst()) + query))));
+      return List.of(json(request(path(keys.getFirst()) + query)).value());
     }
     var names = keys.stream().map(key -> Map.of("table", TABLE, "key", key)).toList();
-    return post("/v1/get" + query, Map.of("keys", names))
-        .path("values")
-        .valueStream()
-        .map(HttpsDoor::value)
+    return post("/v1/get" + query, Map.of("keys", names)).values().stream()
+        .map(Body::value)
         .toList();
   }
 
@@ -97,49 +115,38 @@ public final class HttpsDoor implements Door {
                 escape(range.from().asUtf8()),
                 escape(Objects.requireNonNull(range.to()).asUtf8()));
     List<Bytes> values = new ArrayList<>();
-    JsonNode page = json(request(path + "&view=committed"));
+    Body page = json(request(path + "&view=committed"));
     while (true) {
-      page.path("rows").forEach(row -> values.add(value(row)));
-      if (!page.hasNonNull("next")) {
+      page.rows().forEach(row -> values.add(row.value()));
+      if (page.next() == null) {
         return values;
       }
-      page =
-          json(
-              request(
-                  path
-                      + "&at="
-                      + page.path("as_of").asText()
-                      + "&next="
-                      + escape(page.path("next").asText())));
+      page = json(request(path + "&at=" + page.asOf() + "&next=" + escape(page.next())));
     }
   }
 
   @Override
   public void update(Bytes key, UnaryOperator<Bytes> change) {
-    JsonNode row = json(request(path(key)));
+    Body row = json(request(path(key)));
     commit(
-        List.of(Map.of("table", TABLE, "key", key, "version", row.path("version").asText())),
-        Map.of(key, change.apply(value(row))));
+        List.of(Map.of("table", TABLE, "key", key, "version", row.version())),
+        Map.of(key, change.apply(row.value())));
   }
 
   @Override
-  public OptionalLong follow(TxId after, TxId through) {
+  public long follow(TxId after, TxId through) {
     long changes = 0;
     try (InputStream body = send(request("/v1/feed?tables=" + TABLE + "&after=" + after));
-        MappingIterator<JsonNode> pages = Json.MAPPER.readerFor(JsonNode.class).readValues(body)) {
+        MappingIterator<Body> pages = REPLIES.readValues(body)) {
       for (TxId position = after; position.compareTo(through) < 0; ) {
-        JsonNode page = pages.nextValue();
-        changes +=
-            page.path("transactions")
-                .valueStream()
-                .mapToLong(tx -> tx.path("changes").size())
-                .sum();
-        position = TxId.parse(page.path("through").asText());
+        Body page = pages.nextValue();
+        changes += page.transactions().stream().mapToLong(tx -> tx.changes().size()).sum();
+        position = page.through();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return OptionalLong.of(changes);
+    return changes;
   }
 
   private void commit(List<Object> reads, Map<Bytes, Bytes> rows) {
@@ -147,13 +154,13 @@ public final class HttpsDoor implements Door {
         rows.entrySet().stream()
             .map(row -> Map.of("table", TABLE, "key", row.getKey(), "put", row.getValue()))
             .toList();
-    JsonNode reply = post("/v1/commit", Map.of("reads", reads, "mutations", mutations));
-    if (!reply.path("status").asText().equals("Committed")) {
+    Body reply = post("/v1/commit", Map.of("reads", reads, "mutations", mutations));
+    if (!reply.status().equals("Committed")) {
       throw new IllegalStateException("a write over HTTPS was not Committed: " + reply);
     }
   }
 
-  private JsonNode post(String path, Object body) {
+  private Body post(String path, Object body) {
     return json(request(path).POST(BodyPublishers.ofByteArray(Json.write(body).array())));
   }
 
@@ -161,9 +168,9 @@ public final class HttpsDoor implements Door {
     return HttpRequest.newBuilder(node.resolve(path)).timeout(TIMEOUT);
   }
 
-  private JsonNode json(HttpRequest.Builder request) {
+  private Body json(HttpRequest.Builder request) {
     try (InputStream body = send(request)) {
-      return Json.MAPPER.readTree(body);
+      return REPLIES.readValue(body);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -184,10 +191,6 @@ public final class HttpsDoor implements Door {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted");
     }
-  }
-
-  private static Bytes value(JsonNode row) {
-    return Json.MAPPER.convertValue(row.path("value"), Bytes.class);
   }
 
   private static String path(Bytes key) {

@@ -8,6 +8,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.lab.bench.wide.Door.Sight;
 import io.tidemark.lab.load.check.Violations;
 import io.tidemark.lab.load.measure.Waits;
+import io.tidemark.lab.load.report.Figures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -42,28 +44,37 @@ public final class Sweep {
   private final Door door;
   private final int valueBytes;
   private final Pace pace;
+  private final LongSupplier cpuMicros;
   private final Violations violations;
   private final Consumer<ObjectNode> results;
   private final String prefix = UUID.randomUUID().toString().substring(0, 8) + "-";
   private final List<Bytes> values;
 
   public Sweep(
-      Door door, int valueBytes, Pace pace, Violations violations, Consumer<ObjectNode> results) {
+      Door door,
+      int valueBytes,
+      Pace pace,
+      LongSupplier cpuMicros,
+      Violations violations,
+      Consumer<ObjectNode> results) {
     this.door = door;
     this.valueBytes = valueBytes;
     this.pace = pace;
+    this.cpuMicros = cpuMicros;
     this.violations = violations;
     this.results = results;
     values =
         IntStream.range(0, Math.min(MOST_ROWS, BYTES_LOADED / valueBytes))
-            .mapToObj(this::value)
+            .mapToObj(row -> value(row, valueBytes))
             .toList();
   }
 
   public void run() {
     TxId empty = door.settle();
     TxId loaded = load();
-    follow(empty, loaded);
+    if (door instanceof Door.WithFeed feed) {
+      time("feed", values.size(), _ -> follow(feed, empty, loaded));
+    }
     write();
     for (Sight sight : Sight.values()) {
       time("get_" + sight.name().toLowerCase(Locale.ROOT), 1, _ -> get(1, sight, loaded));
@@ -77,7 +88,7 @@ public final class Sweep {
   private TxId load() {
     int batchRows = Math.clamp(BATCH_BYTES / valueBytes, 1, 1000);
     var next = new AtomicInteger();
-    long start = System.nanoTime();
+    Start start = start();
     together(
         LOADERS,
         _ -> {
@@ -94,16 +105,10 @@ public final class Sweep {
     return loaded;
   }
 
-  private void follow(TxId after, TxId through) {
-    long start = System.nanoTime();
-    door.follow(after, through)
-        .ifPresent(
-            changes -> {
-              expect(
-                  changes == values.size(),
-                  "a feed of %d changes gave %d".formatted(values.size(), changes));
-              results.accept(result("feed", changes, start));
-            });
+  private void follow(Door.WithFeed feed, TxId after, TxId through) {
+    long changes = feed.follow(after, through);
+    expect(
+        changes == values.size(), "a feed of %d changes gave %d".formatted(values.size(), changes));
   }
 
   /** Each caller has a row of its own, past the loaded ones, and counts in its first bytes. */
@@ -141,7 +146,7 @@ public final class Sweep {
 
   /** First every caller for the rate, which also warms the code; then one alone for the wait. */
   private void time(String operation, int rowsEach, IntConsumer call) {
-    long start = System.nanoTime();
+    Start start = start();
     Waits crowded = together(pace.callers(), caller -> repeat(call, caller, pace.each()));
     ObjectNode result = result(operation, crowded.count() * rowsEach, start);
     Waits alone = repeat(call, 0, pace.each().dividedBy(4));
@@ -179,13 +184,22 @@ public final class Sweep {
     return all;
   }
 
-  private ObjectNode result(String operation, long rows, long startNanos) {
+  private record Start(long cpuMicros, long nanos) {}
+
+  private Start start() {
+    return new Start(cpuMicros.getAsLong(), System.nanoTime());
+  }
+
+  private ObjectNode result(String operation, long rows, Start start) {
     return Json.MAPPER
         .createObjectNode()
         .put("interface", door.name())
         .put("value_bytes", valueBytes)
         .put("operation", operation)
-        .put("rows_per_s", Math.round(rows * 1e9 / (System.nanoTime() - startNanos)));
+        .put("rows_per_s", Math.round(rows * 1e9 / (System.nanoTime() - start.nanos())))
+        .put(
+            "cpu_us_per_row",
+            Figures.rounded((double) (cpuMicros.getAsLong() - start.cpuMicros()) / rows));
   }
 
   private void expect(boolean right, String otherwise) {
@@ -199,7 +213,7 @@ public final class Sweep {
     return Bytes.utf8(prefix + (1_000_000 + row));
   }
 
-  private Bytes value(int row) {
+  static Bytes value(int row, int valueBytes) {
     byte[] value = new byte[valueBytes];
     new SplittableRandom(row).nextBytes(value);
     return Bytes.wrap(value);
