@@ -35,6 +35,7 @@ final class Audit extends Scenario {
       ObjectNode before = round.brief(round.lastPhase() - 1);
       summary.set("before", before);
       summary.put("wait_p99_ratio", ratio(summary, before, "wait_p99_ms"));
+      summary.put("excess_p99_ratio", ratio(summary, before, "excess_p99_ms"));
       summary.put("rss_ratio", ratio(summary, before, "rss_mb"));
       summary.put("pins_at_end", pins(session.load()));
       auditors.finish(summary);

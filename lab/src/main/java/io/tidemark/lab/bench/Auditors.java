@@ -14,6 +14,9 @@ import io.tidemark.lab.load.Reckoning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -29,6 +32,7 @@ final class Auditors implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final LongAdder rows = new LongAdder();
   private final LongAdder scanNanos = new LongAdder();
+  private final Map<String, LongSummaryStatistics> speeds = new TreeMap<>();
   private final LongAdder scans = new LongAdder();
   private final LongAdder failures = new LongAdder();
   private volatile String lastFailure = "";
@@ -53,7 +57,7 @@ final class Auditors implements AutoCloseable {
         client -> {
           while (!stopping) {
             try (Snapshot snapshot = client.pin(version(client, node, back))) {
-              audit(snapshot, hold);
+              audit(node, snapshot, hold);
             }
           }
         });
@@ -100,11 +104,11 @@ final class Auditors implements AutoCloseable {
         .orElseGet(() -> client.version(View.COMMITTED));
   }
 
-  private void audit(Snapshot snapshot, Duration hold) {
+  private void audit(String node, Snapshot snapshot, Duration hold) {
     long deadline = System.nanoTime() + hold.toNanos();
-    Reckoning first = scan(snapshot);
+    Reckoning first = scan(node, snapshot);
     while (!stopping && System.nanoTime() - deadline < 0) {
-      Reckoning again = scan(snapshot);
+      Reckoning again = scan(node, snapshot);
       List<String> changes =
           new ArrayList<>(
               again.balances().accountErrors(first.balances(), load.shared().population()));
@@ -115,14 +119,20 @@ final class Auditors implements AutoCloseable {
     }
   }
 
-  private Reckoning scan(Snapshot snapshot) {
+  private Reckoning scan(String node, Snapshot snapshot) {
+    var scanned = new LongAdder();
     long start = System.nanoTime();
     try {
-      Reckoning found = Reckoning.of(snapshot, load.shared().traffic().banks, rows);
+      Reckoning found = Reckoning.of(snapshot, load.shared().traffic().banks, scanned);
       found.faults().forEach(load.violations()::add);
       scans.increment();
+      long speed = Math.round(scanned.sum() * 1e9 / (System.nanoTime() - start));
+      synchronized (speeds) {
+        speeds.computeIfAbsent(node, _ -> new LongSummaryStatistics()).accept(speed);
+      }
       return found;
     } finally {
+      rows.add(scanned.sum());
       scanNanos.add(System.nanoTime() - start);
     }
   }
@@ -137,6 +147,13 @@ final class Auditors implements AutoCloseable {
         .put("audits", scans.sum())
         .put("audit_keys_per_s", Math.round(rows.sum() * 1e9 / Math.max(1, scanNanos.sum())))
         .put("audit_failures", failures.sum());
+    ObjectNode byNode = summary.putObject("audit_keys_per_s_by_node");
+    speeds.forEach(
+        (node, speed) ->
+            byNode
+                .putObject(node)
+                .put("mean", Math.round(speed.getAverage()))
+                .put("least", speed.getMin()));
     if (failures.sum() > 0) {
       summary.put("audit_failure", lastFailure);
     }

@@ -7,7 +7,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.client.View;
-import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.Nodes;
 import io.tidemark.lab.load.Load;
 import io.tidemark.wire.Wire;
@@ -32,7 +31,7 @@ import java.util.stream.IntStream;
  * One member's client transactions, which all read and raise one counter on the leader and retry at
  * once when they lose. They use bare gRPC calls, because the shipped client would back off.
  */
-final class RetryStorm implements AutoCloseable {
+final class RetryStorm implements Storm {
   private static final Principal MEMBER = new Principal("contender", Role.MEMBER);
   private static final String TABLE = "bench.contended";
   private static final Duration DEADLINE = Duration.ofSeconds(30);
@@ -50,21 +49,9 @@ final class RetryStorm implements AutoCloseable {
 
   RetryStorm(Load load, int count) throws IOException {
     this.load = load;
-    ClusterFile asMember = withIdentity(load.cluster(), MEMBER);
-    nodes = new Nodes(() -> asMember);
+    nodes = new Nodes(load::cluster, load.clients().credential(MEMBER));
     contenders =
         IntStream.range(0, count).mapToObj(_ -> Thread.ofVirtual().start(this::contend)).toList();
-  }
-
-  private static ClusterFile withIdentity(ClusterFile file, Principal who) throws IOException {
-    return new ClusterFile(
-        file.format(),
-        file.cluster(),
-        file.ca(),
-        file.caKey(),
-        file.identity(who),
-        file.nodes(),
-        file.roundTripsMs());
   }
 
   private static boolean isRefusal(StatusRuntimeException e) {
@@ -117,13 +104,11 @@ final class RetryStorm implements AutoCloseable {
     }
   }
 
-  /** Stops the storm, checks that no update was lost, and adds its figures. */
-  void finish(ObjectNode figures) {
+  /** Stops the storm, and checks that no update was lost. */
+  @Override
+  public void finish(ObjectNode figures) {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     close();
-    if (contenders.isEmpty()) {
-      return;
-    }
     long counter =
         load.admin()
             .get(TABLE, key, View.LINEARIZABLE)

@@ -162,6 +162,10 @@ final class Exchanges {
       first = committed;
       long floorNanos = context.target().floorNanos(bank);
       phase.record(bank, hot, at - due, floorNanos);
+      if (order instanceof Order.Netting netting
+          && netting.legs().size() >= phase.bankExcess().size()) {
+        phase.wideWaits().record(at - due);
+      }
       tally.timeline().record(at, at - due, floorNanos);
       tally.count(Count.COMMITTED, 1);
       context.recentWaitMicros().recordValue((at - due) / 1000);

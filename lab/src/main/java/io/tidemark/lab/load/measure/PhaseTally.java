@@ -12,6 +12,8 @@ import java.util.stream.Stream;
  * @param excess each wait less its floor
  * @param hotExcess the same for writes on a hot account
  * @param bystanderWaits the waits of all the other writes
+ * @param bystanderExcess their excess
+ * @param wideWaits the waits of the nettings over all banks
  * @param bankExcess the excess of each bank
  * @param lateness from each write's scheduled time until the driver gave it to the client
  * @param reads from each read's scheduled time until its answer
@@ -21,6 +23,8 @@ public record PhaseTally(
     Waits excess,
     Waits hotExcess,
     Waits bystanderWaits,
+    Waits bystanderExcess,
+    Waits wideWaits,
     List<Waits> bankExcess,
     Waits lateness,
     Waits reads) {
@@ -31,6 +35,8 @@ public record PhaseTally(
         Waits.fine(),
         Waits.coarse(),
         Waits.fine(),
+        Waits.fine(),
+        Waits.coarse(),
         Stream.generate(Waits::coarse).limit(banks).toList(),
         Waits.coarse(),
         Waits.coarse());
@@ -46,6 +52,7 @@ public record PhaseTally(
       hotExcess.record(excessNanos);
     } else {
       bystanderWaits.record(waitNanos);
+      bystanderExcess.record(excessNanos);
     }
   }
 
@@ -54,6 +61,8 @@ public record PhaseTally(
     excess.add(other.excess);
     hotExcess.add(other.hotExcess);
     bystanderWaits.add(other.bystanderWaits);
+    bystanderExcess.add(other.bystanderExcess);
+    wideWaits.add(other.wideWaits);
     lateness.add(other.lateness);
     reads.add(other.reads);
     for (int bank = 0; bank < bankExcess.size(); bank++) {
