@@ -23,12 +23,12 @@ final class Attempt implements Write {
   private @Nullable TxStatus status;
   private @Nullable TidemarkException refusal;
 
-  Attempt(Cluster cluster, Node node, Bank.Move move) {
+  Attempt(Cluster cluster, Node node, Bank.Move move, Request request) {
     this.cluster = cluster;
     this.node = node;
     this.move = move;
     history = cluster.history();
-    request = move.request();
+    this.request = request;
     watermarkAtStart = history.watermark();
   }
 

@@ -31,7 +31,7 @@ final class Bank implements Application {
 
   private static final long OPENING_BALANCE = 100;
   private static final Decline TOO_LITTLE = new Decline("insufficient-funds");
-  private static final Principal CALLER = new Principal("bank", Role.MEMBER);
+  static final Principal CALLER = new Principal("bank", Role.MEMBER);
   private static final Bytes ODD = Bytes.utf8("odd");
   private static final Bytes MOVES = Bytes.utf8("moves");
   private static final Index ODD_BALANCES =

@@ -1,7 +1,10 @@
 package io.tidemark.sim;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.server.replica.View;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -48,7 +51,34 @@ final class Clients {
   }
 
   List<Attempt> write(Node node, List<Bank.Move> moves) {
-    List<Attempt> batch = moves.stream().map(move -> new Attempt(cluster, node, move)).toList();
+    return submit(
+        node,
+        moves.stream().map(move -> new Attempt(cluster, node, move, move.request())).toList());
+  }
+
+  /** Runs a move on one node, and a while later gives the run to whichever node then leads. */
+  private void ship(Node follower, Bank.Move move) {
+    follower.now(
+        () -> {
+          byte[] run = follower.reception().ship(List.of(move.request())).getFirst();
+          if (run != null) {
+            var shipped = new Operation.Shipped(Bytes.wrap(run));
+            long delayNanos =
+                world.random().nextLong(world.chance(0.8) ? 5_000_000 : 1_900_000_000);
+            world.after(delayNanos, () -> deliver(move, Request.of(Bank.CALLER, shipped)));
+          }
+        });
+  }
+
+  private void deliver(Bank.Move move, Request shipped) {
+    if (running && !cluster.leaders().isEmpty()) {
+      Node leader = world.pick(cluster.leaders());
+      world.tally().count("shipped run");
+      var _ = submit(leader, List.of(new Attempt(cluster, leader, move, shipped)));
+    }
+  }
+
+  private List<Attempt> submit(Node node, List<Attempt> batch) {
     attempts.addAll(batch);
     node.now(
         () -> {
@@ -72,9 +102,10 @@ final class Clients {
     List<Node> leaders = cluster.leaders();
     Node leader = world.pick(leaders.isEmpty() ? nodes : leaders);
     Node any = world.chance(0.3) ? leader : world.pick(nodes);
-    switch (world.random().nextInt(4)) {
+    switch (world.random().nextInt(5)) {
       case 0 -> Question.read(cluster, any, world.pick(VIEWS), world.chance(0.5) ? someId() : null);
       case 1 -> Question.status(cluster, any, world.chance(0.9) ? someId() : madeUpId());
+      case 2 -> ship(world.pick(nodes), someMove());
       default -> write(leader, Stream.generate(this::someMove).limit(batchSize()).toList());
     }
   }

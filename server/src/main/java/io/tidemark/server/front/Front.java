@@ -7,12 +7,14 @@ import io.netty.channel.EventLoopGroup;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.admission.Admission;
+import io.tidemark.server.front.admission.Job;
 import io.tidemark.server.front.forward.ForwardLane;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.grpc.Busyness;
 import io.tidemark.server.front.grpc.GrpcApi;
 import io.tidemark.server.front.grpc.Sessions;
 import io.tidemark.server.front.http.HttpApi;
+import io.tidemark.server.front.operation.Execution;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.operation.Revocations;
@@ -28,6 +30,7 @@ import io.tidemark.server.peer.Peers;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Standing;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -61,6 +64,7 @@ public final class Front implements AutoCloseable {
   private final Busyness busyness = new Busyness();
   private final Admission admission;
   private final Forwarder forwarder;
+  private final Execution execution;
   private final NodeStatuses statuses;
   private final Operations operations;
   private final Sessions sessions;
@@ -76,10 +80,11 @@ public final class Front implements AutoCloseable {
     var tally = new Tally(parts.registry());
     replica = parts.sources().replica();
     announced = replica.standing();
-    admission = new Admission(replica::submit);
+    forwarder = new Forwarder(this::sendToPeer);
+    execution = new Execution(replica, forwarder);
+    admission = new Admission(this::execute, this::roomAtLeader);
     admission.bindTo(parts.registry());
     loops = Loops.start(() -> admission.isBusy() || busyness.isBusy());
-    forwarder = new Forwarder(this::sendToPeer);
     statuses =
         new NodeStatuses(
             parts.config(),
@@ -94,11 +99,7 @@ public final class Front implements AutoCloseable {
     sessions = new Sessions(parts.config(), replica, operations, busyness);
     var arrivals =
         new ForwardLane(
-            forwarder,
-            () -> new Mailbox(loops.next()),
-            admission,
-            operations::check,
-            operations::handle);
+            forwarder, () -> new Mailbox(loops.next()), admission, operations::check, operations);
     forwardLane = parts.peers().openExchange(Lane.FORWARD, arrivals);
 
     var gate = new Gate(parts.tls(), admission, operations::check);
@@ -142,6 +143,17 @@ public final class Front implements AutoCloseable {
     chores.close();
     admission.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void execute(List<Job> jobs) {
+    execution.run(jobs);
+    if (admission.queuedWrites() == 0) {
+      forwarder.flush();
+    }
+  }
+
+  private int roomAtLeader() {
+    return forwarder.room(replica.standing());
   }
 
   private boolean sendToPeer(String node, byte[] message) {

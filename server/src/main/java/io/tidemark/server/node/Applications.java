@@ -1,22 +1,30 @@
 package io.tidemark.server.node;
 
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 
 /**
  * The applications on the class path and in the configured jars.
  *
  * @param fromJars the tables that the jars declare, in which nodes may differ
+ * @param code a fingerprint of the store and the applications, equal on nodes that run the same
  */
-record Applications(Catalog catalog, List<Table> fromJars) {
+record Applications(Catalog catalog, List<Table> fromJars, long code) {
   static Applications load(List<Path> jars) throws IOException {
     URL[] urls = new URL[jars.size()];
     for (int i = 0; i < urls.length; i++) {
@@ -33,7 +41,33 @@ record Applications(Catalog catalog, List<Table> fromJars) {
         found.stream()
             .filter(application -> !builtIn.contains(application.name()))
             .flatMap(application -> application.tables().stream())
-            .toList());
+            .toList(),
+        fingerprint(jars, found));
+  }
+
+  /**
+   * Of the entries' checksums, which two builds of one source share although their dates differ.
+   */
+  private static long fingerprint(List<Path> jars, List<Application> applications)
+      throws IOException {
+    List<Path> code = new ArrayList<>(jars);
+    code.add(homeOf(Catalog.class));
+    applications.forEach(application -> code.add(homeOf(application.getClass())));
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    for (Path jar : Iterables.filter(code, Files::isRegularFile)) {
+      try (var entries = new ZipFile(jar.toFile())) {
+        entries.stream()
+            .filter(entry -> !entry.getName().startsWith("META-INF/"))
+            .mapToLong(ZipEntry::getCrc)
+            .sorted()
+            .forEach(hasher::putLong);
+      }
+    }
+    return hasher.hash().asLong();
+  }
+
+  private static Path homeOf(Class<?> type) {
+    return Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 
   private static List<Application> find(ClassLoader loader) {

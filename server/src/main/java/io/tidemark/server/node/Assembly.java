@@ -58,7 +58,7 @@ final class Assembly implements AutoCloseable {
       var store = new Store(storage.engine(), WindowLimits.defaults());
       var revocations = new Revocations(store, catalog);
       peers = own(new Peers(config, tls, id -> revocations.isRevoked(id.principal(), id.serial())));
-      replica = startReplica(catalog, storage, store, onFailure);
+      replica = startReplica(applications, storage, store, onFailure);
       own(new Declarations(config.name(), applications, store, replica, onFailure)).start();
       var history = new History(storage.engine());
       var reader = storage.log().reader();
@@ -118,7 +118,7 @@ final class Assembly implements AutoCloseable {
   }
 
   private ReplicaService startReplica(
-      Catalog catalog, Storage storage, Store store, Consumer<Throwable> onFailure) {
+      Applications applications, Storage storage, Store store, Consumer<Throwable> onFailure) {
     var core = new CoreThread(onFailure);
     var transfers = own(new Transfers(config, peers, storage.engine(), storage.log().reader()));
     var disks = own(new DiskThreads(storage, store, core, transfers::logNeededAfter, onFailure));
@@ -144,8 +144,8 @@ final class Assembly implements AutoCloseable {
             new SecureRandom());
     var options =
         TransactionOptions.DEFAULT.withRequestRetention(config.budget().requestRetention());
-    var reception =
-        new Reception(replica, store, new Preparer(catalog, options), core, BootClock::nowNanos);
+    var preparer = new Preparer(applications.catalog(), options, applications.code());
+    var reception = new Reception(replica, store, preparer, core, BootClock::nowNanos);
     disks.start();
     own(core).start(replica);
     return reception;

@@ -32,11 +32,20 @@ final class Intake {
 
   /** Adds the batch, and then waits if there is no room for another. Any thread but the core's. */
   void put(List<Prepared<Write>> batch) {
-    int waiting = size.addAndGet(batch.size());
-    batches.add(batch);
-    if (waiting > CAPACITY) {
+    add(batch);
+    if (size.get() > CAPACITY) {
       gate.get().join();
     }
+  }
+
+  /** Adds the batch without waiting, for a thread that has asked {@link #hasRoom}. */
+  void add(List<Prepared<Write>> batch) {
+    size.addAndGet(batch.size());
+    batches.add(batch);
+  }
+
+  boolean hasRoom() {
+    return size.get() < CAPACITY / 4;
   }
 
   /** Lets {@link #poll} see what has arrived by now. The core thread. */

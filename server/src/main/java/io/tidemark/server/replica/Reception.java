@@ -13,10 +13,13 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.txn.Prepared;
 import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.Request;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,32 @@ public final class Reception implements ReplicaService {
 
   @Override
   public void submit(List<? extends Write> writes) {
+    prepare(writes, replica.writes().intake()::put);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return replica.writes().intake().hasRoom();
+  }
+
+  @Override
+  public void submitShipped(List<? extends Write> writes) {
+    prepare(writes, replica.writes().intake()::add);
+  }
+
+  @Override
+  public List<byte @Nullable []> ship(List<Request> calls) {
+    List<byte @Nullable []> runs = new ArrayList<>(calls.size());
+    try (Snapshot snapshot = store.snapshot()) {
+      boolean ofThisTerm = snapshot.version().term() == standing().term();
+      calls.forEach(call -> runs.add(ofThisTerm ? preparer.ship(snapshot, call) : null));
+      return runs;
+    } catch (TidemarkException noSnapshot) {
+      return Collections.nCopies(calls.size(), null);
+    }
+  }
+
+  private void prepare(List<? extends Write> writes, Consumer<List<Prepared<Write>>> intake) {
     Standing standing = standing();
     if (!standing.leading()) {
       refuse(writes, WritePath.NOT_LEADING);
@@ -78,7 +107,7 @@ public final class Reception implements ReplicaService {
       refuse(writes, noSnapshot);
       return;
     }
-    replica.writes().intake().put(batch);
+    intake.accept(batch);
     core.wakeIfIdle();
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.replica;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.txn.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,6 +33,18 @@ public interface ReplicaService {
    * sequencer's bounded queue is full, so that the backlog forms in the caller's fair queue.
    */
   void submit(List<? extends Write> writes);
+
+  /** Whether the sequencer's queue is short, so that nobody has a turn to wait for. */
+  boolean hasRoom();
+
+  /** As {@link #submit}, for a few shipped runs after {@link #hasRoom}. It never blocks. */
+  void submitShipped(List<? extends Write> writes);
+
+  /**
+   * Runs calls for the leader, on the calling thread. For each it returns the bytes to ship, or
+   * null if the leader must run it.
+   */
+  List<byte @Nullable []> ship(List<Request> calls);
 
   /**
    * The ID's status, asked of the leader if it is not final here. Fails with {@code NOT_FOUND} if

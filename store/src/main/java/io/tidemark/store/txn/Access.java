@@ -11,7 +11,10 @@ import io.tidemark.store.window.StoredKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +79,19 @@ final class Access {
 
   boolean hasAdd() {
     return bound != null;
+  }
+
+  /** The sum of the adds. */
+  long delta() {
+    return delta;
+  }
+
+  /** The bounds of the adds, in the order in which they are checked. */
+  List<Bound> bounds() {
+    Bound first = Objects.requireNonNull(bound);
+    return otherBounds == null
+        ? List.of(first)
+        : Stream.concat(Stream.of(first), otherBounds.stream()).toList();
   }
 
   /** Whether what the run read is still so, given that the key now holds {@link #prior}. */

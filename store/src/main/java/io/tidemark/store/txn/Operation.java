@@ -15,6 +15,12 @@ public sealed interface Operation {
   record Call(String procedure, Bytes arguments) implements Operation {}
 
   /**
+   * A call that another replica has run, from {@link Preparer#ship}. It is refused with {@code
+   * CONFLICT} if it cannot be validated here; send the call itself then. Only nodes may send it.
+   */
+  record Shipped(Bytes run) implements Operation {}
+
+  /**
    * A client transaction: it takes effect if what the client read is still so, and is a conflict
    * otherwise. A plain put or delete is one with no reads.
    *

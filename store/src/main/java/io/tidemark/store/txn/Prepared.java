@@ -54,6 +54,19 @@ public final class Prepared<T> {
     this.runNanos = runNanos;
   }
 
+  /** Another replica's run, on a version that this lineage holds. */
+  Prepared(Attempt<T> attempt, Lineage lineage, Shipment shipment) {
+    this.attempt = attempt;
+    this.ending = shipment.ending();
+    this.lineage = lineage;
+    this.seqno = shipment.version().seqno();
+    this.accesses = shipment.accesses();
+    this.ranges = List.of();
+    this.rangeUnion = Spans.NONE;
+    this.rangesSeqno = seqno;
+    this.runNanos = shipment.runNanos();
+  }
+
   public T token() {
     return attempt.token;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -35,7 +36,16 @@ public final class Preparer {
    */
   private static final long CLOCK_SKEW_MILLIS = Duration.ofMinutes(10).toMillis();
 
+  /** A shipped run whose {@code now()} is further than this from the leader's is run again. */
+  private static final long SHIPPED_SKEW_MILLIS = 2000;
+
+  static final Outcome RUN_IT_HERE =
+      new Outcome.Refused(
+          new TidemarkException(
+              ErrorCode.CONFLICT, "the leader cannot validate this run; send it the request"));
+
   private final Catalog catalog;
+  private final long code;
   private final TransactionOptions options;
   private final ClientTransactions clientTransactions;
   private final RateLimiter failureLogs = RateLimiter.create(1);
@@ -45,6 +55,12 @@ public final class Preparer {
   }
 
   public Preparer(Catalog catalog, TransactionOptions options) {
+    this(catalog, options, 0);
+  }
+
+  /** Replicas accept each other's shipped runs only if their {@code code} is the same. */
+  public Preparer(Catalog catalog, TransactionOptions options, long code) {
+    this.code = code;
     this.catalog = catalog;
     this.options = options;
     this.clientTransactions = new ClientTransactions(catalog);
@@ -58,7 +74,47 @@ public final class Preparer {
    */
   public <T> Prepared<T> prepare(Snapshot snapshot, Request request, T token) {
     Attempt<T> attempt = new Attempt<>(this, request, token, options.wallClock().millis());
-    return run(attempt, snapshot, Map.of());
+    return request.operation() instanceof Operation.Shipped(Bytes run)
+        ? adopt(attempt, snapshot, Shipment.decode(run.array(), code, request.caller()))
+        : run(attempt, snapshot, Map.of());
+  }
+
+  /**
+   * Runs a call on a replica that does not lead, to spare the leader that work. The run has no
+   * effect until the leader has validated it like one of its own.
+   *
+   * @return the bytes of an {@link Operation.Shipped}, or null if the leader must run the request.
+   *     Only it may refuse one or answer a duplicate, and it checks ranges while it runs
+   */
+  public byte @Nullable [] ship(Snapshot snapshot, Request request) {
+    Prepared<?> prepared = prepare(snapshot, request, request);
+    if (!(prepared.ending instanceof Ending.Ran ran) || !prepared.ranges.isEmpty()) {
+      return null;
+    }
+    return new Shipment(
+            snapshot.version(),
+            prepared.attempt.arrivalMillis,
+            prepared.runNanos,
+            ran,
+            Iterables.any(prepared.accesses, Access::isRead) ? request : null,
+            prepared.accesses)
+        .encode(code);
+  }
+
+  private <T> Prepared<T> adopt(Attempt<T> attempt, Snapshot head, @Nullable Shipment shipment) {
+    // One term has one log, so an earlier version of the head's term is in the head's history.
+    if (shipment == null
+        || shipment.version().term() != head.version().term()
+        || shipment.version().seqno() > head.version().seqno()
+        || Math.abs(shipment.wallMillis() - attempt.arrivalMillis) > SHIPPED_SKEW_MILLIS) {
+      return new Prepared<>(
+          attempt, head, new Ending.Answered(RUN_IT_HERE), List.of(), List.of(), 0);
+    }
+    Request call = shipment.call();
+    return new Prepared<>(
+        call == null ? attempt : new Attempt<>(this, call, attempt.token, attempt.arrivalMillis),
+        head.lineage(),
+        shipment);
   }
 
   <T> Prepared<T> run(Attempt<T> attempt, Snapshot snapshot, Map<StoredKey, Access> predicted) {
@@ -114,6 +170,7 @@ public final class Preparer {
         case Operation.Commit commit -> clientTransactions.run(commit, draft, snapshot);
         case Operation.ServerWrite write -> clientTransactions.mutate(write.mutations(), draft);
         case Operation.Inline inline -> inline.body().accept(draft);
+        case Operation.Shipped _ -> throw new IllegalStateException("a shipped run is run again");
       }
     } catch (RuntimeException e) {
       draft.requireIntact();

@@ -45,6 +45,15 @@ final class RequestRecord {
         31 * fingerprint(request.operation()) + request.caller().role().name().hashCode();
   }
 
+  RequestRecord(long fingerprint, StoredKey key) {
+    this.fingerprint = fingerprint;
+    this.key = key;
+  }
+
+  long fingerprint() {
+    return fingerprint;
+  }
+
   StoredKey key() {
     return key;
   }
@@ -86,7 +95,7 @@ final class RequestRecord {
       case Operation.Call(String procedure, Bytes arguments) ->
           31 * FINGERPRINT.hashBytes(arguments.array()).asLong() + procedure.hashCode();
       case Operation.Commit commit -> fingerprint(commit.mutations());
-      case Operation.Inline _ -> 0;
+      case Operation.Inline _, Operation.Shipped _ -> 0;
       case Operation.ServerWrite write -> fingerprint(write.mutations());
     };
   }

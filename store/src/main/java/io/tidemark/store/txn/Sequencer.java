@@ -218,6 +218,8 @@ public final class Sequencer<T> {
     lostRaces++;
     if (stale != null && prepared.isClientTransaction()) {
       hold(prepared, new Outcome.Refused(ClientTransactions.conflict(stale.bytes())));
+    } else if (prepared.attempt.request.operation() instanceof Operation.Shipped) {
+      hold(prepared, Preparer.RUN_IT_HERE);
     } else if (prepared.attempt.defeats > 0 && prepared.runNanos > Reservations.LAPSE_NANOS) {
       hold(prepared, tooSlow());
     } else {

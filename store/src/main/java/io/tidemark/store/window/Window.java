@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Window {
   /** Drained generations that are kept, so that a run that took a while can still be validated. */
-  private static final int SPARED_GENERATIONS = 2;
+  private static final int SPARED_GENERATIONS = 4;
 
   private final int generationWrites;
   private final BatchReader reader = new BatchReader();

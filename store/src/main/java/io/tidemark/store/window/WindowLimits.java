@@ -6,7 +6,7 @@ import io.tidemark.api.Check;
  * How far the window may run ahead of the engine before new writes are refused.
  *
  * @param versions transactions that are applied and not yet in the engine
- * @param bytes the heap that they take; two drained generations are kept on top of this
+ * @param bytes the heap that they take; four drained generations are kept on top of this
  * @param generationWrites the writes in one generation, the unit in which memory is released
  */
 public record WindowLimits(long versions, long bytes, int generationWrites) {

@@ -67,6 +67,16 @@ final class Leader implements Sequencer.Output<Leader.Reply> {
     }
   }
 
+  /** Runs the request as a follower at this version would, and returns what it would send. */
+  Request ship(Request request) {
+    try (Snapshot snapshot = store.snapshot()) {
+      byte[] run = preparer.ship(snapshot, request);
+      return run == null
+          ? request
+          : Request.of(request.caller(), new Operation.Shipped(Bytes.wrap(run)));
+    }
+  }
+
   Prepared<Reply> prepare(Operation operation) {
     return prepare(Request.of(ADMIN, operation));
   }

@@ -4,12 +4,12 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.tidemark.api.Principal;
-import io.tidemark.server.replica.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** A node's pools and budgets, their sizes, and each identity's account with them. */
 public final class Admission implements MeterBinder, AutoCloseable {
@@ -37,8 +37,17 @@ public final class Admission implements MeterBinder, AutoCloseable {
   /** Bounded by the identities that the cluster's authority has issued. */
   private final Map<Principal, Account> accounts = new ConcurrentHashMap<>();
 
-  /** Starts the pools. {@code submit} runs a batch of one identity's writes. */
-  public Admission(Consumer<List<? extends Write>> submit) {
+  private final IntSupplier roomAtLeader;
+
+  /**
+   * Starts the pools.
+   *
+   * @param execute runs a batch of one identity's writes
+   * @param roomAtLeader how many more writes this node may forward now; the rest wait in their
+   *     lanes
+   */
+  public Admission(Consumer<List<Job>> execute, IntSupplier roomAtLeader) {
+    this.roomAtLeader = roomAtLeader;
     // More threads than cores, because they also wait for the disk. Most sleep unless they do.
     executors =
         new FairPool<>(
@@ -50,7 +59,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
             jobs -> {
               long nowNanos = System.nanoTime();
               jobs.forEach(job -> job.begin(nowNanos));
-              submit.accept(jobs);
+              execute.accept(jobs);
             });
     readers =
         new FairPool<>(
@@ -78,7 +87,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private Account newAccount() {
     Throttle.Share underWay = throttle.newShare();
     return new Account(
-        executors.newLane(underWay::room),
+        executors.newLane(() -> Math.min(underWay.room(), roomAtLeader.getAsInt())),
         underWay,
         new Credit(),
         readers.newLane(),

@@ -159,6 +159,13 @@ public final class FairPool<T> implements AutoCloseable {
       }
     }
 
+    /** Whether an item offered now would be this lane's next, with room to run. */
+    public boolean isClear() {
+      synchronized (lock) {
+        return items.isEmpty() && room.getAsInt() > 0;
+      }
+    }
+
     /** Senders resume one at a turn, so that they do not all refill the lane at once. */
     private void afterTurn(long nowNanos) {
       Waiting<T> oldest = items.peekFirst();

@@ -12,8 +12,6 @@ import io.tidemark.server.peer.Exchange;
 import io.tidemark.wire.v1.Forwarded;
 import io.tidemark.wire.v1.ForwardedRequest;
 import io.tidemark.wire.v1.Reply;
-import io.tidemark.wire.v1.Request;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -27,7 +25,7 @@ final class Desk {
   private final Mailbox mailbox;
   private final Admission admission;
   private final Consumer<Caller> check;
-  private final BiConsumer<Origin, Request> handler;
+  private final ForwardLane.Handler handler;
   private final Forwarded.Builder replies = Forwarded.newBuilder();
   private int replyBytes;
 
@@ -36,7 +34,7 @@ final class Desk {
       Mailbox mailbox,
       Admission admission,
       Consumer<Caller> check,
-      BiConsumer<Origin, Request> handler) {
+      ForwardLane.Handler handler) {
     this.follower = follower;
     this.mailbox = mailbox;
     this.admission = admission;
@@ -59,11 +57,14 @@ final class Desk {
     try {
       origin = new Remote(caller(run));
     } catch (TidemarkException e) {
-      run.getRequestsList().forEach(request -> send(Failures.reply(request.getTag(), e)));
+      Outgoing.tags(run).forEach(tag -> send(Failures.reply(tag, e)));
       return;
     }
     for (int i = 0; i < run.getRequestsCount(); i++) {
-      handler.accept(origin, run.getRequests(i));
+      handler.handle(origin, run.getRequests(i));
+    }
+    for (int i = 0; i < run.getCallsCount(); i++) {
+      handler.handle(origin, run.getCalls(i));
     }
   }
 

@@ -8,9 +8,9 @@ import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.peer.Exchange;
 import io.tidemark.wire.v1.Forwarded;
 import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.ShippedCall;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,6 +22,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class ForwardLane implements Exchange.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(ForwardLane.class);
+
+  /** Gives the origin exactly one reply, now or later. It is called on the origin's loop. */
+  public interface Handler {
+    void handle(Origin origin, Request request);
+
+    void handle(Origin origin, ShippedCall call);
+  }
 
   private final Forwarder forwarder;
   private final Function<Exchange.Sender, Desk> newDesk;
@@ -38,7 +45,7 @@ public final class ForwardLane implements Exchange.Handler {
       Supplier<Mailbox> loops,
       Admission admission,
       Consumer<Caller> check,
-      BiConsumer<Origin, Request> handler) {
+      Handler handler) {
     this.forwarder = forwarder;
     this.newDesk = follower -> new Desk(follower, loops.get(), admission, check, handler);
   }

@@ -5,6 +5,8 @@ import io.tidemark.server.front.request.Caller;
 import io.tidemark.wire.v1.Forwarded;
 import io.tidemark.wire.v1.ForwardedRequest;
 import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.ShippedCall;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one message to the leader. A caller is named once for each run of its own. */
@@ -33,11 +35,31 @@ final class Outgoing {
     return leader.equals(node) && bytes < FULL_BYTES && !isOverdue(nowNanos);
   }
 
-  boolean isOverdue(long nowNanos) {
+  private boolean isOverdue(long nowNanos) {
     return nowNanos - openedNanos > LONGEST_WAIT_NANOS;
   }
 
   void add(Caller caller, Request request) {
+    runOf(caller).addRequests(request);
+    bytes += request.getSerializedSize();
+  }
+
+  void add(Caller caller, ShippedCall call) {
+    runOf(caller).addCalls(call);
+    bytes += call.getSerializedSize();
+  }
+
+  Stream<Long> tags() {
+    return message.getRequestsList().stream().flatMap(Outgoing::tags);
+  }
+
+  static Stream<Long> tags(ForwardedRequest run) {
+    return Stream.concat(
+        run.getRequestsList().stream().map(Request::getTag),
+        run.getCallsList().stream().map(ShippedCall::getTag));
+  }
+
+  private ForwardedRequest.Builder runOf(Caller caller) {
     if (run == null
         || !caller.serial().equals(run.getSerial())
         || !caller.principal().equals(runPrincipal)) {
@@ -49,8 +71,7 @@ final class Outgoing {
               .setRole(caller.principal().role().name())
               .setSerial(caller.serial());
     }
-    run.addRequests(request);
-    bytes += request.getSerializedSize();
+    return run;
   }
 
   Forwarded build() {

@@ -12,6 +12,7 @@ import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Standing;
+import io.tidemark.server.replica.Write;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
@@ -140,7 +141,7 @@ final class Administration {
       ReplicaService replica,
       io.tidemark.store.txn.Request request,
       CompletableFuture<TxId> committed)
-      implements Job {
+      implements Job, Write {
     @Override
     public void pending(Outcome.Applied outcome) {
       var _ =

@@ -6,6 +6,7 @@ import io.tidemark.server.front.admission.Job;
 import io.tidemark.server.front.admission.Throttle;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.Finals;
+import io.tidemark.server.replica.Write;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
@@ -13,7 +14,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.WriteReply;
 
 /** A write on the leader. The core thread only posts what it says; the loop builds the reply. */
-final class LocalWrite implements Job {
+final class LocalWrite implements Job, Write {
   private final Request request;
   private final Origin origin;
   private final Ticket ticket;

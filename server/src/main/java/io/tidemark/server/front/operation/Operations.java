@@ -8,6 +8,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.forward.ForwardLane;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Failures;
@@ -20,12 +21,13 @@ import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.ShippedCall;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Every request, from whichever interface or node it came. */
-public final class Operations {
+public final class Operations implements ForwardLane.Handler {
   private final String cluster;
   private final Sources sources;
   private final Revocations revocations;
@@ -78,6 +80,7 @@ public final class Operations {
    * Gives the origin exactly one reply, now or later. Call it on the origin's loop, after {@link
    * #check}.
    */
+  @Override
   public void handle(Origin origin, Request request) {
     tally.countRequest(request.getOperationCase());
     try {
@@ -90,6 +93,17 @@ public final class Operations {
       }
     } catch (RuntimeException e) {
       tally.fail(origin, request.getTag(), Failures.explain(e));
+    }
+  }
+
+  /** As {@link #handle(Origin, Request)}, for a call that a follower has run. */
+  @Override
+  public void handle(Origin origin, ShippedCall call) {
+    tally.countRequest(Request.OperationCase.WRITE);
+    try {
+      writes.admit(origin, call);
+    } catch (RuntimeException e) {
+      tally.fail(origin, call.getTag(), Failures.explain(e));
     }
   }
 
