@@ -1,17 +1,16 @@
 package io.tidemark.store.engine.rocks;
 
 import io.tidemark.store.data.Versioned;
-import java.util.Arrays;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** All that one drain does to one key: its states in order, from the one replaced to the last. */
 final class Change {
-  static final Comparator<Change> BY_KEY = (a, b) -> Arrays.compareUnsigned(a.key, b.key);
-
   final byte[] key;
   Write first;
   Write last;
+
+  /** The key's hash, once the hot cache has needed it. */
+  long hash;
 
   /** Whether the state before {@link #first} has yet to be looked up. */
   boolean priorUnknown;

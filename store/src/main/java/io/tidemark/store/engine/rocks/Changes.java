@@ -8,26 +8,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
- * Coalesces batches by key and sorts the keys, which halves what RocksDB spends on them. It reuses
- * its buffers, so each result is valid until the next is asked for.
+ * Coalesces batches by key and sorts the keys. It hands them on in small groups, so that all who
+ * need a change meet it while it is in the processor's cache.
  */
 final class Changes {
   private final BatchReader reader = new BatchReader();
   private final KeySort sort = new KeySort();
   private final Map<Bytes, TableWrites> tables = new TreeMap<>();
   private final List<TableWrites> tablesOfBatch = new ArrayList<>();
-  private final List<Change> sorted = new ArrayList<>();
 
-  /** One change for each key that the batches write, in key order. */
-  List<Change> of(List<Batch> batches) {
+  /** Gives one change for each key written, in key order, and one table's keys in each group. */
+  void forEachGroup(List<Batch> batches, Consumer<List<Change>> action) {
     tables.values().forEach(TableWrites::clear);
     batches.forEach(this::add);
     tables.values().removeIf(TableWrites::isEmpty);
-    sorted.clear();
-    tables.values().forEach(table -> table.coalesce(sort, sorted));
-    return sorted;
+    tables.values().forEach(table -> table.coalesce(sort, action));
   }
 
   private void add(Batch batch) {

@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks;
 
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.store.engine.Refusals;
@@ -14,18 +15,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -50,39 +54,45 @@ final class Database implements AutoCloseable {
   private final Tuning tuning;
   private final RocksDB rocks;
   private final Map<Column, ColumnFamilyHandle> columns = new EnumMap<>(Column.class);
-  private final Map<Column, Integer> ids = new EnumMap<>(Column.class);
+  private final Map<Column, Options> fileOptions = new EnumMap<>(Column.class);
+  private final EnvOptions fileAccess;
+
+  /** Kept, so that its memory is reused. */
+  private final WriteBatch batch = new WriteBatch();
+
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final Set<Reading> readings = ConcurrentHashMap.newKeySet();
   private final StampedLock gate = new StampedLock();
   private final Reading live;
-  private final Reading durable;
   private volatile @Nullable EngineException damage;
   private boolean closed;
 
   Database(Path folder, long memoryBytes) {
     this.folder = folder;
     this.tuning = new Tuning(memoryBytes);
-    List<ColumnFamilyDescriptor> wanted =
-        Stream.of(Column.values())
-            .map(column -> new ColumnFamilyDescriptor(column.storedName(), tuning.column(column)))
-            .toList();
+    boolean directIo = Platform.allowsDirectIo(folder);
+    DBOptions options = tuning.database(directIo);
+    fileAccess = tuning.fileAccess(directIo);
+    List<ColumnFamilyDescriptor> wanted = new ArrayList<>();
+    for (Column column : Column.stored()) {
+      ColumnFamilyOptions own = tuning.column(column);
+      wanted.add(new ColumnFamilyDescriptor(column.storedName(), own));
+      fileOptions.put(column, tuning.file(options, own));
+    }
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
-      rocks =
-          RocksDB.open(
-              tuning.database(Platform.allowsDirectIo(folder)), folder.toString(), wanted, handles);
+      rocks = RocksDB.open(options, folder.toString(), wanted, handles);
     } catch (RocksDBException e) {
+      batch.close();
       unlogged.close();
       tuning.close();
       throw Failures.of(e, folder);
     }
     Iterator<ColumnFamilyHandle> handle = handles.iterator();
-    for (Column column : Column.values()) {
+    for (Column column : Column.stored()) {
       columns.put(column, handle.next());
-      ids.put(column, handle(column).getID());
     }
     live = track(new ReadOptions());
-    durable = track(new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER));
   }
 
   /** Reads every block of a database that nobody has open, to check its checksums. */
@@ -90,7 +100,7 @@ final class Database implements AutoCloseable {
     try (DBOptions options = new DBOptions();
         ColumnFamilyOptions plain = new ColumnFamilyOptions()) {
       List<ColumnFamilyDescriptor> wanted =
-          Stream.of(Column.values())
+          Column.stored().stream()
               .map(column -> new ColumnFamilyDescriptor(column.storedName(), plain))
               .toList();
       try (RocksDB rocks =
@@ -147,18 +157,13 @@ final class Database implements AutoCloseable {
     return Objects.requireNonNull(columns.get(column));
   }
 
-  int idOf(Column column) {
-    return Objects.requireNonNull(ids.get(column));
+  Path folder() {
+    return folder;
   }
 
   /** Reads whatever has been written. */
   Reading live() {
     return live;
-  }
-
-  /** Reads only what has been flushed. */
-  Reading durable() {
-    return durable;
   }
 
   /** Reads the present state until it is given to {@link #release}. */
@@ -177,19 +182,56 @@ final class Database implements AutoCloseable {
     }
   }
 
-  void write(Writes writes) {
-    try (WriteBatch batch = new WriteBatch(writes.serialized())) {
-      run(db -> db.write(unlogged, batch));
-    }
+  /** Makes one atomic write. One thread at a time may call it. */
+  void write(Consumer<Writes> gather) {
+    batch.clear();
+    gather.accept(
+        new Writes() {
+          @Override
+          public void put(Column column, byte[] key, ByteWriter value) {
+            run(_ -> batch.put(handle(column), key, value.toArray()));
+          }
+
+          @Override
+          public void delete(Column column, byte[] key) {
+            run(_ -> batch.delete(handle(column), key));
+          }
+        });
+    run(db -> db.write(unlogged, batch));
   }
 
-  void flush(boolean wait) {
-    try (FlushOptions options = new FlushOptions().setWaitForFlush(wait).setAllowWriteStall(true)) {
+  /** Makes all writes durable. */
+  void flush() {
+    try (FlushOptions options = new FlushOptions().setAllowWriteStall(true)) {
       run(db -> db.flush(options, List.copyOf(columns.values())));
     }
   }
 
-  EngineStats stats(long historyBytes, long hotCacheBytes) {
+  /** Writes files that a column can ingest. Use and close it within one call. */
+  SstFileWriter newFileWriter(Column column) {
+    return new SstFileWriter(fileAccess, Objects.requireNonNull(fileOptions.get(column)));
+  }
+
+  /** Moves a file into a column, durably, as its newest records. */
+  void ingest(Column column, Path file) {
+    try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
+      run(db -> db.ingestExternalFile(handle(column), List.of(file.toString()), options));
+    }
+  }
+
+  void checkpoint(Path target) {
+    run(
+        db -> {
+          try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(target.toString());
+          } catch (RocksDBException e) {
+            // Caught here, so that trouble with the target is not held against the state.
+            throw Failures.of(e, target);
+          }
+        });
+  }
+
+  EngineStats stats(long historyBytes, long ownMemoryBytes) {
     return call(
         db ->
             new EngineStats(
@@ -198,7 +240,7 @@ final class Database implements AutoCloseable {
                 historyBytes,
                 db.getAggregatedLongProperty("rocksdb.size-all-mem-tables")
                     + tuning.blockCacheUsage()
-                    + hotCacheBytes,
+                    + ownMemoryBytes,
                 db.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes"),
                 db.getLongProperty("rocksdb.actual-delayed-write-rate") > 0
                     || db.getLongProperty("rocksdb.is-write-stopped") > 0));
@@ -214,6 +256,7 @@ final class Database implements AutoCloseable {
         readings.forEach(reading -> reading.free(rocks));
         readings.clear();
         rocks.close();
+        batch.close();
         unlogged.close();
         tuning.close();
       }

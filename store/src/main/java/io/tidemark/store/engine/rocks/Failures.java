@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks;
 
 import io.tidemark.store.engine.EngineException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -20,7 +21,9 @@ final class Failures {
     EngineException.Kind kind =
         isNoSpace(cause.getMessage())
             ? EngineException.Kind.DISK_FULL
-            : EngineException.Kind.FAILED;
+            : cause instanceof NoSuchFileException
+                ? EngineException.Kind.DAMAGED
+                : EngineException.Kind.FAILED;
     return new EngineException(kind, "the state in " + folder + ": " + cause, cause);
   }
 

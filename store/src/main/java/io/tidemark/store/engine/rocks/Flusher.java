@@ -2,51 +2,120 @@ package io.tidemark.store.engine.rocks;
 
 import com.google.common.primitives.Longs;
 import io.tidemark.api.TxId;
+import io.tidemark.store.engine.Refusals;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Tracks what RocksDB has made durable, and does what has to wait for that. */
-final class Flusher {
-  /** Bounds the log's replay after a crash when writes are too few to fill a buffer. */
-  private static final long LONGEST_UNFLUSHED_MILLIS = 30_000;
+/**
+ * Owns the write buffers: one that is being filled, and at most one that its own thread is
+ * flushing. The engine's lock guards every call but {@link #flushed}, {@link #bytes} and {@link
+ * #betweenFlushes}.
+ */
+final class Flusher implements AutoCloseable {
+  private record Running(Flush flush, Future<?> end) {}
 
+  private final ExecutorService thread = Workers.named("flush-", 1);
+  private final Set<WriteBuffer> allocated = ConcurrentHashMap.newKeySet();
   private final Database database;
+  private final Generations generations;
+  private final Supplier<Head> written;
   private final InstantSource clock;
-  private volatile Head durable;
-  private long lastFlushMillis;
-  private long droppedThroughSeqno;
+  private final long bufferBytes;
 
-  Flusher(Database database, Head durable, InstantSource clock) {
+  private WriteBuffer open;
+  private @Nullable Running running;
+
+  /** One that has failed. Only the flushing thread uses this. */
+  private @Nullable Flush unfinished;
+
+  private long number;
+  private long droppedThroughSeqno;
+  private volatile Head durable;
+
+  /** Replicas write the same bytes. Ending the first buffer early keeps their flushes apart. */
+  private double fullAt = ThreadLocalRandom.current().nextDouble(0.1, 1);
+
+  Flusher(
+      Database database,
+      long lastNumber,
+      Generations generations,
+      Supplier<Head> written,
+      InstantSource clock,
+      long bufferBytes) {
     this.database = database;
+    this.number = lastNumber;
+    this.generations = generations;
+    this.written = written;
     this.clock = clock;
-    this.durable = durable;
-    this.lastFlushMillis = clock.millis();
+    this.bufferBytes = bufferBytes;
+    this.durable = written.get();
+    this.open = newBuffer();
   }
 
   TxId flushed() {
     return durable.position();
   }
 
-  void flush() {
-    database.flush(true);
-    refresh();
+  /** The memory of all buffers, including flushed ones that a view still reads. */
+  long bytes() {
+    return allocated.stream().mapToLong(WriteBuffer::bytes).sum();
   }
 
-  synchronized void refresh() {
-    Head head = Head.read(database.durable());
-    if (!head.equals(durable)) {
-      durable = head;
-      lastFlushMillis = clock.millis();
+  /** The buffer to write to. Waits if both are full. */
+  WriteBuffer withRoom() {
+    advance();
+    return open;
+  }
+
+  /** Begins a flush if one is due. Throws what the last one met, and tries that one again. */
+  void advance() {
+    double fullness = open.fullness(clock.millis());
+    if (fullness >= fullAt) {
+      seal();
+    } else if (running != null && running.end.isDone()) {
+      finish();
+    } else if (running != null && fullness > 0.75) {
+      running.flush.hurry();
     }
   }
 
-  synchronized void flushIfStale(Head written) {
-    long now = clock.millis();
-    if (written.equals(durable)) {
-      lastFlushMillis = now;
-    } else if (Math.abs(now - lastFlushMillis) >= LONGEST_UNFLUSHED_MILLIS) {
-      lastFlushMillis = now;
-      database.flush(false);
+  /** Makes all that was written durable. */
+  void flush() {
+    hurry();
+    finish();
+  }
+
+  /** Begins to make all that was written durable, as fast as it can. */
+  void hurry() {
+    if (!open.isEmpty()) {
+      seal();
+    }
+    if (running != null) {
+      running.flush.hurry();
+    }
+  }
+
+  /** Runs a task after the flushes begun so far, while RocksDB holds whole ones only. */
+  void betweenFlushes(Runnable task) {
+    Runnable checked =
+        () -> {
+          if (unfinished != null) {
+            run(unfinished);
+          }
+          task.run();
+        };
+    try {
+      Workers.await(thread.submit(checked));
+    } catch (RejectedExecutionException closed) {
+      throw Refusals.closed();
     }
   }
 
@@ -61,5 +130,71 @@ final class Flusher {
       database.run(db -> db.deleteFilesInRanges(database.handle(Column.UNDO), range, false));
       droppedThroughSeqno = seqno;
     }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+    allocated.forEach(this::free);
+  }
+
+  private void seal() {
+    finish();
+    start(new Flush(database, ++number, open, generations.retain(), written.get()));
+    open = newBuffer();
+    fullAt = 1;
+  }
+
+  private void start(Flush flush) {
+    running = new Running(flush, thread.submit(() -> run(flush)));
+  }
+
+  private void run(Flush flush) {
+    if (!flush.isDone()) {
+      unfinished = flush;
+      flush.run();
+      unfinished = null;
+      generations.flushed(flush);
+      durable = flush.head();
+      flush.end();
+    }
+  }
+
+  private void finish() {
+    if (running != null) {
+      Flush flush = running.flush;
+      flush.hurry();
+      try {
+        Workers.await(running.end);
+        running = null;
+      } catch (RuntimeException e) {
+        // A checkpoint may have finished it since.
+        if (!flush.isDone()) {
+          start(flush);
+          throw e;
+        }
+        running = null;
+      }
+    }
+  }
+
+  private WriteBuffer newBuffer() {
+    WriteBuffer buffer = new WriteBuffer(bufferBytes, this::freeLater);
+    allocated.add(buffer);
+    return buffer;
+  }
+
+  /** Freeing waits for every running thread, which the last reader should not have to do. */
+  private void freeLater(WriteBuffer buffer) {
+    try {
+      thread.execute(() -> free(buffer));
+    } catch (RejectedExecutionException closed) {
+      // Closing frees them all.
+    }
+  }
+
+  private void free(WriteBuffer buffer) {
+    allocated.remove(buffer);
+    buffer.free();
   }
 }

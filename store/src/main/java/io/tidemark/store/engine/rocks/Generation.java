@@ -1,34 +1,58 @@
 package io.tidemark.store.engine.rocks;
 
+import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Refusals;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state after one write: a RocksDB snapshot and the undo runs in it. All views of that position
- * share it, and the last to let go frees the snapshot.
+ * The state after one write: a RocksDB snapshot of the last flush, the layers written since, and
+ * the undo runs in both. All views of it share it, and the last to let go frees what only it held.
  */
 final class Generation {
-  private final Database database;
+  /** A snapshot, which the generations between two flushes share. */
+  record Stored(Reading reading, Holders holders) {
+    static Stored of(Database database) {
+      Reading snapshot = database.snapshot();
+      return new Stored(snapshot, new Holders(() -> database.release(snapshot)));
+    }
+  }
+
   private final HotCache hot;
   private final Frontiers frontiers;
   private final Reading snapshot;
+  private final Layers layers;
   private final TxId position;
   private final List<UndoRun> runs;
-  private final AtomicInteger holders = new AtomicInteger(1);
+  private final Holders holders;
 
   Generation(
-      Database database, HotCache hot, Frontiers frontiers, TxId position, List<UndoRun> runs) {
-    this.database = database;
+      Stored stored,
+      Layers layers,
+      HotCache hot,
+      Frontiers frontiers,
+      TxId position,
+      List<UndoRun> runs) {
     this.hot = hot;
     this.frontiers = frontiers;
-    this.snapshot = database.snapshot();
+    this.snapshot = stored.reading;
+    this.layers = layers;
     this.position = position;
     this.runs = runs;
+    List<Holders> parts = new ArrayList<>(List.of(stored.holders));
+    layers.buffers().forEach(buffer -> parts.add(buffer.holders()));
+    parts.forEach(
+        part ->
+            Check.that(part.tryRetain(), "a generation's parts are held", position, parts.size()));
+    this.holders = new Holders(() -> parts.forEach(Holders::release));
+  }
+
+  Layers layers() {
+    return layers;
   }
 
   TxId position() {
@@ -41,13 +65,11 @@ final class Generation {
   }
 
   boolean tryRetain() {
-    return holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    return holders.tryRetain();
   }
 
   void release() {
-    if (holders.decrementAndGet() == 0) {
-      database.release(snapshot);
-    }
+    holders.release();
   }
 
   @Nullable Versioned get(byte[] key) {
@@ -65,7 +87,7 @@ final class Generation {
   void scan(Column column, byte[] from, byte[] to, boolean cache, Reading.Visitor visitor) {
     retainForRead();
     try {
-      snapshot.scan(column, from, to, cache, visitor);
+      layers.scan(snapshot, column, from, to, cache, visitor);
     } finally {
       release();
     }
@@ -88,7 +110,11 @@ final class Generation {
   private byte @Nullable [] read(Column column, byte[] key) {
     retainForRead();
     try {
-      return snapshot.get(column, key);
+      RowCursor recent = layers.find(column, key);
+      if (recent == null) {
+        return snapshot.get(column, key);
+      }
+      return recent.isDelete() ? null : recent.copyValue();
     } finally {
       release();
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The record that says how far the state has come and how far back its history reaches. */
 record Head(TxId position, TxId oldest) {
   /** Covers everything in the folder: columns, keys, values and undo records. */
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   static byte[] key() {
     return new byte[] {'h'};

@@ -1,8 +1,6 @@
 package io.tidemark.store.engine.rocks;
 
-import com.google.common.collect.Lists;
 import io.tidemark.store.data.ByteWriter;
-import io.tidemark.store.data.Family;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Refusals;
@@ -28,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * bucket's Bloom filter. So a key in neither is absent in any view that includes the bucket's last
  * delete. Filters are never cleared: a crowded one merely sends more reads on to RocksDB.
  *
- * <p>A key hashes to one bucket: the position of its last delete, its filter, and then entries,
- * newest first, as many as fit. An entry is a key length, a value length, the key and the {@link
- * StoredValue}; a zero ends the list.
+ * <p>A key hashes to one bucket: the position of its last delete, its filter, how many bytes of
+ * entries it has, and those entries, newest first. An entry is a key length, a value length, the
+ * key and the {@link StoredValue}. Only the bytes in use are ever fetched from memory.
  */
 final class HotCache implements AutoCloseable {
   /** What {@link #get} finds for a key that is surely absent. No transaction has its version. */
@@ -38,17 +36,20 @@ final class HotCache implements AutoCloseable {
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle CHAR =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
+  private static final ValueLayout.OfChar USED = ValueLayout.JAVA_CHAR;
   private static final int BUCKET_BYTES = 512;
   private static final int FILTER_AT = Long.BYTES;
   private static final int FILTER_BITS = 256;
   private static final int FILTER_PROBES = 3;
-  private static final int FIRST_ENTRY = FILTER_AT + FILTER_BITS / Byte.SIZE;
+  private static final int USED_AT = FILTER_AT + FILTER_BITS / Byte.SIZE;
+  private static final int FIRST_ENTRY = USED_AT + Character.BYTES;
   private static final int HEADER_BYTES = 2;
   private static final int LONGEST_ENTRY = 200;
   private static final int STRIPES = 256;
 
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int PREFETCHED = 32;
 
   private final ByteWriter value = new ByteWriter(4096);
   private final Arena arena = Arena.ofShared();
@@ -124,36 +125,40 @@ final class HotCache implements AutoCloseable {
     }
   }
 
-  /**
-   * Starts fetching a key's bucket from memory. A tight loop of these overlaps the waits, which
-   * would otherwise be most of what a put costs.
-   */
-  private int prefetch(long hash) {
-    long start = bucketOf(hash) * BUCKET_BYTES;
-    int sum = 0;
-    for (int at = 0; at < BUCKET_BYTES; at += 2 * CACHE_LINE_BYTES) {
-      sum += memory.get(ValueLayout.JAVA_BYTE, start + at);
-    }
-    return sum;
+  /** Begins a drain that will bring the cache up to a new position. */
+  void advance(long newSeqno) {
+    seqno = newSeqno;
   }
 
-  /** Brings the cache up to a new position. Only the drain thread calls it. */
-  void advance(long newSeqno, List<Change> changes) {
-    seqno = newSeqno;
-    List<Change> small = changes.stream().filter(c -> Family.ofKey(c.key) == Family.SMALL).toList();
-    long[] hashes = new long[PREFETCHED];
-    for (List<Change> group : Lists.partition(small, PREFETCHED)) {
-      for (int i = 0; i < group.size(); i++) {
-        hashes[i] = KeyHash.of(group.get(i).key);
+  /**
+   * Starts fetching the keys' buckets from memory. Tight loops overlap the waits, which would
+   * otherwise be most of what a put costs. Only the drain thread calls it.
+   */
+  void prefetch(List<Change> changes) {
+    for (Change change : changes) {
+      change.hash = KeyHash.of(change.key);
+    }
+    int sum = 0;
+    for (Change change : changes) {
+      long start = bucketOf(change.hash) * BUCKET_BYTES;
+      sum += memory.get(ValueLayout.JAVA_BYTE, start);
+      sum += memory.get(ValueLayout.JAVA_BYTE, start + CACHE_LINE_BYTES);
+    }
+    for (Change change : changes) {
+      long start = bucketOf(change.hash) * BUCKET_BYTES;
+      int end = FIRST_ENTRY + memory.get(USED, start + USED_AT);
+      for (int at = 2 * CACHE_LINE_BYTES; at < end; at += CACHE_LINE_BYTES) {
+        sum += memory.get(ValueLayout.JAVA_BYTE, start + at);
       }
-      for (int i = 0; i < group.size(); i++) {
-        prefetchSink += prefetch(hashes[i]);
-      }
-      for (int i = 0; i < group.size(); i++) {
-        Change change = group.get(i);
-        int length = change.last.isDelete() ? 0 : StoredValue.encode(change.last, value).size();
-        put(change.key, hashes[i], value.array(), length);
-      }
+    }
+    prefetchSink += sum;
+  }
+
+  /** Writes through changes that have been prefetched. */
+  void putAll(List<Change> changes) {
+    for (Change change : changes) {
+      int length = change.last.isDelete() ? 0 : StoredValue.encode(change.last, value).size();
+      put(change.key, change.hash, value.array(), length);
     }
   }
 
@@ -166,8 +171,8 @@ final class HotCache implements AutoCloseable {
       int at = find(entries, key);
       if (at >= 0) {
         int end = endOf(entries, at);
-        System.arraycopy(entries, end, entries, at, BUCKET_BYTES - end);
-        entries[at + BUCKET_BYTES - end] = 0;
+        System.arraycopy(entries, end, entries, at, end(entries) - end);
+        setEnd(entries, end(entries) - (end - at));
       }
       int size = HEADER_BYTES + key.length + length;
       if (length == 0) {
@@ -200,8 +205,9 @@ final class HotCache implements AutoCloseable {
 
   private void load(long bucket, byte[] entries) {
     try {
-      MemorySegment.copy(
-          memory, ValueLayout.JAVA_BYTE, bucket * BUCKET_BYTES, entries, 0, BUCKET_BYTES);
+      long start = bucket * BUCKET_BYTES;
+      int end = FIRST_ENTRY + memory.get(USED, start + USED_AT);
+      MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, start, entries, 0, end);
     } catch (IllegalStateException arenaClosed) {
       throw Refusals.closed();
     }
@@ -209,12 +215,12 @@ final class HotCache implements AutoCloseable {
 
   private void save(long bucket, byte[] entries) {
     MemorySegment.copy(
-        entries, 0, memory, ValueLayout.JAVA_BYTE, bucket * BUCKET_BYTES, BUCKET_BYTES);
+        entries, 0, memory, ValueLayout.JAVA_BYTE, bucket * BUCKET_BYTES, end(entries));
   }
 
   /** Where the key's entry starts, or -1. */
   private static int find(byte[] entries, byte[] key) {
-    for (int at = FIRST_ENTRY; at < BUCKET_BYTES && entries[at] != 0; at = endOf(entries, at)) {
+    for (int at = FIRST_ENTRY; at < end(entries); at = endOf(entries, at)) {
       int start = at + HEADER_BYTES;
       if (Arrays.equals(entries, start, start + (entries[at] & 0xFF), key, 0, key.length)) {
         return at;
@@ -226,7 +232,7 @@ final class HotCache implements AutoCloseable {
   /** Makes room for a new first entry, noting each key that is pushed out. */
   private static void makeRoom(byte[] entries, int size) {
     int kept = FIRST_ENTRY;
-    for (int at = FIRST_ENTRY; at < BUCKET_BYTES && entries[at] != 0; at = endOf(entries, at)) {
+    for (int at = FIRST_ENTRY; at < end(entries); at = endOf(entries, at)) {
       if (endOf(entries, at) + size <= BUCKET_BYTES) {
         kept = endOf(entries, at);
       } else {
@@ -234,9 +240,7 @@ final class HotCache implements AutoCloseable {
       }
     }
     System.arraycopy(entries, FIRST_ENTRY, entries, FIRST_ENTRY + size, kept - FIRST_ENTRY);
-    if (kept + size < BUCKET_BYTES) {
-      entries[kept + size] = 0;
-    }
+    setEnd(entries, kept + size);
   }
 
   private static void markUncached(byte[] entries, long hash) {
@@ -263,6 +267,15 @@ final class HotCache implements AutoCloseable {
 
   private static long lastDelete(byte[] entries) {
     return (long) WORD.get(entries, 0);
+  }
+
+  /** Where the last entry ends. */
+  private static int end(byte[] entries) {
+    return FIRST_ENTRY + (char) CHAR.get(entries, USED_AT);
+  }
+
+  private static void setEnd(byte[] entries, int end) {
+    CHAR.set(entries, USED_AT, (char) (end - FIRST_ENTRY));
   }
 
   private static int endOf(byte[] entries, int at) {

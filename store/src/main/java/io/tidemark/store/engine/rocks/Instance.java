@@ -1,9 +1,9 @@
 package io.tidemark.store.engine.rocks;
 
-import com.google.common.collect.ImmutableList;
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Batch;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.store.engine.Refusals;
@@ -16,38 +16,39 @@ import org.jspecify.annotations.Nullable;
 
 /** One opened state folder: writes to it, and publishes a {@link Generation} after each write. */
 final class Instance implements AutoCloseable {
+  /** Larger pieces leave the processor's cache, and smaller ones make more layers. */
+  private static final long MOST_PIECE_BYTES = 16 << 20;
 
   private final Database database;
   private final InstantSource clock;
   private final HotCache hot;
   private final KeySurvey survey;
-  private final Frontiers frontiers;
   private final Retention retention;
   private final RequestClock requestClock;
   private final RequestSweeper sweeper;
+  private final Generations generations;
   private final Flusher flusher;
   private final Drain drain;
   private final PastChunks pastChunks = new PastChunks();
-  private final Writes writes;
-
-  private volatile Generation current;
+  private final long pieceBytes;
 
   Instance(Database database, EngineOptions options, InstantSource clock, LongSupplier pinned) {
     Head head = Head.read(database.live());
-    List<UndoRun> runs = UndoRun.readAll(database.live());
+    long lastFlush = StagedFiles.recover(database);
+    long bufferBytes = Tuning.writeBufferBytes(options.memoryBytes());
     this.database = database;
     this.clock = clock;
-    frontiers = new Frontiers(database.live());
+    pieceBytes = Math.min(bufferBytes / 8, MOST_PIECE_BYTES);
+    Frontiers frontiers = new Frontiers(database.live());
     retention = new Retention(options, pinned, head.oldest());
     requestClock = new RequestClock(database.live(), options.requestRetention());
     sweeper = new RequestSweeper(database, options.requestRetention(), clock.millis());
-    flusher = new Flusher(database, head, clock);
-    writes = new Writes(database);
 
     hot = new HotCache(Tuning.hotCacheBytes(options.memoryBytes()), head.position().seqno());
     survey = new KeySurvey(database.live(), hot);
-    drain = new Drain(database, hot, frontiers, clock);
-    current = new Generation(database, hot, frontiers, head.position(), runs);
+    drain = new Drain(hot, frontiers);
+    generations = new Generations(database, hot, frontiers, head.position());
+    flusher = new Flusher(database, lastFlush, generations, this::head, clock, bufferBytes);
   }
 
   Database database() {
@@ -59,7 +60,7 @@ final class Instance implements AutoCloseable {
   }
 
   TxId position() {
-    return current.position();
+    return generations.current().position();
   }
 
   TxId oldest() {
@@ -71,10 +72,7 @@ final class Instance implements AutoCloseable {
     if (version != null) {
       Refusals.requireStored(version, position());
     }
-    Generation generation = current;
-    while (!generation.tryRetain()) {
-      generation = current;
-    }
+    Generation generation = generations.retain();
     return new RocksView(
         generation,
         version == null ? generation.position() : version,
@@ -93,85 +91,76 @@ final class Instance implements AutoCloseable {
         fresh.add(batch);
       }
     }
-    drain.run(fresh, this::mergeUndo, () -> view(null), this::store);
-  }
-
-  /** Merges young undo runs if they are due. It is a write of its own, and may simply fail. */
-  void mergeUndo() {
-    List<UndoRun> runs = current.runs();
-    List<UndoRun> young = retention.dueForMerge(runs, clock.millis());
-    if (!young.isEmpty()) {
-      writes.clear();
-      UndoRun merged = UndoMerge.merge(current, young, writes);
-      database.write(writes);
-      publish(position(), runs.subList(0, runs.size() - young.size()), List.of(merged));
-    }
+    Drain.split(fresh, pieceBytes).forEach(this::applyPiece);
   }
 
   /** Gives up history and request IDs that are past their limits. */
   void reclaim() {
     pastChunks.releaseExpired();
+    Layer.Builder writes = new Layer.Builder(flusher.withRoom());
     long now = clock.millis();
-    List<UndoRun> runs = current.runs();
-    List<UndoRun> expired = retention.expire(runs, now);
-    writes.clear();
-    expired.forEach(run -> run.delete(writes));
-    // Only what has expired as of every readable version, or digests there would differ; and only
-    // what this node's own clock agrees with, so that one leader's wrong clock forgets nothing.
-    long horizon = requestClock.horizon(oldest().seqno(), now);
-    requestClock.forgetBelow(horizon, writes);
-    sweeper.gather(horizon, now, writes);
-    if (!writes.isEmpty()) {
-      requestClock.putFloor(writes);
-      new Head(position(), oldest()).put(writes);
-      database.write(writes);
-      publish(position(), runs.subList(expired.size(), runs.size()), List.of());
+    Generation generation = generations.retain();
+    try {
+      List<UndoRun> expired = retention.expire(generation.runs(), now);
+      expired.forEach(run -> run.delete(writes));
+      // Only what has expired as of every readable version, or digests there would differ; and only
+      // what this node's own clock agrees with, so that one leader's wrong clock forgets nothing.
+      long horizon = requestClock.horizon(oldest().seqno(), now);
+      requestClock.forgetBelow(horizon, writes);
+      sweeper.gather(generation, horizon, now, writes);
+      if (!writes.isEmpty()) {
+        requestClock.putFloor(writes);
+        generations.reclaimed(writes.build(now), expired.size());
+      }
+    } finally {
+      generation.release();
     }
   }
 
   void raiseRequestFloor(long millis) {
     requestClock.raiseFloor(millis);
-    writes.clear();
+    Layer.Builder writes = new Layer.Builder(flusher.withRoom());
     requestClock.putFloor(writes);
-    database.write(writes);
+    generations.reclaimed(writes.build(clock.millis()), 0);
   }
 
   void surveyKeys() {
     survey.step();
   }
 
-  Head head() {
+  EngineStats stats() {
+    long historyBytes = Retention.bytesOf(generations.current().runs());
+    return database.stats(historyBytes, hot.sizeBytes() + flusher.bytes());
+  }
+
+  /** Flushes if the disk lets it. What is not flushed is still in the log. */
+  @Override
+  public void close() {
+    try {
+      flusher.flush();
+    } catch (EngineException e) {
+      // The next start is at the last flush, as after a crash.
+    } finally {
+      drain.close();
+      flusher.close();
+      database.close();
+      hot.close();
+    }
+  }
+
+  private Head head() {
     return new Head(position(), oldest());
   }
 
-  EngineStats stats() {
-    return database.stats(Retention.bytesOf(current.runs()), hot.sizeBytes());
-  }
-
-  @Override
-  public void close() {
-    drain.close();
-    database.close();
-
-    hot.close();
-  }
-
-  /** Runs on the drain's writer thread, while the drain thread changes nothing here. */
-  private void store(Drain.Piece piece) {
-    TxId position = piece.run().last();
-    List<RequestClock.Mark> marks = requestClock.gather(piece.batches(), piece.writes());
-    new Head(position, oldest()).put(piece.writes());
-    database.write(piece.writes());
-
-    marks.forEach(requestClock::add);
-
-    publish(position, current.runs(), List.of(piece.run()));
-  }
-
-  private void publish(TxId position, List<UndoRun> kept, List<UndoRun> added) {
-    List<UndoRun> runs = ImmutableList.<UndoRun>builder().addAll(kept).addAll(added).build();
-    Generation previous = current;
-    current = new Generation(database, hot, frontiers, position, runs);
-    previous.release();
+  private void applyPiece(List<Batch> piece) {
+    Layer.Builder layer = new Layer.Builder(flusher.withRoom());
+    Generation before = generations.retain();
+    try {
+      UndoRun run = drain.gather(piece, before, layer, clock.millis());
+      requestClock.gather(piece, layer).forEach(requestClock::add);
+      generations.drained(layer.build(clock.millis()), run);
+    } finally {
+      before.release();
+    }
   }
 }

@@ -13,12 +13,9 @@ final class RecentRequests {
   /** Between one and two spans are covered, and a span is ten seconds at a peak. */
   static final int SPAN_KEYS = 1 << 20;
 
-  /** Sixteen bits a key, four of them set in one word: about one false hit in two hundred. */
-  private static final int WORDS = SPAN_KEYS / 4;
-
   private static final class Span {
     final FrontierTable atStart;
-    final long[] filter = new long[WORDS];
+    final KeyFilter filter = new KeyFilter(SPAN_KEYS);
     int keys;
 
     Span(FrontierTable frontiers) {
@@ -26,20 +23,8 @@ final class RecentRequests {
     }
 
     void add(long hash) {
-      filter[wordOf(hash)] |= bitsOf(hash);
+      filter.add(hash);
       keys++;
-    }
-
-    boolean mayHold(long hash) {
-      return (bitsOf(hash) & ~filter[wordOf(hash)]) == 0;
-    }
-
-    private static int wordOf(long hash) {
-      return (int) Math.unsignedMultiplyHigh(hash, WORDS);
-    }
-
-    private static long bitsOf(long hash) {
-      return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
     }
   }
 
@@ -66,7 +51,7 @@ final class RecentRequests {
     Spans now = spans;
     long hash = KeyHash.of(key);
     return now.older.atStart.provesAbsent(key)
-        && !now.older.mayHold(hash)
-        && !now.newer.mayHold(hash);
+        && !now.older.filter.mayHold(hash)
+        && !now.newer.filter.mayHold(hash);
   }
 }

@@ -34,7 +34,7 @@ final class RequestSweeper {
   }
 
   /** Gathers the deletes of one slice. If they are never written, the next pass finds them. */
-  void gather(long horizon, long nowMillis, Writes writes) {
+  void gather(Generation generation, long horizon, long nowMillis, Writes writes) {
     double share = (double) (nowMillis - lastMillis) / passMillis;
     lastMillis = nowMillis;
     boolean betweenPasses = Arrays.equals(from, Space.REQUESTS.start());
@@ -49,14 +49,12 @@ final class RequestSweeper {
     remainingKeys = Math.clamp((long) (keys * share), LEAST_KEYS, MOST_KEYS);
     byte[] start = from;
     from = Space.REQUESTS.start();
-    database
-        .live()
-        .scan(
-            Column.REQUESTS,
-            start,
-            new byte[] {(byte) (Family.REQUESTS.code() + 1)},
-            false,
-            (key, stored) -> sweep(key, StoredValue.decode(stored).seqno() <= horizon, writes));
+    generation.scan(
+        Column.REQUESTS,
+        start,
+        new byte[] {(byte) (Family.REQUESTS.code() + 1)},
+        false,
+        (key, stored) -> sweep(key, StoredValue.decode(stored).seqno() <= horizon, writes));
     writes.put(Column.META, RESUME_KEY, new ByteWriter(from.length).put(from, 0, from.length));
   }
 

@@ -5,11 +5,8 @@ import io.tidemark.store.engine.EngineOptions;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** Decides when young undo runs are merged, and how far back history reaches. */
+/** Decides how far back history reaches. */
 final class Retention {
-  private static final int MOST_YOUNG_RUNS = 64;
-  private static final long LONGEST_YOUNG_MILLIS = 10_000;
-
   /** Charged to every merged run, so that the disk budget bounds their number too. */
   private static final long RUN_OVERHEAD_BYTES = 4096;
 
@@ -29,21 +26,6 @@ final class Retention {
 
   synchronized TxId oldest() {
     return oldest;
-  }
-
-  /** The young runs at the end of the list, if it is time to merge them. */
-  List<UndoRun> dueForMerge(List<UndoRun> runs, long nowMillis) {
-    int first = runs.size();
-    while (first > 0 && runs.get(first - 1).young()) {
-      first--;
-    }
-    List<UndoRun> young = runs.subList(first, runs.size());
-    boolean due =
-        young.isEmpty()
-            || young.size() >= MOST_YOUNG_RUNS
-            || bytesOf(young) >= Tuning.undoRunBytes(options.memoryBytes())
-            || nowMillis - young.getFirst().millis() >= LONGEST_YOUNG_MILLIS;
-    return due ? young : List.of();
   }
 
   /**

@@ -13,8 +13,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.RocksDBException;
 
 /** The engine that a node runs: RocksDB without its write-ahead log, plus undo records. */
 public final class RocksEngine implements Engine {
@@ -63,21 +61,15 @@ public final class RocksEngine implements Engine {
       throw new EngineException(
           EngineException.Kind.DISK_FULL, "the state's disk has under 32 MiB free", null);
     }
-    if (!batches.isEmpty()) {
-      instance.flusher().refresh();
-      instance.apply(batches);
-    }
+    instance.apply(batches);
   }
 
   @Override
   public synchronized void maintain() {
     requireOpen();
-    Flusher flusher = instance.flusher();
-    flusher.refresh();
-    flusher.dropExpiredFiles();
-    instance.mergeUndo();
+    instance.flusher().dropExpiredFiles();
     instance.reclaim();
-    flusher.flushIfStale(instance.head());
+    instance.flusher().advance();
     instance.surveyKeys();
   }
 
@@ -98,7 +90,8 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
-  public TxId flush() {
+  public synchronized TxId flush() {
+    requireOpen();
     instance.flusher().flush();
     return flushed();
   }
@@ -127,18 +120,13 @@ public final class RocksEngine implements Engine {
 
   @Override
   public TxId checkpoint(Path target) {
-    Instance open = instance;
-    open.database()
-        .run(
-            db -> {
-              try (Checkpoint checkpoint = Checkpoint.create(db)) {
-                checkpoint.createCheckpoint(target.toString());
-              } catch (RocksDBException e) {
-                // Caught here, so that trouble with the target is not held against the state.
-                throw Failures.of(e, target);
-              }
-            });
-    open.flusher().refresh();
+    Instance open;
+    synchronized (this) {
+      requireOpen();
+      open = instance;
+      open.flusher().hurry();
+    }
+    open.flusher().betweenFlushes(() -> open.database().checkpoint(target));
     return Database.headOf(target).position();
   }
 

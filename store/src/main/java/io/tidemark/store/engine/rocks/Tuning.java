@@ -13,8 +13,10 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
+import org.rocksdb.Options;
 import org.rocksdb.PrepopulateBlobCache;
 
 /** RocksDB's settings, and how one memory budget is shared out. Owns the native option objects. */
@@ -27,8 +29,7 @@ final class Tuning implements AutoCloseable {
   private final Cache blockCache;
 
   Tuning(long memoryBytes) {
-    // Larger write buffers make each insert dearer, and the replay after a crash longer.
-    writeBufferBytes = Math.min(memoryBytes / 4, 256 * MIB);
+    writeBufferBytes = writeBufferBytes(memoryBytes);
     largeValueCacheBytes = memoryBytes / 6;
     long cacheBytes =
         memoryBytes - writeBufferBytes - largeValueCacheBytes - hotCacheBytes(memoryBytes);
@@ -39,9 +40,9 @@ final class Tuning implements AutoCloseable {
     return memoryBytes / 3;
   }
 
-  /** How much young undo is merged at once, on the heap. */
-  static long undoRunBytes(long memoryBytes) {
-    return Math.min(memoryBytes / 32, 16 * MIB);
+  /** Larger write buffers would make the replay after a crash longer. */
+  static long writeBufferBytes(long memoryBytes) {
+    return Math.min(memoryBytes / 4, 256 * MIB);
   }
 
   long blockCacheUsage() {
@@ -59,7 +60,6 @@ final class Tuning implements AutoCloseable {
         .setCreateMissingColumnFamilies(true)
         // Without a write-ahead log, only this keeps the columns and the position in step.
         .setAtomicFlush(true)
-        .setDbWriteBufferSize(writeBufferBytes)
         .setAllowConcurrentMemtableWrite(false)
         .setMaxBackgroundJobs(4)
         .setUseDirectIoForFlushAndCompaction(directIo)
@@ -73,10 +73,22 @@ final class Tuning implements AutoCloseable {
         .setKeepLogFileNum(3);
   }
 
+  EnvOptions fileAccess(boolean directIo) {
+    return own(new EnvOptions())
+        .setUseMmapWrites(false)
+        .setUseDirectWrites(directIo)
+        .setBytesPerSync(MIB);
+  }
+
+  Options file(DBOptions database, ColumnFamilyOptions column) {
+    return own(new Options(database, column));
+  }
+
   ColumnFamilyOptions column(Column column) {
     ColumnFamilyOptions options =
         own(unlisted(column))
-            .setWriteBufferSize(writeBufferBytes / 2)
+            // Out of reach: each write is followed by a flush.
+            .setWriteBufferSize(4 * writeBufferBytes)
             .setArenaBlockSize(256 << 10)
             .setMaxWriteBufferNumber(3)
             .setMaxBytesForLevelBase(writeBufferBytes)
@@ -104,8 +116,8 @@ final class Tuning implements AutoCloseable {
   /** The settings that the Java binding takes only by name. */
   private ColumnFamilyOptions unlisted(Column column) {
     Properties settings = new Properties();
-    // Keys arrive sorted, so each insert searches on from the one before.
-    settings.put("memtable_insert_with_hint_prefix_extractor", "fixed:1");
+    // Or each file that reaches the last level would be rewritten, to zero its sequence numbers.
+    settings.put("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
     if (column == Column.LARGE) {
       settings.put("blob_cache", Long.toString(largeValueCacheBytes));
     }

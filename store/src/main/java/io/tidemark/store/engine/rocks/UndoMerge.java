@@ -11,25 +11,17 @@ import java.util.stream.IntStream;
 final class UndoMerge {
   private UndoMerge() {}
 
-  /** Gathers the writes that replace {@code young}, which are consecutive and oldest first. */
+  /** Gathers the blocks that replace {@code young}, which are consecutive and oldest first. */
   static UndoRun merge(Generation generation, List<UndoRun> young, Writes writes) {
     PriorityQueue<Source> sources = new PriorityQueue<>();
     long deletedSpaces = 0;
     for (UndoRun run : young) {
       Source source = new Source(run.last().seqno());
-      run.scan(
-          generation,
-          0,
-          new byte[0],
-          (key, block) -> {
-            writes.delete(Column.YOUNG_UNDO, key);
-            return source.blocks.add(block);
-          });
+      run.scan(generation, 0, new byte[0], (_, block) -> source.blocks.add(block));
       if (source.next()) {
         sources.add(source);
       }
       deletedSpaces |= run.deletedSpaces();
-      run.delete(writes);
     }
     TxId last = young.getLast().last();
     int before = generation.runs().indexOf(young.getFirst()) - 1;

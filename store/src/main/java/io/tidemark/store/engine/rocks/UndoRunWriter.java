@@ -79,9 +79,7 @@ final class UndoRunWriter {
     tiers.forEach(UndoRunWriter::endBlock);
     long bytes = tiers.stream().mapToLong(tier -> tier.bytes).sum();
     List<Long> spaces = tiers.stream().map(tier -> tier.changedSpaces).toList();
-    UndoRun run = new UndoRun(tiers.getFirst().last, span, millis, bytes, spaces, deletedSpaces);
-    run.put(tiers.getFirst().writes);
-    return run;
+    return new UndoRun(tiers.getFirst().last, span, millis, bytes, spaces, deletedSpaces);
   }
 
   private void putKey(byte[] key, int length) {

@@ -57,7 +57,7 @@ class HotCacheTest {
             Versioned value = new Versioned(1, seqno, new byte[random.nextInt(220)]);
             length = StoredValue.encode(Write.of(value), stored).size();
           }
-          cache.advance(seqno, List.of());
+          cache.advance(seqno);
           cache.put(keyOf(number), KeyHash.of(keyOf(number)), stored.array(), length);
           views.add(present);
 
@@ -91,7 +91,7 @@ class HotCacheTest {
   void aSlowReaderCannotPutBackAnOldValue() {
     byte[] key = Rig.key(Rig.BALANCES, "a");
     try (HotCache cache = new HotCache(2048, 5)) {
-      cache.advance(6, List.of());
+      cache.advance(6);
       cache.fill(key, 0, new byte[] {1, 5, 'x'}, 5);
       assertThat(cache.get(key, 0, 6)).isNull();
     }

@@ -267,9 +267,8 @@ class RocksEngineTest {
   void anUnknownFormatIsRefused() {
     rig.engine.close();
     try (Database database = new Database(rig.folder.resolve("db"), 32 << 20)) {
-      Writes writes = new Writes(database);
-      writes.put(Column.META, Head.key(), new ByteWriter(1).putNumber(Head.FORMAT + 1));
-      database.write(writes);
+      ByteWriter head = new ByteWriter(1).putNumber(Head.FORMAT + 1);
+      database.write(writes -> writes.put(Column.META, Head.key(), head));
     }
     assertFails(EngineException.Kind.UNKNOWN_FORMAT, rig::restart);
   }

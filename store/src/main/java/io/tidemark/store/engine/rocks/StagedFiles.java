@@ -1,0 +1,114 @@
+package io.tidemark.store.engine.rocks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.engine.EngineException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The table files of one flush, on their way into RocksDB, which ingests one column at a time.
+ *
+ * <p>Invariant: the files are durable before the record that names them, which is flushed with the
+ * position, and they stay until a later flush has replaced that record. So a start after a crash
+ * ingests them all again. That does no harm, because RocksDB holds nothing newer.
+ */
+record StagedFiles(long number, List<Column> columns) {
+  private static final byte[] META_KEY = {'g'};
+  private static final String PREFIX = "staged-";
+  private static final Pattern NAME = Pattern.compile(PREFIX + "\\d+-\\w+");
+
+  /** Finishes the last flush, and returns its number. */
+  static long recover(Database database) {
+    byte[] record = database.live().get(Column.META, META_KEY);
+    StagedFiles last = record == null ? new StagedFiles(0, List.of()) : decode(record);
+    last.deleteOthers(database.folder());
+    last.ingest(database);
+    return last.number;
+  }
+
+  /** Writes and syncs a file for each ingested column that has rows. */
+  static StagedFiles write(Database database, long number, Layers layers, Pace pace) {
+    List<Column> columns = new ArrayList<>();
+    StagedFiles files = new StagedFiles(number, columns);
+    try {
+      for (Column column : Column.values()) {
+        RowMerge rows = layers.merge(column);
+        if (column.isIngested() && rows.isValid()) {
+          columns.add(column);
+          TableFile.write(database, column, files.path(database.folder(), column), rows, pace);
+        }
+      }
+      StateFolder.sync(database.folder());
+      return files;
+    } catch (IOException e) {
+      throw Failures.of(e, database.folder());
+    } catch (EngineException e) {
+      // A full disk gets its space back.
+      columns.forEach(column -> files.path(database.folder(), column).toFile().delete());
+      throw e;
+    }
+  }
+
+  void put(Writes writes) {
+    ByteWriter out = new ByteWriter(16).putNumber(number).putNumber(columns.size());
+    columns.forEach(column -> out.putSized(column.storedName(), 0, column.storedName().length));
+    writes.put(Column.META, META_KEY, out);
+  }
+
+  /**
+   * Hands the files to RocksDB, and writes that none is left. That is durable only with the next
+   * flush, checkpoint or close.
+   */
+  void ingest(Database database) {
+    Path link = database.folder().resolve(PREFIX + "link");
+    for (Column column : columns) {
+      try {
+        // RocksDB takes away the name that it is given.
+        Files.deleteIfExists(link);
+        Files.createLink(link, path(database.folder(), column));
+      } catch (IOException e) {
+        throw Failures.of(e, database.folder());
+      }
+      database.ingest(column, link);
+    }
+    if (!columns.isEmpty()) {
+      database.write(new StagedFiles(number, List.of())::put);
+    }
+  }
+
+  /** Deletes the files of all other flushes, finished or not. */
+  void deleteOthers(Path folder) {
+    List<Path> kept = columns.stream().map(column -> path(folder, column)).toList();
+    try {
+      for (Path file : MoreFiles.listFiles(folder)) {
+        if (NAME.matcher(file.getFileName().toString()).matches() && !kept.contains(file)) {
+          Files.delete(file);
+        }
+      }
+    } catch (IOException e) {
+      throw Failures.of(e, folder);
+    }
+  }
+
+  private Path path(Path folder, Column column) {
+    return folder.resolve(PREFIX + number + "-" + new String(column.storedName(), UTF_8));
+  }
+
+  private static StagedFiles decode(byte[] record) {
+    ByteReader in = new ByteReader(record);
+    long number = in.getNumber();
+    int count = in.getLength();
+    return new StagedFiles(
+        number,
+        Stream.generate(() -> Column.named(in.getBytes(in.getLength()))).limit(count).toList());
+  }
+}

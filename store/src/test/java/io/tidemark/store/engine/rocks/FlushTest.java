@@ -1,0 +1,148 @@
+package io.tidemark.store.engine.rocks;
+
+import static io.tidemark.store.engine.rocks.Rig.BALANCES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.TxId;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.history.History;
+import io.tidemark.store.history.StateDigest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A flush is stopped at each step by a folder where it wants to make a file. */
+class FlushTest {
+  @TempDir Path temp;
+  private Rig rig;
+  private final List<TxId> versions = new ArrayList<>();
+
+  @BeforeEach
+  void open() {
+    rig = new Rig(temp.resolve("state"), Rig.SMALLEST);
+    writeEveryTable();
+    rig.engine.flush();
+    rig.restart();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"staged-2-small, 0", "staged-2-requests, 0", "staged-link, 1"})
+  void aCrashWithinAFlushLeavesAllOfItOrNone(String obstacle, int survivor) throws IOException {
+    writeEveryTable();
+    Path blocked = block(obstacle);
+    assertThatThrownBy(rig.engine::flush).isInstanceOf(EngineException.class);
+    assertThatThrownBy(() -> rig.engine.checkpoint(temp.resolve("checkpoint")))
+        .isInstanceOf(EngineException.class);
+    assertThat(rig.engine.flushed()).isEqualTo(versions.getFirst());
+    rig.engine.close();
+    MoreFiles.deleteRecursively(blocked);
+
+    rig.restart();
+    assertThat(rig.engine.position()).isEqualTo(versions.get(survivor));
+    assertReadsAsTheModel(rig);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"staged-2-append", "staged-link"})
+  void aFlushThatFailedEndsOnceTheCauseIsGone(String obstacle) throws IOException {
+    writeEveryTable();
+    Path blocked = block(obstacle);
+    assertThatThrownBy(rig.engine::flush).isInstanceOf(EngineException.class);
+    assertReadsAsTheModel(rig);
+    // It waits for the second try, which has begun by itself.
+    assertThatThrownBy(() -> rig.engine.checkpoint(temp.resolve("checkpoint")))
+        .isInstanceOf(EngineException.class);
+    MoreFiles.deleteRecursively(blocked);
+
+    assertThat(rig.engine.checkpoint(temp.resolve("checkpoint"))).isEqualTo(versions.getLast());
+    writeEveryTable();
+    assertThat(rig.engine.flush()).isEqualTo(versions.getLast());
+    rig.restart();
+    assertReadsAsTheModel(rig);
+  }
+
+  @Test
+  void filesIngestedAgainAfterACrashChangeNothing() throws IOException {
+    writeEveryTable();
+    rig.engine.flush();
+    try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
+      assertThat(crashed.engine.position()).isEqualTo(versions.getLast());
+      assertReadsAsTheModel(crashed);
+    }
+  }
+
+  @Test
+  void aStagedFileThatIsMissingAfterACrashIsDamage() throws IOException {
+    writeEveryTable();
+    rig.engine.flush();
+    Path copy = rig.filesOnDisk(temp.resolve("crashed"));
+    Files.delete(copy.resolve("db/staged-2-append"));
+    assertThatThrownBy(() -> new Rig(copy, Rig.SMALLEST))
+        .isInstanceOfSatisfying(
+            EngineException.class,
+            e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
+  }
+
+  @Test
+  void aViewKeepsItsBufferThroughFlushesAndThenFreesIt() {
+    TxId version = rig.put(Rig.SPACES.get(3), "large", "x".repeat(1_000_000));
+    long heldBytes;
+    try (View view = rig.engine.view()) {
+      for (int i = 0; i < 3; i++) {
+        writeEveryTable();
+        rig.pass(Duration.ZERO);
+      }
+      assertThat(StateDigest.of(view)).isEqualTo(new History(rig.model).digest(version));
+      heldBytes = rig.engine.stats().memoryBytes();
+    }
+    rig.engine.checkpoint(temp.resolve("checkpoint"));
+    assertThat(rig.engine.stats().memoryBytes()).isLessThan(heldBytes - 500_000);
+  }
+
+  private void writeEveryTable() {
+    byte[] value = {(byte) versions.size()};
+    String fresh = "bank/" + versions.size();
+    versions.add(
+        rig.commit(
+            writer -> {
+              for (Space space : Rig.SPACES) {
+                writer.write(Rig.key(space, "same"), value);
+              }
+              writer.insert(Rig.key(Space.REQUESTS, fresh), value);
+              writer.write(Rig.key(BALANCES, "fleeting"), value[0] % 2 == 0 ? value : null);
+            }));
+  }
+
+  private Path block(String name) throws IOException {
+    Path folder = rig.folder.resolve("db").resolve(name);
+    Files.createDirectories(folder.resolve("occupied"));
+    return folder;
+  }
+
+  private void assertReadsAsTheModel(Rig real) {
+    for (TxId version : versions) {
+      if (version.seqno() <= real.engine.position().seqno()) {
+        assertThat(new History(real.engine).digest(version))
+            .isEqualTo(new History(rig.model).digest(version));
+      }
+    }
+  }
+}
