@@ -73,7 +73,9 @@ final class Trial {
       put("committed_per_s", count / time.toSeconds());
       put("executor_us_per_tx", after.cpuNanosSince(before, "executor") / count / 1e3);
       put("drain_us_per_tx", after.cpuNanosSince(before, "drain") / count / 1e3);
-      put("flush_us_per_tx", after.cpuNanosSince(before, "rocksdb:high") / count / 1e3);
+      long flushNanos =
+          after.cpuNanosSince(before, "flush-") + after.cpuNanosSince(before, "rocksdb:high");
+      put("flush_us_per_tx", flushNanos / count / 1e3);
       put("compaction_us_per_tx", after.cpuNanosSince(before, "rocksdb:low") / count / 1e3);
       put("batch_bytes_per_tx", (leader.batchBytes() - bytesBefore) / count);
       put("history_bytes_per_tx", (stats.historyBytes() - historyBefore) / count);
