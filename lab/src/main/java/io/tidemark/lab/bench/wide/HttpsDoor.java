@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -136,7 +137,10 @@ public final class HttpsDoor implements Door.WithFeed {
   @Override
   public long follow(TxId after, TxId through) {
     long changes = 0;
-    try (InputStream body = send(request("/v1/feed?tables=" + TABLE + "&after=" + after));
+    try (InputStream body =
+            send(
+                request("/v1/feed?tables=" + TABLE + "&after=" + after),
+                BodyHandlers.ofInputStream());
         MappingIterator<Body> pages = REPLIES.readValues(body)) {
       for (TxId position = after; position.compareTo(through) < 0; ) {
         Body page = pages.nextValue();
@@ -169,22 +173,20 @@ public final class HttpsDoor implements Door.WithFeed {
   }
 
   private Body json(HttpRequest.Builder request) {
-    try (InputStream body = send(request)) {
-      return REPLIES.readValue(body);
+    try {
+      return REPLIES.readValue(send(request, BodyHandlers.ofByteArray()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private InputStream send(HttpRequest.Builder request) throws IOException {
+  private <T> T send(HttpRequest.Builder request, BodyHandler<T> handler) throws IOException {
     try {
-      HttpResponse<InputStream> response = http.send(request.build(), BodyHandlers.ofInputStream());
+      HttpResponse<T> response = http.send(request.build(), handler);
       if (response.statusCode() != 200) {
-        try (InputStream body = response.body()) {
-          throw new IOException(
-              "%s gave %d: %s"
-                  .formatted(response.uri(), response.statusCode(), Json.MAPPER.readTree(body)));
-        }
+        String reason = response.body() instanceof byte[] text ? Bytes.wrap(text).asUtf8() : "";
+        throw new IOException(
+            "%s gave %d %s".formatted(response.uri(), response.statusCode(), reason));
       }
       return response.body();
     } catch (InterruptedException _) {
