@@ -90,7 +90,7 @@ public final class Rows implements Iterable<Row> {
     }
 
     private CompletableFuture<Reply> fetchNext() {
-      limit = Math.min(8 * limit, mostRows);
+      limit = Math.min(32 * limit, mostRows);
       return source.page(View.at(asOf()), Wire.bytes(page.getNext()), limit);
     }
   }

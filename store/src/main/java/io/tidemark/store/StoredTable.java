@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +71,15 @@ public final class StoredTable {
 
   /** The range's first rows: {@code limit} of them, or fewer once they fill {@code maxBytes}. */
   public List<Row> scan(StoredReader reader, KeyRange range, int limit, long maxBytes) {
-    return page(
-        reader, span(range), limit, maxBytes, at -> row(Space.userKey(at.key()), at.value()));
+    List<Row> rows = new ArrayList<>();
+    scan(reader, range, limit, maxBytes, rows::add);
+    return rows;
+  }
+
+  /** The same rows, handed over as they are found. */
+  public void scan(
+      StoredReader reader, KeyRange range, int limit, long maxBytes, Consumer<Row> out) {
+    page(reader, span(range), limit, maxBytes, at -> row(Space.userKey(at.key()), at.value()), out);
   }
 
   /** Likewise the rows under an index key, from the first row key above {@code after}. */
@@ -86,7 +94,8 @@ public final class StoredTable {
     KeyRange entries = KeyRange.prefix(prefix);
     Span span =
         Span.of(indexSpace(index), after == null ? entries : entries.after(prefix.concat(after)));
-    return page(
+    List<Row> rows = new ArrayList<>();
+    page(
         reader,
         span,
         limit,
@@ -97,7 +106,9 @@ public final class StoredTable {
           Versioned value = reader.read(key(key));
           Check.that(value != null, "an index entry has its row", index.name(), key);
           return row(key, Objects.requireNonNull(value));
-        });
+        },
+        rows::add);
+    return rows;
   }
 
   static Row row(Bytes key, Versioned value) {
@@ -120,19 +131,23 @@ public final class StoredTable {
     return Bytes.wrap(prefix.putShort((short) indexKey.length()).put(indexKey.array()).array());
   }
 
-  private static List<Row> page(
-      StoredReader reader, Span span, int limit, long maxBytes, Function<Cursor, Row> rowAt) {
+  private static void page(
+      StoredReader reader,
+      Span span,
+      int limit,
+      long maxBytes,
+      Function<Cursor, Row> rowAt,
+      Consumer<Row> out) {
     if (limit < 0) {
       throw TidemarkException.badRequest("a scan's limit cannot be negative: " + limit);
     }
-    List<Row> rows = new ArrayList<>();
+    long bytes = 0;
     try (Cursor cursor = reader.cursor(span)) {
-      for (long bytes = 0; rows.size() < limit && bytes < maxBytes && cursor.next(); ) {
+      for (int rows = 0; rows < limit && bytes < maxBytes && cursor.next(); rows++) {
         Row row = rowAt.apply(cursor);
-        rows.add(row);
+        out.accept(row);
         bytes += (long) row.key().length() + row.value().length();
       }
     }
-    return rows;
   }
 }

@@ -9,22 +9,31 @@ import io.tidemark.wire.v1.Page;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.NoSuchElementException;
 
 /** The rows of a page, to and from {@link PackedRows}. */
 public final class Pages {
   private Pages() {}
 
-  public static PackedRows pack(List<Row> rows) {
-    int mostBytes = rows.stream().mapToInt(row -> row.key().length() + row.value().length()).sum();
-    ByteBuffer data = ByteBuffer.allocate(mostBytes);
-    PackedRows.Builder packed = PackedRows.newBuilder();
-    byte[] previous = {};
-    for (Row row : rows) {
+  /** A page's rows, in whichever form it has them. */
+  public static Iterator<Row> rows(Page page) {
+    return page.hasPacked()
+        ? new Unpacker(page.getPacked())
+        : page.getRowsList().stream().map(Wire::row).iterator();
+  }
+
+  /** Packs rows that come in key order. */
+  public static final class Packer {
+    private final PackedRows.Builder packed = PackedRows.newBuilder();
+    private byte[] data = new byte[1024];
+    private int size;
+    private byte[] previous = {};
+
+    public void add(Row row) {
       byte[] key = row.key().array();
       int shared = Math.max(0, Arrays.mismatch(previous, key));
-      data.put(key, shared, key.length - shared).put(row.value().array());
+      append(key, shared);
+      append(row.value().array(), 0);
       packed
           .addSharedKeyBytes(shared)
           .addKeyBytes(key.length - shared)
@@ -33,16 +42,19 @@ public final class Pages {
           .addSeqnos(row.version().seqno());
       previous = key;
     }
-    return packed
-        .setData(UnsafeByteOperations.unsafeWrap(data.array(), 0, data.position()))
-        .build();
-  }
 
-  /** A page's rows, in whichever form it has them. */
-  public static Iterator<Row> rows(Page page) {
-    return page.hasPacked()
-        ? new Unpacker(page.getPacked())
-        : page.getRowsList().stream().map(Wire::row).iterator();
+    public PackedRows finish() {
+      return packed.setData(UnsafeByteOperations.unsafeWrap(data, 0, size)).build();
+    }
+
+    private void append(byte[] bytes, int from) {
+      int length = bytes.length - from;
+      if (size + length > data.length) {
+        data = Arrays.copyOf(data, Math.max(size + length, 2 * size));
+      }
+      System.arraycopy(bytes, from, data, size, length);
+      size += length;
+    }
   }
 
   private static final class Unpacker implements Iterator<Row> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.wire.v1.PackedRows;
 import io.tidemark.wire.v1.Page;
 import java.io.IOException;
 import java.util.List;
@@ -16,7 +17,7 @@ final class PagesTest {
   void packedRowsArriveAsTheyWere() throws IOException {
     List<Row> rows =
         List.of(row("", "x", 1), row("a", "", 2), row("ab", "yy", 1L << 40), row("b", "z", 4));
-    byte[] sent = Page.newBuilder().setPacked(Pages.pack(rows)).build().toByteArray();
+    byte[] sent = Page.newBuilder().setPacked(pack(rows)).build().toByteArray();
 
     assertThat(Pages.rows(Page.parseFrom(sent))).toIterable().containsExactlyElementsOf(rows);
   }
@@ -29,7 +30,13 @@ final class PagesTest {
             .toList();
     Page plain = Page.newBuilder().addAllRows(rows.stream().map(Wire::row).toList()).build();
 
-    assertThat(Pages.pack(rows).getSerializedSize()).isLessThan(plain.getSerializedSize() / 2);
+    assertThat(pack(rows).getSerializedSize()).isLessThan(plain.getSerializedSize() / 2);
+  }
+
+  private static PackedRows pack(List<Row> rows) {
+    var packer = new Pages.Packer();
+    rows.forEach(packer::add);
+    return packer.finish();
   }
 
   private static Row row(String key, String value, long seqno) {

@@ -18,7 +18,7 @@ import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.wire.Pages;
+import io.tidemark.store.StoredTable;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.GetRequest;
@@ -29,7 +29,6 @@ import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.Value;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -45,6 +44,7 @@ final class Reads {
   private final Catalog catalog;
   private final Store store;
   private final Versions versions;
+  private final ReadAhead readAhead = new ReadAhead();
 
   Reads(Sources sources, Versions versions) {
     this.replica = sources.replica();
@@ -80,6 +80,10 @@ final class Reads {
   }
 
   CompletableFuture<Page> scan(Origin origin, ScanRequest request) {
+    return readAhead.page(origin.caller().principal(), request, wanted -> readPage(origin, wanted));
+  }
+
+  private CompletableFuture<Page> readPage(Origin origin, ScanRequest request) {
     Table table = catalog.table(request.getRange().getTable());
     KeyRange range = Wire.range(request.getRange());
     boolean packed = request.getPacked();
@@ -90,8 +94,9 @@ final class Reads {
         limit,
         (access, snapshot) -> {
           access.requireRange(table, range);
-          List<Row> rows = snapshot.scan(table, range, limit, Limits.PAGE_BYTES);
-          return page(rows, limit, packed, snapshot);
+          var page = new PageWriter(limit, packed);
+          new StoredTable(table).scan(snapshot, range, limit, Limits.PAGE_BYTES, page);
+          return page.finish(vouch(snapshot));
         });
   }
 
@@ -107,8 +112,9 @@ final class Reads {
         limit,
         (access, snapshot) -> {
           access.requireIndexKey(index, indexKey);
-          List<Row> rows = snapshot.lookup(table, index, indexKey, after, limit, Limits.PAGE_BYTES);
-          return page(rows, limit, false, snapshot);
+          var page = new PageWriter(limit, false);
+          snapshot.lookup(table, index, indexKey, after, limit, Limits.PAGE_BYTES).forEach(page);
+          return page.finish(vouch(snapshot));
         });
   }
 
@@ -160,25 +166,6 @@ final class Reads {
   private static FairPool<Runnable>.Lane lane(Caller caller, int rows) {
     int mostRows = caller.principal().role() == Role.AUDITOR ? 1 : DEFAULT_ROWS;
     return rows > mostRows ? caller.account().auditors() : caller.account().readers();
-  }
-
-  private Page page(List<Row> rows, int limit, boolean packed, Snapshot snapshot) {
-    Page.Builder page = Page.newBuilder().setPoint(vouch(snapshot));
-    if (packed) {
-      page.setPacked(Pages.pack(rows));
-    } else {
-      rows.forEach(row -> page.addRows(Wire.row(row)));
-    }
-    if (isFull(rows, limit)) {
-      page.setNext(Wire.bytes(rows.getLast().key().successor()));
-    }
-    return page.build();
-  }
-
-  private static boolean isFull(List<Row> rows, int limit) {
-    return rows.size() == limit
-        || rows.stream().mapToLong(row -> row.key().length() + row.value().length()).sum()
-            >= Limits.PAGE_BYTES;
   }
 
   /** The key that a page's {@code next} follows. */

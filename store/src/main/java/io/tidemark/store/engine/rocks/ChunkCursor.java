@@ -31,7 +31,7 @@ final class ChunkCursor implements Cursor {
   @Override
   public boolean next() {
     index++;
-    while (index >= chunk.rows.size()) {
+    while (index >= chunk.size()) {
       if (Arrays.compareUnsigned(chunk.end, to) >= 0) {
         return false;
       }
@@ -44,12 +44,12 @@ final class ChunkCursor implements Cursor {
 
   @Override
   public byte[] key() {
-    return chunk.rows.get(index).key();
+    return chunk.key(index);
   }
 
   @Override
   public Versioned value() {
-    return chunk.rows.get(index).value();
+    return chunk.value(index);
   }
 
   @Override

@@ -57,10 +57,9 @@ final class Past {
   }
 
   Chunk read(byte[] from, byte[] to, int mostRows) {
-    Chunk chunk = Chunk.read(generation, from, to, mostRows);
-    long newest = chunk.removeNewerThan(seqno);
+    Chunk chunk = Chunk.read(generation, from, to, mostRows, seqno);
     long spaces = spacesOf(from, chunk.end);
-    for (UndoRun run : runsToUndo(spaces, newest)) {
+    for (UndoRun run : runsToUndo(spaces, chunk.newestLeftOut())) {
       for (int tier = run.lowestTier(seqno); tier < UndoRun.TIERS; tier++) {
         if (run.changes(spaces, tier)) {
           collect(run, tier, from, chunk);
@@ -149,7 +148,7 @@ final class Past {
                 && block.compareKey(chunk.end, chunk.end.length) < 0) {
               Versioned value = block.valueAt(seqno);
               if (value != null) {
-                chunk.addUnsorted(new Chunk.Entry(block.copyKey(), value));
+                chunk.addUnsorted(block.keyArray(), block.keyLength(), value);
               }
             }
           }

@@ -36,7 +36,7 @@ final class PastChunks {
           return chunk.slice(from, to);
         }
         if (order == 0) {
-          rows = Math.clamp(4L * chunk.rows.size(), rows, MOST_ROWS);
+          rows = Math.clamp(4L * chunk.size(), rows, MOST_ROWS);
           recent.invalidate(entry.getKey());
         }
       }

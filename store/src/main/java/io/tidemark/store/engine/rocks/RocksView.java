@@ -93,7 +93,7 @@ final class RocksView implements View {
   }
 
   private Chunk readPresent(byte[] from, byte[] to, int mostRows) {
-    return Chunk.read(generation, from, to, mostRows);
+    return Chunk.read(generation, from, to, mostRows, Long.MAX_VALUE);
   }
 
   private Chunk readRecentPast(byte[] from, byte[] to, int mostRows) {

@@ -22,6 +22,17 @@ final class StoredValue {
     return out.put(write.array, write.offset, write.length);
   }
 
+  static void append(Versioned value, ByteWriter out) {
+    out.putNumber(value.term()).putNumber(value.seqno());
+    out.put(value.value(), 0, value.value().length);
+  }
+
+  static long seqnoOf(byte[] stored) {
+    ByteReader in = new ByteReader(stored);
+    var _ = in.getNumber();
+    return in.getNumber();
+  }
+
   static Versioned decode(byte[] stored) {
     return decode(stored, 0, stored.length);
   }
