@@ -13,6 +13,10 @@
   <artifactId>tidemark-cli</artifactId>
   <description>The tidemark command</description>
 
+  <properties>
+    <skipArchive>${quick}</skipArchive>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
@@ -81,7 +85,7 @@
               <descriptors>src/assembly/distribution.xml</descriptors>
             </configuration>
           </execution>
-          <!-- The same as target/tidemark-VERSION.tar.gz, unless the build is -Dquick. -->
+          <!-- The same as target/tidemark-VERSION.tar.gz, which -Dquick leaves out unless asked. -->
           <execution>
             <id>archive</id>
             <phase>package</phase>
@@ -91,7 +95,7 @@
             <configuration>
               <finalName>tidemark-${project.version}</finalName>
               <descriptors>src/assembly/archive.xml</descriptors>
-              <skipAssembly>${quick}</skipAssembly>
+              <skipAssembly>${skipArchive}</skipAssembly>
             </configuration>
           </execution>
         </executions>

@@ -73,7 +73,8 @@
       <resource>
         <directory>../conf</directory>
         <includes>
-          <include>node.options</include>
+          <include>*.options</include>
+          <include>node.env</include>
         </includes>
         <targetPath>io/tidemark/lab/cluster</targetPath>
       </resource>

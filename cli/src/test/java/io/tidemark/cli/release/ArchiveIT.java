@@ -85,6 +85,9 @@ class ArchiveIT {
       }
       assertThat(output).containsSubsequence("Committed", "Committed", "opera/1");
       assertThat(shell.ok("curl -sSf " + only.operations() + "/metrics")).contains("tidemark_");
+      assertThat(Path.of("/proc/" + node.process().pid() + "/environ"))
+          .content()
+          .contains("GLIBC_TUNABLES=glibc");
       assertThat(node.output()).doesNotContain("ERROR", "NoClassDefFound");
     } finally {
       LocalCluster.delete(NodeConfig.defaultWitness(cluster.cluster(), only.name()));

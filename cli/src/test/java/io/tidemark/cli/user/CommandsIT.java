@@ -1,5 +1,6 @@
 package io.tidemark.cli.user;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,6 +108,13 @@ class CommandsIT {
     assertThat(run.exit()).isEqualTo(2);
     assertThat(run.err()).contains("LC_ALL");
     assertThat(run("get", "spoiled", "k", "--view", "linearizable").exit()).isEqualTo(3);
+  }
+
+  @Test
+  void aLocalClustersNodesGetTheLaunchersEnvironment() throws IOException {
+    long pid = cluster.process(cluster.file().names().getFirst()).pid().orElseThrow();
+    assertThat(Files.readString(Path.of("/proc/" + pid + "/environ"), ISO_8859_1))
+        .contains("GLIBC_TUNABLES=");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.lab.cluster;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -9,10 +10,12 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeProcess {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final String MAIN = "io.tidemark.lab.cluster.NodeMain";
-  private static final String JVM_OPTIONS = "node.options";
+  private static final List<String> OPTION_FILES = List.of("java.options", "node.options");
 
   /** Nodes that share a machine size their thread pools as if each had one of this size. */
   private static final int CORES_PER_NODE = 8;
@@ -81,6 +84,7 @@ public final class NodeProcess {
               .directory(configFile.resolveSibling("").toFile())
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()));
+      environment().forEach(builder.environment()::putIfAbsent);
       disk().ifPresent(faulty -> builder.environment().putAll(faulty.environment()));
       process = builder.start();
       paused = false;
@@ -152,18 +156,33 @@ public final class NodeProcess {
   }
 
   private List<String> command() throws IOException {
-    Path shipped = configFile.resolveSibling(JVM_OPTIONS);
-    try (InputStream in = NodeProcess.class.getResourceAsStream(JVM_OPTIONS)) {
-      Files.copy(Objects.requireNonNull(in), shipped, StandardCopyOption.REPLACE_EXISTING);
-    }
     int cores = Math.min(CORES_PER_NODE, Runtime.getRuntime().availableProcessors());
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of("@" + shipped, "-Xmx" + options.heapBytes, "-XX:ActiveProcessorCount=" + cores));
+    for (String file : OPTION_FILES) {
+      Path copy = configFile.resolveSibling(file);
+      try (InputStream in = shipped(file)) {
+        Files.copy(in, copy, StandardCopyOption.REPLACE_EXISTING);
+      }
+      command.add("@" + copy);
+    }
+    command.addAll(List.of("-Xmx" + options.heapBytes, "-XX:ActiveProcessorCount=" + cores));
     options.jvmOptions.forEach(option -> command.add(option.replace("{node}", name)));
     command.addAll(List.of("-cp", classPath(), MAIN, configFile.toString()));
     return command;
+  }
+
+  private static Map<String, String> environment() throws IOException {
+    var variables = new Properties();
+    try (InputStream in = shipped("node.env")) {
+      variables.load(in);
+    }
+    return Maps.fromProperties(variables);
+  }
+
+  /** One of the files in {@code conf/}, from which the launcher starts a node too. */
+  private static InputStream shipped(String file) {
+    return Objects.requireNonNull(NodeProcess.class.getResourceAsStream(file), file);
   }
 
   /** This process's class path, made absolute because the node runs in its own folder. */
