@@ -6,6 +6,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.ledger.Open;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -13,6 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -34,6 +36,9 @@ final class AccountSheet {
   private static final List<String> REQUIRED = List.of("account", "currency", "balance");
   private static final List<String> OPTIONAL = List.of("bank", "details");
   private static final Pattern PADDING = Pattern.compile("\\A[\\h\\v]+|[\\h\\v]+\\z");
+
+  /** The first bytes of .xlsx and .ods, which are zip files, and of .xls. */
+  private static final List<String> WORKBOOK_STARTS = List.of("504b0304", "d0cf11e0");
 
   /** Receives each row, by the line on which it starts. */
   interface Visitor {
@@ -61,6 +66,7 @@ final class AccountSheet {
   }
 
   void read(Visitor visitor) throws IOException {
+    refuseWorkbook();
     try (BufferedReader text = open()) {
       Header header = findHeader(text);
       CSVParser parser = header.format().parse(text);
@@ -75,6 +81,14 @@ final class AccountSheet {
       throw explain(requireNonNull(e.getCause()));
     } catch (CharacterCodingException e) {
       throw explain(e);
+    }
+  }
+
+  private void refuseWorkbook() throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      if (WORKBOOK_STARTS.contains(HexFormat.of().formatHex(in.readNBytes(4)))) {
+        throw new IOException(file + " is a workbook; save its sheet as CSV, in UTF-8");
+      }
     }
   }
 

@@ -26,13 +26,17 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
       Pattern.compile("\\A(\\D*?)\\h*([.,]?\\d.*?)\\h*([^\\d.,]*)\\z");
   private static final Pattern AMBIGUOUS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
 
+  /** The accounting formats show zero as a lone dash. */
+  private static final Pattern DASH = Pattern.compile("([^\\d.,-]*)-([^\\d.,-]*)");
+
   /** Digits, or groups of them with one kind of separator. India's inner groups have two. */
   private static final Pattern WHOLE =
       Pattern.compile("\\d*|[1-9]\\d{0,2}([., ])(?:\\d{2,3}\\1)*\\d{3}");
 
   /** The amount in minor units, or an {@link IllegalArgumentException} that says what to mend. */
   long parse(String cell, String currency) {
-    Matcher parts = SIGN.matcher(cell);
+    Matcher dash = DASH.matcher(cell);
+    Matcher parts = SIGN.matcher(dash.matches() ? dash.replaceFirst("$1 0 $2") : cell);
     if (!parts.matches()) {
       throw refuse(cell, "is not an amount");
     }

@@ -51,6 +51,12 @@ class AccountSheetTest {
   }
 
   @Test
+  void aWorkbookIsNotTakenForTextInAnotherEncoding() {
+    assertThatThrownBy(() -> read("PK\3\4\u00ff", StandardCharsets.ISO_8859_1))
+        .hasMessageContaining("save its sheet as CSV");
+  }
+
+  @Test
   void badRowsAreNamedByTheLineOnWhichTheyStart() throws IOException {
     String text =
         """

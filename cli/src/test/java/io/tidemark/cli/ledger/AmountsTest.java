@@ -25,6 +25,9 @@ class AmountsTest {
           1,23,456.00  | INR | 12345600
           +.5          | EUR | 50
           1234.500     | EUR | 123450
+          $-           | USD | 0
+          -   €        | EUR | 0
+          -            | EUR | 0
           1234         | JPY | 1234
           0.125        | KWD | 125
           """)
@@ -44,6 +47,8 @@ class AmountsTest {
           -5                   | negative
           (5.00)               | negative
           $5                   | not an amount in EUR
+          $-                   | not an amount in EUR
+          (-)                  | negative
           5%                   | not an amount in EUR
           5k                   | not an amount in EUR
           12,34.5              | not an amount
