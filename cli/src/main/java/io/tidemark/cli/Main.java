@@ -26,6 +26,8 @@ import io.tidemark.cli.user.StatusCommand;
 import io.tidemark.cli.user.TransferLeaderCommand;
 import io.tidemark.cli.user.TxCommand;
 import io.tidemark.lab.bench.BenchCommand;
+import io.tidemark.log.DataFolder;
+import io.tidemark.log.UnknownFormatException;
 import io.tidemark.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +45,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tidemark",
     description = "A replicated, speculative state store for settlement ledgers.",
+    versionProvider = Main.Version.class,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       DemoCommand.class,
@@ -77,6 +80,20 @@ public final class Main {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Print the version.")
+  boolean version;
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {
+        "tidemark %s (Java %s)"
+            .formatted(Objects.requireNonNullElse(version, "unpackaged"), Runtime.version())
+      };
+    }
+  }
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -94,10 +111,7 @@ public final class Main {
 
   @Command(description = "Print the version.")
   void version() {
-    String version = Main.class.getPackage().getImplementationVersion();
-    System.out.printf(
-        "tidemark %s (Java %s)%n",
-        Objects.requireNonNullElse(version, "unpackaged"), Runtime.version());
+    System.out.println(new Version().getVersion()[0]);
   }
 
   private static TxId txId(String text) {
@@ -120,6 +134,8 @@ public final class Main {
           case TidemarkException e -> e.code() + ": " + e.getMessage();
           case IOException _,
               ConfigException _,
+              DataFolder.RefusedException _,
+              UnknownFormatException _,
               StatusRuntimeException _,
               IllegalArgumentException _,
               IllegalStateException _ ->

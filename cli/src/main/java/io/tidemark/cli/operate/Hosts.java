@@ -18,16 +18,16 @@ final class Hosts {
     var members = new ArrayList<Member>();
     for (String argument : regions) {
       String[] parts = argument.split("=", 2);
-      if (parts.length != 2) {
+      if (parts.length != 2 || List.of(parts[1].split(",", -1)).contains("")) {
         throw new IllegalArgumentException(
-            "'" + argument + "' is not of the form REGION=HOST,HOST");
+            "'" + argument + "' is not of the form REGION=HOST,HOST, with no spaces");
       }
       for (String host : parts[1].split(",", -1)) {
         long number = 1 + members.stream().filter(m -> m.region().equals(parts[0])).count();
         members.add(member(parts[0] + "-" + number, parts[0], host));
       }
     }
-    requireOwnPorts(members);
+    requireReachable(members);
     return members;
   }
 
@@ -39,7 +39,7 @@ final class Hosts {
 
   static Listen listen(Member member, boolean openMetrics) {
     Address client = Address.of(member.url());
-    boolean local = client.host().equals("localhost") || client.host().startsWith("127.");
+    boolean local = isLoopback(member);
     String host = local ? client.host() : "0.0.0.0";
     return new Listen(
         new Address(host, client.port()),
@@ -47,7 +47,25 @@ final class Hosts {
         new Address(local || openMetrics ? host : "127.0.0.1", client.port() + 2));
   }
 
-  static void requireOwnPorts(List<Member> members) {
+  static boolean isLoopback(Member member) {
+    return member.url().getHost().matches("localhost|127(\\.[0-9]+){3}");
+  }
+
+  /** Whether some machine has two of these nodes. */
+  static boolean shareOne(List<Member> members) {
+    return members.stream()
+            .map(member -> isLoopback(member) ? "" : member.url().getHost())
+            .distinct()
+            .count()
+        < members.size();
+  }
+
+  /** Refuses addresses under which the members could not all reach each other. */
+  static void requireReachable(List<Member> members) {
+    if (members.stream().map(Hosts::isLoopback).distinct().count() > 1) {
+      throw new IllegalArgumentException(
+          "other machines cannot reach a node on loopback; give its host's name or address");
+    }
     var taken = new HashSet<Address>();
     for (Member member : members) {
       Address client = Address.of(member.url());

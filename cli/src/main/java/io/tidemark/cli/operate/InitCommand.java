@@ -24,6 +24,9 @@ import picocli.CommandLine.Parameters;
     description = "Write the configurations and certificates of a new cluster.",
     footer = {"", "Example:", "  tidemark init --dir prod east=e1,e2,e3 central=c1,c2 west=w1,w2"})
 public final class InitCommand implements Callable<Integer> {
+  /** Under the folder that the systemd unit makes, as it may not write beside its configuration. */
+  private static final String SERVICE_DATA = "/var/lib/tidemark/{node}";
+
   @Option(names = "--dir", required = true, description = "The folder to create.")
   Path folder = Path.of("");
 
@@ -39,7 +42,9 @@ public final class InitCommand implements Callable<Integer> {
       names = "--data",
       paramLabel = "PATH",
       description =
-          "The data folder on each machine; {node} becomes the node's name. Default: beside node.toml.")
+          "The data folder on each machine; {node} becomes the node's name. Default: "
+              + SERVICE_DATA
+              + ", or beside node.toml for a node on loopback.")
   @Nullable String data;
 
   @Option(
@@ -74,6 +79,15 @@ public final class InitCommand implements Callable<Integer> {
     }
     List<NodeConfig.Member> members = Hosts.members(regions);
     var budget = NodeConfig.Budget.DEFAULT.withMemory(Units.parseSize(memory));
+    String dataPattern =
+        data == null && !Hosts.isLoopback(members.getFirst()) ? SERVICE_DATA : data;
+    if (dataPattern != null
+        && !dataPattern.contains("{node}")
+        && Path.of(dataPattern).isAbsolute()
+        && Hosts.shareOne(members)) {
+      throw new IllegalArgumentException(
+          "two nodes on one machine would share " + data + "; put {node} in --data");
+    }
     var cluster = ClusterFolder.open(folder);
     var configs = new ArrayList<NodeConfig>();
     for (NodeConfig.Member member : members) {
@@ -81,7 +95,9 @@ public final class InitCommand implements Callable<Integer> {
           cluster.configure(
               member.name(), Hosts.listen(member, openMetrics), members, applications, budget);
       configs.add(
-          data == null ? config : config.withData(Path.of(data.replace("{node}", member.name()))));
+          dataPattern == null
+              ? config
+              : config.withData(Path.of(dataPattern.replace("{node}", member.name()))));
     }
     cluster.writeAll(
         configs, roundTrips.isEmpty() ? RoundTrips.REFERENCE : new RoundTrips(roundTrips));
@@ -91,7 +107,8 @@ public final class InitCommand implements Callable<Integer> {
           "  copy %s/ to %s%n", folder.resolve(member.name()), member.url().getHost());
     }
     System.out.printf(
-        "%nThen run 'tidemark start node.toml' on each. The cluster takes writes once all are up.%n"
+        "%nThen run 'tidemark start node.toml' on each, or the service that docs/operations.md%n"
+            + "describes. The cluster takes writes once all are up.%n"
             + "Keep %s off the nodes: it can issue any identity.%n",
         folder.resolve("certs/ca.key"));
     return 0;

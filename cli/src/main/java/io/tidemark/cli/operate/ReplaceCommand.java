@@ -1,5 +1,8 @@
 package io.tidemark.cli.operate;
 
+import io.tidemark.cli.operate.Register.Entry;
+import io.tidemark.cli.operate.Register.State;
+import io.tidemark.cli.user.FolderOption;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.ClusterFolder;
 import io.tidemark.lab.cluster.Nodes;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -21,8 +25,10 @@ import picocli.CommandLine.Parameters;
     name = "replace",
     description = "Shut a lost machine out, and prepare an empty one to take its place.")
 public final class ReplaceCommand implements Callable<Integer> {
-  @Option(names = "--dir", required = true, description = "The folder that init made.")
-  Path folder = Path.of("");
+  @Mixin FolderOption folderOption = new FolderOption();
+
+  @Option(names = "--force", description = "Also if the old machine still answers.")
+  boolean force;
 
   @Parameters(index = "0", paramLabel = "NODE", description = "The member whose machine is lost.")
   String node = "";
@@ -32,26 +38,37 @@ public final class ReplaceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile file = ClusterFile.read(folder);
+    ClusterFile file = folderOption.cluster();
+    Path folder = folderOption.path();
     var cluster = ClusterFolder.open(folder);
     Member successor = Hosts.member(node, file.node(node).region(), host);
     var configs = new ArrayList<NodeConfig>();
     for (String name : file.names()) {
       configs.add(moved(ConfigFile.read(cluster.configFile(name)), successor));
     }
-    String serial = cluster.serial(node);
+    var register = new Register(file, cluster);
     try (var nodes = new Nodes(() -> file)) {
-      nodes.revoke(RevokeRequest.newBuilder().setSerial(serial).build());
+      if (!force && nodes.presented(node).isPresent()) {
+        throw new IllegalStateException(
+            node + " is running, so nothing was done; check the name, and stop it or add --force");
+      }
+      // After a rotation the machine may hold an earlier certificate as well.
+      for (Entry entry : register.entries()) {
+        if (entry.name().equals(node) && entry.state() != State.REVOKED) {
+          nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
+          register.note(entry.file(), State.REVOKED);
+        }
+      }
     }
     cluster.certify(node, successor.url().getHost());
     cluster.writeAll(configs, file.roundTripsMs());
     System.out.printf(
         """
-        Revoked certificate %s, so the old %s is shut out. Now:
+        The old %s is shut out: its certificates are revoked. Now:
           1. copy each other node's node.toml from %s to its machine; it needs no restart
           2. copy %s/ to %s, and run 'tidemark start node.toml' there
         """,
-        serial, node, folder, folder.resolve(node), successor.url().getHost());
+        node, folder, folder.resolve(node), successor.url().getHost());
     return 0;
   }
 
@@ -60,7 +77,7 @@ public final class ReplaceCommand implements Callable<Integer> {
         config.members().stream()
             .map(m -> m.name().equals(successor.name()) ? successor : m)
             .toList();
-    Hosts.requireOwnPorts(members);
+    Hosts.requireReachable(members);
     boolean openMetrics = config.listen().operations().host().equals("0.0.0.0");
     boolean own = config.name().equals(successor.name());
     return config.withAddresses(

@@ -1,6 +1,5 @@
 package io.tidemark.cli.operate;
 
-import io.tidemark.log.DataFolder;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Restoration;
@@ -49,7 +48,7 @@ public final class RestoreCommand implements Callable<Integer> {
       return 0;
     } catch (FormatException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
-    } catch (DataFolder.RefusedException | EngineException e) {
+    } catch (EngineException e) {
       throw new IOException(e.getMessage(), e);
     }
   }

@@ -34,7 +34,8 @@ record ClusterStatus(
    * One replica.
    *
    * @param role null if it did not answer
-   * @param lag versions that the leader has and the replica has not acknowledged
+   * @param lag versions that the leader has and the replica has not acknowledged; null if no leader
+   *     answered
    * @param reachable whether the leader hears from it; null if no leader answered
    */
   record Node(
@@ -85,7 +86,6 @@ record ClusterStatus(
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NODE", "REGION", "ROLE", "APPLIED", "COMMITTED", "LAG", "NOTE"));
     for (Node node : nodes) {
-      boolean cutOff = Objects.equals(node.reachable(), false);
       rows.add(
           List.of(
               node.name(),
@@ -94,9 +94,19 @@ record ClusterStatus(
               Objects.toString(node.applied(), "-"),
               Objects.toString(node.committed(), "-"),
               Objects.toString(node.lag(), "-"),
-              Objects.toString(node.limitedBy(), cutOff ? "the leader cannot reach it" : "")));
+              note(node)));
     }
     return Text.table(summary) + System.lineSeparator().repeat(2) + Text.table(rows);
+  }
+
+  private static String note(Node node) {
+    if (node.limitedBy() != null) {
+      return node.limitedBy();
+    }
+    if (Objects.equals(node.reachable(), false)) {
+      return "the leader cannot reach it";
+    }
+    return node.role() == null ? "no answer" : "";
   }
 
   private String survives() {
@@ -113,7 +123,7 @@ record ClusterStatus(
         own == null ? null : own.getRole(),
         own == null ? null : Wire.txId(own.getApplied()),
         own == null ? null : Wire.txId(own.getCommitted()),
-        replica.hasLag() ? replica.getLag() : null,
+        fromLeader && replica.hasLag() ? replica.getLag() : null,
         fromLeader ? replica.getReachable() : null,
         own == null ? null : orNull(own.getLimitedBy()));
   }

@@ -5,7 +5,7 @@ import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.ClusterFile.KeyFiles;
-import io.tidemark.lab.cluster.ClusterFolder;
+import io.tidemark.server.identity.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,15 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say which cluster to reach, and as whom. */
 final class Connection {
-  @Option(
-      names = "--dir",
-      defaultValue = "${env:TIDEMARK_DIR:-" + ClusterFolder.DEMO + "}",
-      description = "The folder with cluster.json. Default: $$TIDEMARK_DIR, or .demo.")
-  Path folder = Path.of(ClusterFolder.DEMO);
+  @Mixin FolderOption folder = new FolderOption();
 
   @Option(
       names = "--as",
@@ -69,26 +66,24 @@ final class Connection {
         throw new IllegalArgumentException("--as and --node need a cluster.json, not --url");
       }
       direct.urls.forEach(builder::seed);
-      return builder
-          .identity(existing(direct.ca), existing(direct.cert), existing(direct.key))
-          .build();
+      return build(builder, direct.ca, direct.cert, direct.key);
     }
-    if (!Files.exists(folder)) {
-      throw new IllegalArgumentException(
-          "no cluster in " + folder + "; start 'tidemark demo', or give --dir or --url");
-    }
-    ClusterFile cluster = ClusterFile.read(folder);
+    ClusterFile cluster = folder.cluster();
     KeyFiles files = identity == null ? cluster.admin() : issued(cluster, identity);
     for (ClusterFile.Node each : node == null ? cluster.nodes() : List.of(cluster.node(node))) {
       builder.node(each.name(), each.url().toString());
     }
-    return builder
-        .clusterId(cluster.cluster())
-        .identity(
-            existing(Path.of(cluster.ca())),
-            existing(Path.of(files.cert())),
-            existing(Path.of(files.key())))
-        .build();
+    builder.clusterId(cluster.cluster());
+    return build(builder, Path.of(cluster.ca()), Path.of(files.cert()), Path.of(files.key()));
+  }
+
+  private static TidemarkClient build(ClientBuilder builder, Path ca, Path cert, Path key)
+      throws IOException {
+    Trust.require(cert, ca);
+    if (!Files.exists(key)) {
+      throw new NoSuchFileException(key.toString());
+    }
+    return builder.identity(ca, cert, key).build();
   }
 
   private static KeyFiles issued(ClusterFile cluster, String name) {
@@ -98,12 +93,5 @@ final class Connection {
           "%s does not exist; 'tidemark cert issue %s' makes it".formatted(files.cert(), name));
     }
     return files;
-  }
-
-  private static Path existing(Path file) throws NoSuchFileException {
-    if (!Files.exists(file)) {
-      throw new NoSuchFileException(file.toString());
-    }
-    return file;
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.cli.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.lab.cluster.ClusterFolder;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.NodeConfig;
@@ -51,15 +52,34 @@ class OperateIT {
     shell.eventually(read.formatted("old", port), "revoked");
     shell.eventually(read.formatted("c/certs/bank", port), "\"value\"");
 
-    // A running node takes up its new certificate, and so survives the old one's revocation.
-    shell.ok(lastLine(shell.ok("tidemark cert rotate --dir c a-1")));
+    assertThat(shell.run("tidemark cert revoke --dir c --name bnak").output())
+        .contains("did not issue bnak");
 
+    // A node's old certificate can be revoked only once the node has taken up the new one.
+    shell.ok("cp -r c office");
+    String retire = lastLine(shell.ok("tidemark cert rotate --dir office a-1"));
+    assertThat(shell.run(retire).output()).contains("a-1 still uses this certificate");
+    shell.ok("cp office/a-1/node.key office/a-1/node.pem c/a-1/");
+    shell.eventually(retire, "revoked at");
+    assertThat(shell.ok("env TIDEMARK_DIR=office tidemark cert list"))
+        .containsPattern("bank +member .* revoked")
+        .containsPattern("a-1 +node .* revoked")
+        .containsPattern("a-1 +node .* current");
+
+    assertThat(shell.run("tidemark replace --dir c a-2 127.0.0.1:" + (port + 9)).output())
+        .contains("a-2 is running");
+    assertThat(shell.run("tidemark start c/a-2/node.toml").output().lines().toList().getLast())
+        .startsWith("tidemark: the data folder");
+    // The lost machine never got this one, so it holds the one before.
+    String held = ClusterFolder.open(folder.resolve("c")).serial("b-1");
+    shell.ok("tidemark cert rotate --dir c b-1");
     nodes.getLast().close();
     LocalCluster.delete(folder.resolve("c/b-1/data"));
     shell.ok("tidemark replace --dir c b-1 127.0.0.1:" + (port + 9));
     nodes.add(shell.start("tidemark start c/b-1/node.toml"));
     shell.eventually(read.formatted("c/certs/bank", port + 9), "\"value\"");
     shell.ok("tidemark compare --dir c");
+    shell.eventually("tidemark scan --dir c sys.revoked", held);
   }
 
   @Test
@@ -67,7 +87,18 @@ class OperateIT {
     var shell = new Shell(folder);
     assertThat(shell.run("tidemark init --dir c a=127.0.0.1,127.0.0.1").output())
         .contains("two nodes would use port 7400");
+    assertThat(shell.run("tidemark init --dir c a=localhost,db2").output())
+        .contains("cannot reach a node on loopback");
+    assertThat(shell.run("tidemark init --dir c --data /srv/tm a=db1,db1:7500").output())
+        .contains("put {node} in --data");
     shell.ok("tidemark init --dir c a=127.0.0.1");
+    shell.ok("tidemark init --dir far a=db1");
+    assertThat(folder.resolve("far/a-1/node.toml"))
+        .content()
+        .contains("data = \"/var/lib/tidemark/a-1\"");
+    shell.ok("cp far/certs/admin.pem c/certs/far.pem");
+    assertThat(shell.run("tidemark status --dir c --as far").output()).contains("not signed by");
+    assertThat(shell.ok("tidemark --version")).isEqualTo(shell.ok("tidemark version"));
     assertThat(shell.run("tidemark init --dir c a=127.0.0.1").output())
         .contains("holds a cluster already");
     assertThat(shell.run("tidemark demo --dir c").output()).contains("a cluster that init made");

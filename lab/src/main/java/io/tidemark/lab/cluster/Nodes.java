@@ -1,13 +1,19 @@
 package io.tidemark.lab.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.CallOptions;
+import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.ClientCalls;
 import io.netty.handler.ssl.SslContext;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.Credential;
+import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Pem;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.RevokeRequest;
@@ -17,6 +23,8 @@ import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * The administrator's direct line to each node of a cluster, local or remote. Unlike the client, it
@@ -34,6 +43,7 @@ import java.util.stream.Gatherers;
  */
 public final class Nodes implements AutoCloseable {
   private static final Duration STATUS_DEADLINE = Duration.ofSeconds(1);
+  private static final Duration HANDSHAKE_DEADLINE = Duration.ofSeconds(5);
   private static final Duration ADMIN_DEADLINE = Duration.ofSeconds(15);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -76,6 +86,24 @@ public final class Nodes implements AutoCloseable {
       return Optional.of(stub(node, STATUS_DEADLINE).getStatus(StatusRequest.getDefaultInstance()));
     } catch (StatusRuntimeException e) {
       return Optional.empty();
+    }
+  }
+
+  /** The certificate that a node shows on a new connection, unless it is silent. */
+  public Optional<Identity> presented(String node) {
+    ManagedChannel channel = connect(cluster.get().node(node).url());
+    try {
+      var call =
+          channel.newCall(
+              TidemarkGrpc.getGetStatusMethod(),
+              CallOptions.DEFAULT.withDeadlineAfter(HANDSHAKE_DEADLINE));
+      var _ = ClientCalls.blockingUnaryCall(call, StatusRequest.getDefaultInstance());
+      var session = requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+      return Optional.of(Identity.of((X509Certificate) session.getPeerCertificates()[0]));
+    } catch (StatusRuntimeException | SSLPeerUnverifiedException | CertificateException e) {
+      return Optional.empty();
+    } finally {
+      channel.shutdownNow();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.server.identity;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import java.io.IOException;
@@ -105,7 +106,7 @@ public final class CertificateAuthority {
   }
 
   /**
-   * A new key and its certificate.
+   * A new key and its certificate, which does not outlast the authority.
    *
    * @param hosts the names and addresses under which clients reach a node; none for other roles
    */
@@ -123,8 +124,10 @@ public final class CertificateAuthority {
       String unit = principal.role().name().toLowerCase(Locale.ROOT);
       X500Name subject = Identity.subject(cluster, unit, principal.name());
       X500Name issuer = Identity.subjectOf(certificate());
+      Duration left = Duration.between(Instant.now(), certificate().getNotAfter().toInstant());
+      Duration lasts = Comparators.min(validity, left);
       var draft =
-          draft(issuer, certificate().getPublicKey(), subject, keys.getPublic(), validity)
+          draft(issuer, certificate().getPublicKey(), subject, keys.getPublic(), lasts)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));

@@ -2,6 +2,8 @@ package io.tidemark.server.identity;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -32,6 +34,15 @@ public record Identity(String cluster, Principal principal, String serial, Insta
           certificate.getNotAfter().toInstant());
     } catch (RuntimeException e) {
       throw new CertificateException("the subject " + subject + " has no valid role and name", e);
+    }
+  }
+
+  /** Reads the first certificate of a PEM file. */
+  public static Identity read(Path certFile) throws IOException {
+    try {
+      return of(Pem.readCertificates(certFile).getFirst());
+    } catch (CertificateException e) {
+      throw new IOException(certFile + ": " + e.getMessage(), e);
     }
   }
 

@@ -8,7 +8,6 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -138,24 +137,9 @@ public final class NodeTls {
         || !identity.principal().equals(new Principal(name, Role.NODE))) {
       throw new IOException(
           "%s belongs to %s of cluster %s, not to node %s of cluster %s"
-              .formatted(files.cert(), identity.principal(), identity.cluster(), name, cluster));
+              .formatted(
+                  files.cert(), identity.principal().name(), identity.cluster(), name, cluster));
     }
-    if (trusted.stream().noneMatch(authority -> signed(own.certificate(), authority))) {
-      throw new IOException(files.cert() + " was not signed by " + files.ca());
-    }
-    try {
-      own.certificate().checkValidity();
-    } catch (CertificateException e) {
-      throw new IOException(files.cert() + " is not valid today: " + e.getMessage(), e);
-    }
-  }
-
-  private static boolean signed(X509Certificate certificate, X509Certificate authority) {
-    try {
-      certificate.verify(authority.getPublicKey());
-      return true;
-    } catch (GeneralSecurityException e) {
-      return false;
-    }
+    Trust.require(own.certificate(), files.cert(), trusted, files.ca());
   }
 }

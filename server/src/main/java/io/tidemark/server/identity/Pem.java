@@ -48,6 +48,11 @@ public final class Pem {
     if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
       throw new IOException(file + " can be read by every user; run chmod 600 on it");
     }
+    if (!Files.isReadable(file)) {
+      throw new IOException(
+          "%s belongs to %s, and %s cannot read it; run chown on it"
+              .formatted(file, Files.getOwner(file).getName(), System.getProperty("user.name")));
+    }
     try (var parser = new PEMParser(Files.newBufferedReader(file))) {
       if (parser.readObject() instanceof PrivateKeyInfo key) {
         return new JcaPEMKeyConverter().getPrivateKey(key);

@@ -16,7 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The applications on the class path and in the configured jars.
@@ -25,17 +28,23 @@ import java.util.zip.ZipFile;
  * @param code a fingerprint of the store and the applications, equal on nodes that run the same
  */
 record Applications(Catalog catalog, List<Table> fromJars, long code) {
+  private static final Logger LOG = LoggerFactory.getLogger(Applications.class);
+  private static final String SERVICES = "META-INF/services/" + Application.class.getName();
+
   static Applications load(List<Path> jars) throws IOException {
     URL[] urls = new URL[jars.size()];
+    boolean declared = jars.isEmpty();
     for (int i = 0; i < urls.length; i++) {
-      if (!Files.isReadable(jars.get(i))) {
-        throw new IOException("cannot read the application jar " + jars.get(i));
-      }
+      declared |= declaresApplications(jars.get(i));
       urls[i] = jars.get(i).toUri().toURL();
+    }
+    if (!declared) {
+      throw new IOException("none of " + jars + " names an application's class in " + SERVICES);
     }
     var loader = new URLClassLoader("applications", urls, Applications.class.getClassLoader());
     List<Application> found = find(loader);
     List<String> builtIn = find(loader.getParent()).stream().map(Application::name).toList();
+    LOG.info("Loaded {}", found.stream().map(Application::name).toList());
     return new Applications(
         Catalog.of(found),
         found.stream()
@@ -68,6 +77,15 @@ record Applications(Catalog catalog, List<Table> fromJars, long code) {
 
   private static Path homeOf(Class<?> type) {
     return Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
+  }
+
+  /** A class loader passes over what it cannot open. */
+  private static boolean declaresApplications(Path jar) throws IOException {
+    try (var file = new ZipFile(jar.toFile())) {
+      return file.getEntry(SERVICES) != null;
+    } catch (ZipException e) {
+      throw new IOException(jar + " is not a jar, or was cut short: " + e.getMessage(), e);
+    }
   }
 
   private static List<Application> find(ClassLoader loader) {

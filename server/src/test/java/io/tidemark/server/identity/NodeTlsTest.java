@@ -70,6 +70,22 @@ class NodeTlsTest {
   }
 
   @Test
+  void anExpiredCertificateIsRefusedWithItsRemedy() throws Exception {
+    node("a");
+    NodeConfig.Tls files = files("bank");
+    authority.issue(BANK, List.of(), Duration.ofMinutes(-1)).write(files.cert(), files.key());
+    assertThatThrownBy(() -> Trust.require(files.cert(), files.ca()))
+        .hasMessageContainingAll("expired at", "cert rotate");
+  }
+
+  @Test
+  void noCertificateOutlastsItsAuthority() {
+    Credential issued = authority.issue(BANK, List.of(), Duration.ofDays(99_999));
+    assertThat(issued.certificate().getNotAfter())
+        .isCloseTo(authority.certificate().getNotAfter(), 10_000);
+  }
+
+  @Test
   void aRotationTakesEffectOnlyOnceBothFilesAreThere() throws Exception {
     NodeTls a = node("a");
     Identity before = a.identity();

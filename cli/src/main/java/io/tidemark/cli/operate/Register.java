@@ -1,0 +1,89 @@
+package io.tidemark.cli.operate;
+
+import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.lab.cluster.ClusterFolder;
+import io.tidemark.server.identity.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The certificates that a cluster's folder has issued. One that is replaced or revoked is copied to
+ * {@code certs/STATE/SERIAL.pem}, so that its serial number is not lost with it.
+ */
+final class Register {
+  /** In the order in which a certificate passes through them. */
+  enum State {
+    CURRENT("current"),
+    REPLACED("replaced"),
+    REVOKED("revoked");
+
+    final String word;
+
+    State(String word) {
+      this.word = word;
+    }
+  }
+
+  record Entry(Identity identity, State state, Path file) {
+    String name() {
+      return identity.principal().name();
+    }
+  }
+
+  private final ClusterFile cluster;
+  private final ClusterFolder folder;
+  private final Path certs;
+
+  Register(ClusterFile cluster, ClusterFolder folder) {
+    this.cluster = cluster;
+    this.folder = folder;
+    certs = Path.of(cluster.ca()).resolveSibling("");
+  }
+
+  /** Every certificate in its latest state, the first to expire first. */
+  List<Entry> entries() throws IOException {
+    Map<String, Entry> bySerial = new HashMap<>();
+    for (State state : State.values()) {
+      for (Path file : files(state)) {
+        Identity identity = Identity.read(file);
+        bySerial.put(identity.serial(), new Entry(identity, state, file));
+      }
+    }
+    return bySerial.values().stream()
+        .sorted(Comparator.comparing((Entry e) -> e.identity().expiry()).thenComparing(Entry::name))
+        .toList();
+  }
+
+  /** Notes that the certificate in {@code file} is now replaced, or revoked. */
+  void note(Path file, State state) throws IOException {
+    Path copy =
+        Files.createDirectories(certs.resolve(state.word))
+            .resolve(Identity.read(file).serial() + ".pem");
+    Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  private List<Path> files(State state) throws IOException {
+    var files = new ArrayList<Path>();
+    Path holder = state == State.CURRENT ? certs : certs.resolve(state.word);
+    if (Files.isDirectory(holder)) {
+      try (var found = Files.newDirectoryStream(holder, "*.pem")) {
+        found.forEach(files::add);
+      }
+    }
+    if (state == State.CURRENT) {
+      files.remove(Path.of(cluster.ca()));
+      cluster.names().stream()
+          .map(node -> folder.tls(node).cert())
+          .filter(Files::exists)
+          .forEach(files::add);
+    }
+    return files;
+  }
+}
