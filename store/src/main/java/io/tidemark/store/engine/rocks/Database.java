@@ -47,7 +47,7 @@ final class Database implements AutoCloseable {
 
   static {
     Platform.loadRocksDb();
-    Platform.keepFreedMemory();
+    Platform.tuneAllocator();
   }
 
   private final Path folder;

@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
@@ -9,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -28,6 +30,8 @@ final class Platform {
   private static final int M_TOP_PAD = -2;
   private static final int M_MMAP_THRESHOLD = -3;
 
+  private static final long ROOMY_BYTES = 8L << 30;
+
   private Platform() {}
 
   /** Removes the unpacked library once it is loaded, or each killed process would leave a copy. */
@@ -42,9 +46,12 @@ final class Platform {
     }
   }
 
-  /** Has glibc reuse a flushed write buffer's memory rather than hand it back to the kernel. */
+  /**
+   * Has glibc reuse freed memory rather than hand it back to the kernel. Each of its many arenas
+   * then stays at its peak, so a process with little memory does the opposite.
+   */
   @SuppressWarnings("restricted")
-  static void keepFreedMemory() {
+  static void tuneAllocator() {
     Linker linker = Linker.nativeLinker();
     Optional<MemorySegment> address = linker.defaultLookup().find("mallopt");
     if (address.isPresent()) {
@@ -52,13 +59,22 @@ final class Platform {
       MethodHandle mallopt =
           linker.downcallHandle(address.get(), FunctionDescriptor.ofVoid(integer, integer));
       try {
-        mallopt.invokeExact(M_TRIM_THRESHOLD, Integer.MAX_VALUE);
-        mallopt.invokeExact(M_TOP_PAD, 64 << 20);
-        mallopt.invokeExact(M_MMAP_THRESHOLD, 32 << 20);
+        if (allowedMemoryBytes() >= ROOMY_BYTES) {
+          mallopt.invokeExact(M_TRIM_THRESHOLD, Integer.MAX_VALUE);
+          mallopt.invokeExact(M_TOP_PAD, 64 << 20);
+          mallopt.invokeExact(M_MMAP_THRESHOLD, 32 << 20);
+        } else {
+          mallopt.invokeExact(M_TRIM_THRESHOLD, 1 << 20);
+          mallopt.invokeExact(M_MMAP_THRESHOLD, 256 << 10);
+        }
       } catch (Throwable e) {
         throw new IllegalStateException("cannot call mallopt", e);
       }
     }
+  }
+
+  private static long allowedMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /** Whether files in this folder can bypass the page cache. */
