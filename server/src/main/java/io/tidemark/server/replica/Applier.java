@@ -159,7 +159,9 @@ final class Applier {
 
   private boolean applySlice() {
     int bytes = 0;
-    while (bytes < STEP_BYTES) {
+    // After a rollback, the new leader's first entry is all that the waiting clients need.
+    int mostBytes = undoneVersions > 0 ? 1 : STEP_BYTES;
+    while (bytes < mostBytes) {
       Entry entry = next();
       if (entry == null || (entry.kind() == Entry.Kind.DATA && store.isFull())) {
         return false;
