@@ -104,6 +104,7 @@ public final class Write {
     long nowMs = System.currentTimeMillis();
     return WriteRequest.newBuilder()
         .setRequestId(Wire.bytes(RequestIds.next(nowMs)))
-        .setFirstAttemptMs(nowMs);
+        .setFirstAttemptMs(nowMs)
+        .setAheadOfReads(true);
   }
 }

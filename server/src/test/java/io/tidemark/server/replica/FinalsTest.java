@@ -57,6 +57,31 @@ final class FinalsTest {
     assertThat(told).containsExactly(TxStatus.COMMITTED);
   }
 
+  @Test
+  void theLeadersWordAnswersOnlyThoseWhoMayBeAheadOfReads() {
+    List<TxStatus> patient = new ArrayList<>();
+    finals.await(new TxId(1, 6), patient::add);
+    finals.awaitAhead(new TxId(1, 7), told::add);
+    finals.awaitAhead(new TxId(1, 8), told::add);
+    finals.hear(new TxId(1, 7));
+    loop.forEach(Runnable::run);
+
+    assertThat(told).containsExactly(TxStatus.COMMITTED);
+    assertThat(patient).isEmpty();
+  }
+
+  @Test
+  void aLaterLeadersWordSaysNothingOfAnEarlierTerm() {
+    finals.awaitAhead(new TxId(1, 12), told::add);
+    finals.hear(new TxId(2, 20));
+    loop.forEach(Runnable::run);
+    assertThat(told).isEmpty();
+
+    publish(true, new TxId(2, 20));
+    loop.forEach(Runnable::run);
+    assertThat(told).containsExactly(TxStatus.INVALID);
+  }
+
   private void publish(boolean serving, TxId committed) {
     standing = standing(serving, committed);
     watches.answer(standing, 0);

@@ -9,9 +9,12 @@ import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Mailbox;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.peer.Exchange;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Forwarded;
 import io.tidemark.wire.v1.ForwardedRequest;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.TxReply;
 import java.util.function.Consumer;
 
 /**
@@ -28,6 +31,7 @@ final class Desk {
   private final ForwardLane.Handler handler;
   private final Forwarded.Builder replies = Forwarded.newBuilder();
   private int replyBytes;
+  private boolean due;
 
   Desk(
       Exchange.Sender follower,
@@ -82,9 +86,7 @@ final class Desk {
   }
 
   private void send(Reply reply) {
-    if (replies.getRepliesCount() == 0) {
-      mailbox.flushSoon(this::flush);
-    }
+    flushSoon();
     replies.addReplies(reply);
     replyBytes += reply.getSerializedSize();
     if (replyBytes >= FULL_BYTES) {
@@ -92,10 +94,19 @@ final class Desk {
     }
   }
 
+  private void flushSoon() {
+    if (!due) {
+      due = true;
+      mailbox.flushSoon(this::flush);
+    }
+  }
+
+  /** The latest commit stays in every message, so the next makes up for one that is held up. */
   private void flush() {
-    if (replies.getRepliesCount() > 0) {
+    if (due) {
+      due = false;
       follower.reply(replies.build().toByteArray());
-      replies.clear();
+      replies.clearReplies();
       replyBytes = 0;
     }
   }
@@ -120,6 +131,15 @@ final class Desk {
     @Override
     public void reply(Reply reply) {
       send(reply);
+    }
+
+    @Override
+    public void settled(TxReply status) {
+      if (status.getStatus() == Status.STATUS_COMMITTED
+          && Wire.txId(status.getTxid()).compareTo(Wire.txId(replies.getCommitted())) > 0) {
+        replies.setCommitted(status.getTxid());
+        flushSoon();
+      }
     }
 
     @Override

@@ -61,7 +61,7 @@ public final class ForwardLane implements Exchange.Handler {
 
   @Override
   public void reply(String peer, byte[] message) {
-    parse(peer, message).getRepliesList().forEach(forwarder::receive);
+    forwarder.receive(parse(peer, message));
   }
 
   @Override

@@ -4,17 +4,21 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.server.front.request.Mailbox;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Forwarded;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ShippedCall;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,6 +68,8 @@ public final class Forwarder {
   /** Starts anywhere, so that a reply meant for this node's last process matches nothing. */
   private final AtomicLong nextTag = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
 
+  private final List<Consumer<TxId>> listeners = new CopyOnWriteArrayList<>();
+
   private volatile long shipFromNanos = System.nanoTime();
 
   @GuardedBy("this")
@@ -92,6 +98,11 @@ public final class Forwarder {
     long tag = nextTag.getAndIncrement();
     var call = ShippedCall.newBuilder().setTag(tag).setRun(Wire.bytes(Bytes.wrap(run))).build();
     return ask(standing, origin, tag, message -> message.add(origin.caller(), call));
+  }
+
+  /** Has the listener told, on the lane's thread, of writes that the leader says are Committed. */
+  public void onCommitted(Consumer<TxId> listener) {
+    listeners.add(listener);
   }
 
   /** How many more requests may be sent to the leader before it answers some. */
@@ -178,7 +189,15 @@ public final class Forwarder {
     giveUp(sent -> sent.node().equals(node));
   }
 
-  void receive(Reply reply) {
+  void receive(Forwarded message) {
+    if (message.hasCommitted()) {
+      TxId committed = Wire.txId(message.getCommitted());
+      listeners.forEach(listener -> listener.accept(committed));
+    }
+    message.getRepliesList().forEach(this::receive);
+  }
+
+  private void receive(Reply reply) {
     Sent sent = take(reply.getTag());
     if (sent != null && reply.hasFailure()) {
       sent.reply().completeExceptionally(Wire.exception(reply.getFailure()));

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A write on a node that does not lead. It asks the leader for the ID alone and then follows the ID
- * here, so the reply outlives the leader and is never ahead of this node's own reads.
+ * here, so the reply outlives the leader. It is not ahead of this node's own reads unless the
+ * client allows that, which spares it the wait for the entry to arrive and be applied.
  */
 final class ForwardedWrite implements Job {
   /** How long a forwarding node waits to apply a write before it stops holding the reply. */
@@ -95,6 +96,12 @@ final class ForwardedWrite implements Job {
     origin.issued(id);
     if (reply.getStatus() == Status.STATUS_INVALID) {
       ticket.settled(reply, Status.STATUS_INVALID);
+    } else if (!wantsPending && request.getWrite().getAheadOfReads()) {
+      if (reply.getStatus() == Status.STATUS_COMMITTED) {
+        ticket.settled(reply, Status.STATUS_COMMITTED);
+      } else {
+        finals.awaitAhead(id, status -> ticket.settled(reply, Wire.status(status)));
+      }
     } else if (wantsPending && reply.getStatus() == Status.STATUS_PENDING) {
       then(
           Tasks.within(APPLY_DEADLINE, replica.whenVisible(id)),

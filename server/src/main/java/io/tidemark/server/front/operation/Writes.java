@@ -29,6 +29,7 @@ final class Writes {
     this.replica = replica;
     this.forwarder = forwarder;
     this.tally = tally;
+    forwarder.onCommitted(id -> byLoop.values().forEach(loop -> loop.finals.hear(id)));
   }
 
   /** Throws if the write is refused at once, and otherwise answers it later. */
