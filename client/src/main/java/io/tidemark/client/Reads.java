@@ -9,6 +9,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.GetRequest;
+import io.tidemark.wire.v1.HistoryReply;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.IndexRequest;
 import io.tidemark.wire.v1.Reply;
@@ -88,19 +89,24 @@ final class Reads {
   }
 
   List<Change> history(String table, Bytes key, TxId at, int limit) {
-    HistoryRequest.Builder history =
-        HistoryRequest.newBuilder()
-            .setKey(Wire.keyName(table, key))
-            .setAt(Wire.version(at))
-            .setLimit(limit);
-    return dispatcher.call(
-        new Query<>(
-            route.get(),
-            Request.newBuilder().setHistory(history),
-            (reply, _) ->
-                reply.getHistory().getChangesList().stream()
-                    .map(value -> change(table, key, value))
-                    .toList()));
+    HistoryRequest.Builder request =
+        HistoryRequest.newBuilder().setKey(Wire.keyName(table, key)).setAt(Wire.version(at));
+    List<Change> changes = new ArrayList<>();
+    while (changes.size() < limit) {
+      request.setLimit(Math.min(limit - changes.size(), Limits.PAGE_ROWS));
+      HistoryReply page =
+          dispatcher.call(
+              new Query<>(
+                  route.get(),
+                  Request.newBuilder().setHistory(request),
+                  (reply, _) -> reply.getHistory()));
+      page.getChangesList().forEach(value -> changes.add(change(table, key, value)));
+      if (!page.hasNext()) {
+        break;
+      }
+      request.setAt(page.getNext());
+    }
+    return changes;
   }
 
   private CompletableFuture<Reply> page(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
@@ -182,6 +183,17 @@ class ClientIT {
         .filter(status -> status.getPins() > 0)
         .map(NodeStatus::getNode)
         .toList();
+  }
+
+  @Test
+  void aKeysHistoryIsWholeEvenIfItTakesSeveralPages() throws Exception {
+    TidemarkClient admin = connect(ADMIN);
+    List<TxId> ids = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      ids.addFirst(
+          admin.write(Write.put("bulky", KEY, Bytes.wrap(new byte[Limits.VALUE_BYTES]))).id());
+    }
+    assertThat(admin.history("bulky", KEY, 10).stream().map(change -> change.id())).isEqualTo(ids);
   }
 
   @Test

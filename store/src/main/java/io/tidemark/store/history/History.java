@@ -59,15 +59,12 @@ public final class History {
   }
 
   /**
-   * A key's puts and deletes with sequence numbers up to {@code upToSeqno}, newest first, as far
-   * back as history is kept. The list ends early once it holds a page's worth of bytes. {@code
-   * UNAVAILABLE} if the engine has not reached that number.
+   * A key's puts and deletes up to a version, newest first, as far back as history is kept. The
+   * list ends early once it holds a page's worth of bytes. {@code UNAVAILABLE} if the engine has
+   * not reached the version.
    */
-  public List<Revision> revisions(Table table, Bytes key, long upToSeqno, int limit) {
-    if (upToSeqno < engine.oldest().seqno()) {
-      return List.of();
-    }
-    try (View view = engine.viewAt(new TxId(engine.position().term(), upToSeqno))) {
+  public List<Revision> revisions(Table table, Bytes key, TxId upTo, int limit) {
+    try (View view = engine.viewAt(upTo)) {
       return view.revisions(Space.of(table).key(key), limit);
     }
   }

@@ -56,7 +56,7 @@ final class Audits {
           try (var access = new Access(origin.caller().principal(), store)) {
             access.requireKey(table, key);
           }
-          return page(at.join(), history.revisions(table, key, at.join().seqno(), limit), limit);
+          return page(at.join(), history.revisions(table, key, at.join(), limit), limit);
         });
   }
 
@@ -110,7 +110,9 @@ final class Audits {
     }
     if (revisions.size() == limit || bytes >= Limits.PAGE_BYTES) {
       long seqno = revisions.getLast().version().seqno() - 1;
-      reply.setNext(Wire.version(new TxId(replica.standing().terms().termAt(seqno), seqno)));
+      if (seqno >= history.oldest().seqno()) {
+        reply.setNext(Wire.version(new TxId(replica.standing().terms().termAt(seqno), seqno)));
+      }
     }
     return reply.build();
   }

@@ -4,9 +4,11 @@ import static io.tidemark.store.engine.rocks.Rig.BALANCES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.View;
@@ -62,6 +64,9 @@ class RetentionTest {
       rig.pass(KEPT);
       assertThat(history.pinned()).isEmpty();
       assertTooOld(rig.engine.position(), () -> history.pin("auditor", pinned, Duration.ZERO));
+      assertTooOld(
+          rig.engine.position(),
+          () -> history.revisions(Table.of("t", Table.Layout.SMALL), Bytes.utf8("a"), pinned, 1));
     }
   }
 
