@@ -195,20 +195,24 @@ final class Link {
   /** Sends what is queued, unless the last message has only just left or the node is behind. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task reports through the listener.
   void flush() {
-    if (flushScheduled || !outstanding.hasSendable()) {
+    if (!outstanding.hasSendable()) {
       return;
     }
     long earlyNanos = sentAtNanos + SPACING_NANOS - System.nanoTime();
-    if (earlyNanos > 0 && outstanding.awaitsAnswer()) {
-      flushScheduled = true;
-      loop.schedule(this::send, earlyNanos, NANOSECONDS);
-    } else {
+    if (earlyNanos <= 0 || !outstanding.awaitsAnswer()) {
       send();
+    } else if (!flushScheduled) {
+      flushScheduled = true;
+      loop.schedule(this::flushWhenDue, earlyNanos, NANOSECONDS);
     }
   }
 
-  private void send() {
+  private void flushWhenDue() {
     flushScheduled = false;
+    flush();
+  }
+
+  private void send() {
     while (session != null && outstanding.hasSendable() && session.isReady()) {
       sentAtNanos = System.nanoTime();
       if (!outstanding.awaitsAnswer()) {

@@ -4,25 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServiceResponse;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
+import io.tidemark.lab.cluster.Await;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.Commit;
+import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.Mutation;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import io.tidemark.wire.v1.TxReply;
 import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.WriteRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -172,6 +180,51 @@ class SessionIT {
     }
     assertThat(codes).containsOnly("", "OVERLOADED");
     assertThat(deaf.stub().get(get("big", "deaf/k").build()).getValues(0).getFound()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void manyStreamsThatNobodyReadsStayWithinTheNodesBuffers(boolean feeds) throws Exception {
+    String node = rig.leader();
+    try (Grpc deaf = rig.grpc(node, rig.member("hoarder"))) {
+      Version before = deaf.stub().write(put("hoard", "hoarder/k", "").build()).getTxid();
+      deaf.stub().write(put("hoard", "hoarder/k", "x".repeat(Limits.VALUE_BYTES)).build());
+      var feed = FeedRequest.newBuilder().setAfter(before).build();
+      var read =
+          ClientMessage.newBuilder()
+              .addRequests(Request.newBuilder().setGet(get("hoard", "hoarder/k")))
+              .build();
+      for (int i = 0; i < 500; i++) {
+        if (feeds) {
+          sendAndIgnore(deaf, TidemarkGrpc.getFeedMethod(), feed).halfClose();
+        } else {
+          sendAndIgnore(deaf, TidemarkGrpc.getSessionMethod(), read);
+        }
+      }
+      Await.until("replies to pile up", Duration.ofSeconds(30), () -> heldBytes(node) > 100 << 20);
+      Await.sleep(Duration.ofSeconds(2));
+
+      assertThat(heldBytes(node)).isLessThan(256 << 20);
+    }
+    Await.until("the buffers to be freed", Duration.ofSeconds(30), () -> heldBytes(node) == 0);
+  }
+
+  private static <T, R> ClientCall<T, R> sendAndIgnore(
+      Grpc client, MethodDescriptor<T, R> method, T request) {
+    var call = client.channel().newCall(method, CallOptions.DEFAULT);
+    call.start(new ClientCall.Listener<>() {}, new Metadata());
+    call.sendMessage(request);
+    return call;
+  }
+
+  private double heldBytes(String node) {
+    String gauge = "tidemark_admission_held_bytes{budget=\"buffer\"} ";
+    return rig.probe(node, "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(gauge))
+        .mapToDouble(line -> Double.parseDouble(line.substring(gauge.length())))
+        .sum();
   }
 
   @ParameterizedTest

@@ -19,6 +19,7 @@ final class GrpcPump<T extends Message> {
   private final Source<T> source;
   private final ServerCallStreamObserver<T> stream;
   private boolean fetching;
+  private int partBytes;
 
   private GrpcPump(Visit visit, Source<T> source, ServerCallStreamObserver<T> stream) {
     this.visit = visit;
@@ -42,7 +43,7 @@ final class GrpcPump<T extends Message> {
   private void fetch() {
     if (!fetching && stream.isReady()) {
       fetching = true;
-      visit.holdOutput(0);
+      visit.handedOver(partBytes);
       var _ = source.next().whenCompleteAsync(this::deliver, visit.mailbox()::post);
     }
   }
@@ -59,7 +60,8 @@ final class GrpcPump<T extends Message> {
       stream.onCompleted();
     } else {
       fetching = false;
-      visit.holdOutput(part.get().getSerializedSize());
+      partBytes = part.get().getSerializedSize();
+      visit.holdOutput(partBytes);
       stream.onNext(part.get());
     }
   }

@@ -232,6 +232,8 @@ final class Session implements Origin, StreamObserver<ClientMessage> {
   }
 
   private void onSent() {
+    visit.handedOver(sendingBytes);
+    leadershipDue |= sendingBytes >= Visit.UNIT_BYTES && outbox.isEmpty();
     sendingBytes = 0;
     messagesSent++;
     countUnsent();

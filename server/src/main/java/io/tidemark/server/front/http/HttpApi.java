@@ -90,11 +90,7 @@ public final class HttpApi implements HttpService {
     var body = UnsafeByteOperations.unsafeWrap(http.content().array());
     return switch (Routes.parse(context.rawPath(), http.headers(), body)) {
       case FeedRequest feed ->
-          new HttpPump<>(
-                  visit,
-                  operations.feed(visit.caller(), feed),
-                  JSON_LINES,
-                  page -> Responses.line(JsonOutput.of(page)))
+          new HttpPump<>(visit, operations.feed(visit.caller(), feed), JSON_LINES, Responses::line)
               .start();
       case BackupRequest backup ->
           new HttpPump<>(

@@ -36,12 +36,12 @@ final class HttpPump<T> {
   HttpResponse start() {
     HttpResponse whole = HttpResponse.of(response);
     var _ = whole.whenComplete().whenComplete((_, _) -> source.close());
-    fetch();
+    fetch(0);
     return whole;
   }
 
-  private void fetch() {
-    visit.holdOutput(0);
+  private void fetch(int lastBytes) {
+    visit.handedOver(lastBytes);
     var _ = source.next().whenCompleteAsync(this::deliver, visit.mailbox()::post);
   }
 
@@ -59,9 +59,10 @@ final class HttpPump<T> {
       return;
     }
     HttpData data = encode.apply(part.get());
-    visit.holdOutput(data.length());
+    int bytes = data.length();
+    visit.holdOutput(bytes);
     if (body.tryWrite(data)) {
-      var _ = body.whenConsumed().thenRunAsync(this::fetch, visit.mailbox()::post);
+      var _ = body.whenConsumed().thenRunAsync(() -> fetch(bytes), visit.mailbox()::post);
     }
   }
 

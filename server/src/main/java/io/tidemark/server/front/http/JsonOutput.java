@@ -1,6 +1,10 @@
 package io.tidemark.server.front.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializable;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +18,8 @@ import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.WriteReply;
+import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -50,7 +56,7 @@ final class JsonOutput {
     return switch (value) {
       case Version version -> NODES.textNode(Wire.txId(version).toString());
       case Message message -> of(message);
-      case ByteString bytes -> NODES.binaryNode(bytes.toByteArray());
+      case ByteString bytes -> NODES.pojoNode(new Base64Text(bytes));
       case EnumValueDescriptor status ->
           NODES.textNode(Wire.status(Status.valueOf(status)).toString());
       case Boolean flag -> NODES.booleanNode(flag);
@@ -62,5 +68,26 @@ final class JsonOutput {
       }
       default -> NODES.textNode(value.toString());
     };
+  }
+
+  /** The JDK's encoder uses vector instructions, and Jackson's takes three bytes at a time. */
+  private static final class Base64Text extends JsonSerializable.Base {
+    private final ByteString bytes;
+
+    Base64Text(ByteString bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public void serialize(JsonGenerator out, SerializerProvider provider) throws IOException {
+      byte[] text = Base64.getEncoder().encode(bytes.toByteArray());
+      out.writeRawUTF8String(text, 0, text.length);
+    }
+
+    @Override
+    public void serializeWithType(
+        JsonGenerator out, SerializerProvider provider, TypeSerializer types) throws IOException {
+      serialize(out, provider);
+    }
   }
 }

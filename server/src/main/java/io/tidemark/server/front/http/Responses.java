@@ -10,7 +10,9 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
-import io.tidemark.api.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
@@ -20,19 +22,21 @@ import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.TxRequest;
 import io.tidemark.wire.v1.Value;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Replies and errors as HTTP responses. */
 final class Responses {
-  private static final Bytes NEWLINE = Bytes.utf8("\n");
 
   private Responses() {}
 
   /** Any reply that is not a failure. */
   static HttpResponse success(Reply reply) {
     var field = Reply.getDescriptor().findFieldByNumber(reply.getResultCase().getNumber());
-    return json(headers(HttpStatus.OK), JsonOutput.of((Message) reply.getField(field)));
+    return HttpResponse.of(headers(HttpStatus.OK).build(), line((Message) reply.getField(field)));
   }
 
   /** The reply to a get of one key. */
@@ -43,7 +47,8 @@ final class Responses {
             ? JsonOutput.of(value).without("found")
             : errorBody(new TidemarkException(ErrorCode.NOT_FOUND, "the key is absent"));
     body.setAll(JsonOutput.of(reply.getPoint()));
-    return json(headers(value.getFound() ? HttpStatus.OK : HttpStatus.NOT_FOUND), body);
+    HttpStatus status = value.getFound() ? HttpStatus.OK : HttpStatus.NOT_FOUND;
+    return HttpResponse.of(headers(status).build(), line(body, reply.getSerializedSize()));
   }
 
   static HttpResponse error(TidemarkException error) {
@@ -88,8 +93,24 @@ final class Responses {
     return body;
   }
 
+  static HttpData line(Message message) {
+    return line(JsonOutput.of(message), message.getSerializedSize());
+  }
+
   static HttpData line(ObjectNode json) {
-    return HttpData.wrap(Json.write(json).concat(NEWLINE).array());
+    return line(json, 0);
+  }
+
+  /** Starts with room for Base64 and field names, so that a large page is written in one piece. */
+  private static HttpData line(ObjectNode json, int binaryBytes) {
+    ByteBuf text = Unpooled.buffer(256 + binaryBytes * 3 / 2);
+    try {
+      Json.MAPPER.writeValue((OutputStream) new ByteBufOutputStream(text), json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    text.writeByte('\n');
+    return HttpData.wrap(text.array(), text.arrayOffset(), text.readableBytes());
   }
 
   private static HttpResponse json(ResponseHeadersBuilder headers, ObjectNode body) {

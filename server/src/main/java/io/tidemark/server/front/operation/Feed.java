@@ -1,14 +1,16 @@
 package io.tidemark.server.front.operation;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.log.Entry;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
+import io.tidemark.server.front.request.Visit;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchReader;
@@ -19,6 +21,7 @@ import io.tidemark.wire.v1.Change;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedTransaction;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,7 +40,10 @@ final class Feed implements Source<FeedPage> {
   private final Consumer<Caller> check;
   private final BatchReader writes = new BatchReader();
   private CompletableFuture<TxId> position;
-  private boolean started;
+
+  /** The first page tells the caller where it stands, and one after a large one frees its share. */
+  private boolean pageDue = true;
+
   private volatile boolean closed;
 
   Feed(
@@ -81,11 +87,11 @@ final class Feed implements Source<FeedPage> {
                 });
   }
 
-  /** The first page is sent even if the log has not moved, so the caller learns where it stands. */
   private Optional<FeedPage> read() {
     check.accept(caller);
     Standing standing = sources.replica().standing();
     standing.requireServing();
+
     TxId after = position.join();
     var page = new PageBuilder(after);
     try (var access = new Access(caller.principal(), sources.store())) {
@@ -98,15 +104,20 @@ final class Feed implements Source<FeedPage> {
         }
       }
     }
-    boolean news = !started || !page.through.equals(after);
-    started = true;
     position = CompletableFuture.completedFuture(page.through);
-    return news ? Optional.of(page.build()) : Optional.empty();
+    if (!pageDue && page.through.equals(after)) {
+      return Optional.empty();
+    }
+    FeedPage built = page.build();
+    pageDue = built.getSerializedSize() >= Visit.UNIT_BYTES / 2;
+    return Optional.of(built);
   }
 
   private List<Entry> entriesAfter(TxId after, Standing standing) {
     try {
+      // Pages that the caller has not taken count against its share, so its feeds wait for it.
       return after.seqno() < standing.committed().seqno()
+              && caller.account().bufferBytes().isWithinShare()
           ? sources.log().read(after.seqno(), PAGE_BYTES)
           : List.of();
     } catch (TrimmedException _) {
@@ -121,6 +132,10 @@ final class Feed implements Source<FeedPage> {
 
   private final class PageBuilder {
     private final FeedPage.Builder page = FeedPage.newBuilder();
+
+    /** By space of the open batch: its table, unless the feed leaves that out. */
+    private final List<Optional<Table>> spaces = new ArrayList<>();
+
     private TxId through;
     private FeedTransaction.@Nullable Builder open;
     private long bytes;
@@ -133,6 +148,7 @@ final class Feed implements Source<FeedPage> {
     boolean add(Entry entry, Access access) {
       if (entry.kind() == Entry.Kind.DATA) {
         writes.open(new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
+        spaces.clear();
         long skipThrough = through.seqno();
         long seqno = skipThrough;
         while (writes.next()) {
@@ -144,8 +160,12 @@ final class Feed implements Source<FeedPage> {
             seqno = writes.seqno();
             open = null;
           }
-          if (seqno > skipThrough) {
-            addWrite(entry.term(), access);
+          if (writes.spaceIndex() == spaces.size()) {
+            spaces.add(tableOf(Space.ofKey(writes.keyArray())));
+          }
+          Table table = spaces.get(writes.spaceIndex()).orElse(null);
+          if (table != null && seqno > skipThrough) {
+            addWrite(entry.term(), table, access);
           }
         }
       }
@@ -153,28 +173,29 @@ final class Feed implements Source<FeedPage> {
       return bytes < PAGE_BYTES;
     }
 
-    private void addWrite(long term, Access access) {
-      if (Family.ofKey(writes.keyArray()) == Family.REQUESTS) {
-        return;
-      }
-      byte[] stored = writes.copyKey();
-      String table = Space.ofKey(stored).name();
-      Bytes key = Space.userKey(stored);
-      boolean isIndex = table.contains("/");
-      if (isIndex
-          || !(tables.isEmpty() || tables.contains(table))
-          || !access.allows(sources.catalog().table(table).readRule(), key)) {
+    private Optional<Table> tableOf(Space space) {
+      String name = space.name();
+      boolean isTable = space.family() != Family.REQUESTS && !name.contains("/");
+      return isTable && (tables.isEmpty() || tables.contains(name))
+          ? Optional.of(sources.catalog().table(name))
+          : Optional.empty();
+    }
+
+    private void addWrite(long term, Table table, Access access) {
+      Bytes key = Space.userKey(writes.copyKey());
+      if (!access.allows(table.readRule(), key)) {
         return;
       }
       if (open == null) {
         open = page.addTransactionsBuilder().setTxid(Wire.version(new TxId(term, writes.seqno())));
       }
-      Change.Builder change = Change.newBuilder().setTable(table).setKey(Wire.bytes(key));
+      Change.Builder change = Change.newBuilder().setTable(table.name()).setKey(Wire.bytes(key));
       if (writes.isDelete()) {
         change.setDeleted(true);
       } else {
         change.setValue(
-            ByteString.copyFrom(writes.valueArray(), writes.valueOffset(), writes.valueLength()));
+            UnsafeByteOperations.unsafeWrap(
+                writes.valueArray(), writes.valueOffset(), writes.valueLength()));
       }
       Change built = change.build();
       open.addChanges(built);

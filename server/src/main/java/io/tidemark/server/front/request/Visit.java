@@ -15,6 +15,7 @@ public final class Visit {
   private final Mailbox mailbox;
   private long inputBytes;
   private long outputBytes;
+  private long writingBytes;
   private long chargedBytes;
   private boolean ended;
 
@@ -35,6 +36,15 @@ public final class Visit {
   public void holdOutput(long bytes) {
     outputBytes = bytes;
     recharge();
+  }
+
+  /**
+   * Says that a stream's connection has taken a message of this size. The only sign that the client
+   * has it too is that the connection takes the next, so a large one must be followed by another.
+   */
+  public void handedOver(long bytes) {
+    writingBytes = bytes;
+    holdOutput(Math.max(0, outputBytes - bytes));
   }
 
   /** Says that what was received so far has become requests, which admission counts. */
@@ -60,7 +70,7 @@ public final class Visit {
   }
 
   private void recharge() {
-    long bytes = ended ? 0 : (inputBytes + outputBytes) / UNIT_BYTES * UNIT_BYTES;
+    long bytes = ended ? 0 : (inputBytes + outputBytes + writingBytes) / UNIT_BYTES * UNIT_BYTES;
     if (bytes != chargedBytes) {
       caller.account().bufferBytes().take(bytes - chargedBytes);
       chargedBytes = bytes;
