@@ -10,10 +10,13 @@ import io.tidemark.lab.cluster.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskIT {
+  @TempDir Path folder;
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNodeStartedOnAFullDiskWaitsForSpaceAndThenJoins(boolean empty) throws IOException {
@@ -34,6 +37,10 @@ class FullDiskIT {
       node.disk().orElseThrow().mend();
       assertThat(node.crash()).as(node.logTail()).isEmpty();
       cluster.nodes().awaitHealthy(cluster.file().names());
+
+      node.disk().orElseThrow().fill();
+      new Shell(folder)
+          .eventually("tidemark status --dir " + cluster.folder().root(), "its disk is full");
     }
   }
 }

@@ -8,6 +8,8 @@ import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,6 +106,12 @@ class OperateIT {
     assertThat(shell.run("tidemark demo --dir c").output()).contains("a cluster that init made");
     assertThat(shell.run("tidemark cert issue --dir c ca").output()).contains("exists");
     Path config = folder.resolve("c/a-1/node.toml");
+    try (var other = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String taken = "127.0.0.1:" + other.getLocalPort();
+      Files.writeString(config, Files.readString(config).replace("127.0.0.1:7400", taken));
+      assertThat(shell.run("tidemark start " + config).output())
+          .contains("tidemark: cannot listen on " + taken + ", which is 'listen.client'");
+    }
     Files.writeString(config, Files.readString(config).replace("memory", "memroy"));
     Shell.Result start = shell.run("tidemark start " + config);
     assertThat(start.exitCode()).isEqualTo(2);

@@ -14,6 +14,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -93,4 +94,11 @@ int fsync(int fd) {
 int fdatasync(int fd) {
   stall(fd);
   return REAL(fdatasync)(fd);
+}
+
+/* The node asks this about its data folder, for its status. */
+int statvfs64(const char *path, struct statvfs64 *volume) {
+  int result = REAL(statvfs64)(path, volume);
+  if (result == 0 && disk->full && !strcmp(path, folder)) volume->f_bavail = 0;
+  return result;
 }

@@ -1,6 +1,8 @@
 package io.tidemark.server.config;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URISyntaxException;
 
@@ -41,6 +43,16 @@ public record Address(String host, int port) {
   /** Looks the host up, which may block. */
   public InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
+  }
+
+  void requireFree(String setting) throws IOException {
+    try (var trial = new Socket()) {
+      trial.setReuseAddress(true);
+      trial.bind(resolve());
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen on %s, which is '%s': %s".formatted(this, setting, e.getMessage()), e);
+    }
   }
 
   /** This address as the URL of a node's client interface. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +66,14 @@ public record NodeConfig(
    * @param peer the other nodes, with mutual TLS
    * @param operations plain HTTP for {@code /livez}, {@code /readyz} and {@code /metrics}
    */
-  public record Listen(Address client, Address peer, Address operations) {}
+  public record Listen(Address client, Address peer, Address operations) {
+    /** Names the setting whose port cannot be had, which a server's own error would not. */
+    public void requireFree() throws IOException {
+      client.requireFree("listen.client");
+      peer.requireFree("listen.peer");
+      operations.requireFree("listen.operations");
+    }
+  }
 
   /** PEM files: the cluster's authority, and this node's certificate and private key. */
   public record Tls(Path ca, Path cert, Path key) {}

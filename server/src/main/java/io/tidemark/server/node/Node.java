@@ -46,6 +46,7 @@ public final class Node implements AutoCloseable {
     applications = Applications.load(config.applications());
     folder = DataFolder.open(config.data(), config.cluster(), config.name());
     try {
+      config.listen().requireFree();
       witness = Witness.open(config.witness(), config.cluster(), config.name());
       assembly = assemble();
     } catch (IOException | RuntimeException e) {

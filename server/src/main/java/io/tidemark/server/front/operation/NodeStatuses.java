@@ -29,6 +29,9 @@ public final class NodeStatuses {
   /** This many writes queue only while the executors or the sequencer are the limit. */
   private static final int BACKLOG = 1000;
 
+  /** With less, the next file of the log or the engine may not fit. */
+  private static final long LEAST_FREE_BYTES = 64L << 20;
+
   private record Disk(EngineStats engine, long freeBytes) {}
 
   private final Supplier<NodeConfig> config;
@@ -113,6 +116,10 @@ public final class NodeStatuses {
   }
 
   private String limit(Report report) {
+    long freeBytes = disk.freeBytes();
+    if (freeBytes < LEAST_FREE_BYTES) {
+      return "its disk is full, with " + (freeBytes >> 20) + " MiB free";
+    }
     if (!report.limitedBy().isEmpty()) {
       return report.limitedBy();
     }
