@@ -21,6 +21,8 @@ import java.util.function.Consumer;
 public final class DataFolder implements AutoCloseable {
   private static final Envelope IDENTITY = new Envelope("TMID", 1, "data folder");
   private static final String IDENTITY_FILE = "identity";
+  private static final Envelope MEMBERS = new Envelope("TMMB", 1, "member list");
+  private static final String MEMBERS_FILE = "members";
   private static final String LOCK_FILE = "lock";
   private static final String RESTORING_FILE = "restoring";
   private static final Set<String> ALLOWED_WHEN_NEW =
@@ -128,27 +130,43 @@ public final class DataFolder implements AutoCloseable {
 
   private void claim(Disk disk, String owner) {
     List<String> names = disk.list();
-    if (!names.contains(IDENTITY_FILE)) {
-      if (!ALLOWED_WHEN_NEW.containsAll(names)) {
-        throw new RefusedException(path, "is not empty and has no identity file; use an empty one");
-      }
-      disk.replace(IDENTITY_FILE, IDENTITY.wrap(UTF_8.encode(owner)));
-      return;
+    if (!names.contains(IDENTITY_FILE) && !ALLOWED_WHEN_NEW.containsAll(names)) {
+      throw new RefusedException(path, "is not empty and has no identity file; use an empty one");
     }
-    try (Disk.File file = disk.open(IDENTITY_FILE)) {
-      ByteBuffer stored =
-          IDENTITY
-              .read(file)
-              .orElseThrow(
-                  () ->
-                      new RefusedException(
-                          path,
-                          "has a damaged identity file; move the folder away, and the node will"
-                              + " copy its state from its peers"));
-      String found = UTF_8.decode(stored).toString();
-      if (!found.equals(owner)) {
-        throw new RefusedException(path, "belongs to %s, and this is %s".formatted(found, owner));
-      }
+    String found = recordOnce(disk, IDENTITY_FILE, IDENTITY, owner);
+    if (!found.equals(owner)) {
+      throw new RefusedException(path, "belongs to %s, and this is %s".formatted(found, owner));
+    }
+  }
+
+  /**
+   * Refuses any member list but the first that the folder was used with. A majority of other
+   * members could lack Committed writes, or elect a second leader.
+   */
+  public void requireMembers(List<String> sortedNames) {
+    String given = String.join(", ", sortedNames);
+    String found = recordOnce(new FileDisk(path), MEMBERS_FILE, MEMBERS, given);
+    if (!found.equals(given)) {
+      throw new RefusedException(
+          path,
+          "belongs to a cluster of %s, and the configuration lists %s; the members cannot change"
+              .formatted(found, given));
+    }
+  }
+
+  /** What the file says, which is {@code text} if it did not exist. */
+  private String recordOnce(Disk disk, String name, Envelope format, String text) {
+    if (!disk.list().contains(name)) {
+      disk.replace(name, format.wrap(UTF_8.encode(text)));
+    }
+    try (Disk.File file = disk.open(name)) {
+      String damaged =
+          "has a damaged "
+              + name
+              + " file; move the folder away, and the node will copy its state from its peers";
+      return UTF_8
+          .decode(format.read(file).orElseThrow(() -> new RefusedException(path, damaged)))
+          .toString();
     }
   }
 

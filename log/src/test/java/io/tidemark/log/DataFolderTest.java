@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +27,18 @@ class DataFolderTest {
         .hasMessageContaining("belongs to node n1 of cluster c1");
     assertThatThrownBy(() -> DataFolder.open(folder, "c1", "n2"))
         .hasMessageContaining("this is node n2");
+  }
+
+  @Test
+  void aNodeDoesNotStartWithOtherMembersThanItHadBefore() {
+    try (var first = DataFolder.open(folder, "c1", "n1")) {
+      first.requireMembers(List.of("n1", "n2", "n3"));
+    }
+    try (var again = DataFolder.open(folder, "c1", "n1")) {
+      again.requireMembers(List.of("n1", "n2", "n3"));
+      assertThatThrownBy(() -> again.requireMembers(List.of("n1")))
+          .hasMessageContaining("a cluster of n1, n2, n3");
+    }
   }
 
   @Test

@@ -159,6 +159,11 @@ public record NodeConfig(
     return members.stream().filter(member -> member.name().equals(memberName)).findFirst();
   }
 
+  /** Every member's name, sorted. They are fixed for the life of the cluster. */
+  public List<String> memberNames() {
+    return members.stream().map(Member::name).sorted().toList();
+  }
+
   /** Every member but this node, in the order of the file. */
   public List<Member> peers() {
     return members.stream().filter(member -> !member.name().equals(name)).toList();

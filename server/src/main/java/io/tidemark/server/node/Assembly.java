@@ -134,8 +134,7 @@ final class Assembly implements AutoCloseable {
                 onFailure));
     var replica =
         new Replica(
-            Settings.of(
-                config.name(), config.members().stream().map(NodeConfig.Member::name).toList()),
+            Settings.of(config.name(), config.memberNames()),
             storage.log().log(),
             store,
             storage.witness().read().orElse(null),

@@ -47,6 +47,7 @@ public final class Node implements AutoCloseable {
     folder = DataFolder.open(config.data(), config.cluster(), config.name());
     try {
       config.listen().requireFree();
+      folder.requireMembers(config.memberNames());
       witness = Witness.open(config.witness(), config.cluster(), config.name());
       assembly = assemble();
     } catch (IOException | RuntimeException e) {
@@ -184,8 +185,7 @@ public final class Node implements AutoCloseable {
   }
 
   private NodeConfig withAddressesOf(NodeConfig read) {
-    if (read.members().size() != config.members().size()
-        || read.members().stream().anyMatch(member -> config.member(member.name()).isEmpty())) {
+    if (!read.memberNames().equals(config.memberNames())) {
       throw new IllegalArgumentException("the members' names cannot change");
     }
     return config.withAddresses(config.listen(), read.members());

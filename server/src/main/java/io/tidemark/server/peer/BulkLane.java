@@ -37,7 +37,7 @@ final class BulkLane implements LaneHandler {
   BulkLane(Peers peers, NodeConfig config, Consumer<Message> receiver) {
     this.peers = peers;
     this.self = config.name();
-    this.members = config.members().stream().map(NodeConfig.Member::name).sorted().toList();
+    this.members = config.memberNames();
     this.fanOut = new FanOut(config);
     this.receiver = receiver;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.peer;
 
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import java.io.IOException;
@@ -15,13 +16,20 @@ import javax.net.ssl.SSLSession;
 final class Doorman {
   private final NodeTls tls;
   private final List<String> peers;
+  private final String members;
   private final Predicate<Identity> revoked;
   private final Map<Lane, OpenLane> lanes = new ConcurrentHashMap<>();
 
-  Doorman(NodeTls tls, List<String> peers, Predicate<Identity> revoked) {
+  Doorman(NodeTls tls, NodeConfig config, Predicate<Identity> revoked) {
     this.tls = tls;
-    this.peers = peers;
+    this.peers = config.peers().stream().map(NodeConfig.Member::name).toList();
+    this.members = Integer.toHexString(config.memberNames().hashCode());
     this.revoked = revoked;
+  }
+
+  /** A hash of the members' names, which both sides of a connection must share. */
+  String members() {
+    return members;
   }
 
   void open(OpenLane lane) {

@@ -13,12 +13,13 @@ record Greeting(Lane lane, int stream) {
   private static final int VERSION = 2;
   private static final Pattern ANY_VERSION = Pattern.compile("tidemark-peer ([0-9]{1,9}) (.*)");
 
-  ByteBuf toFrame() {
-    byte[] text = ("tidemark-peer " + VERSION + " " + this).getBytes(US_ASCII);
+  ByteBuf toFrame(String members) {
+    byte[] text = ("tidemark-peer " + VERSION + " " + members + " " + this).getBytes(US_ASCII);
     return Connection.newFrame(lane, text.length).writeBytes(text);
   }
 
-  static Greeting parse(ByteBuf frame) throws ProtocolException {
+  /** Refuses a node that would count majorities among other members. */
+  static Greeting parse(ByteBuf frame, String members) throws ProtocolException {
     var matcher = ANY_VERSION.matcher(frame.toString(US_ASCII));
     if (!matcher.matches()) {
       throw new ProtocolException("it does not speak the peer protocol");
@@ -28,10 +29,13 @@ record Greeting(Lane lane, int stream) {
           "it speaks version %s of the peer protocol, and this node version %d"
               .formatted(matcher.group(1), VERSION));
     }
+    if (!matcher.group(2).startsWith(members + " ")) {
+      throw new ProtocolException("its configuration lists other members than this node's");
+    }
     for (Lane lane : Lane.values()) {
       for (int stream = 0; stream < lane.streams(); stream++) {
         var known = new Greeting(lane, stream);
-        if (known.toString().equals(matcher.group(2))) {
+        if (matcher.group(2).equals(members + " " + known)) {
           return known;
         }
       }

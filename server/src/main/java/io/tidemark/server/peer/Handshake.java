@@ -83,14 +83,14 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       }
       identity = doorman.identify(tls.engine().getSession());
       if (wanted != null) {
-        context.writeAndFlush(wanted.toFrame());
+        context.writeAndFlush(wanted.toFrame(doorman.members()));
       }
     }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-    Greeting greeting = Greeting.parse(frame.skipBytes(Connection.LENGTH_BYTES));
+    Greeting greeting = Greeting.parse(frame.skipBytes(Connection.LENGTH_BYTES), doorman.members());
     if (identity == null || result.isDone() || (wanted != null && !wanted.equals(greeting))) {
       throw new IOException("it greeted out of turn");
     }
@@ -122,7 +122,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         .replace(this, null, new FlushConsolidationHandler(MAX_UNFLUSHED_MESSAGES, true));
     channel.pipeline().addLast(connection);
     if (result.complete(new Established(greeting, connection)) && wanted == null) {
-      channel.writeAndFlush(greeting.toFrame());
+      channel.writeAndFlush(greeting.toFrame(doorman.members()));
     }
   }
 

@@ -52,8 +52,7 @@ public final class Peers implements AutoCloseable {
   public Peers(NodeConfig config, NodeTls tls, Predicate<Identity> revoked) throws IOException {
     this.config = config;
     this.tls = tls;
-    this.doorman =
-        new Doorman(tls, config.peers().stream().map(NodeConfig.Member::name).toList(), revoked);
+    this.doorman = new Doorman(tls, config, revoked);
     for (NodeConfig.Member peer : config.peers()) {
       links.put(peer.name(), new Link(peer.name(), peer.peer(), sockets, tls, doorman));
     }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Who gets past the handshake of node "a". */
 class AdmissionTest {
-  private static final String CONTROL = "tidemark-peer 2 CONTROL 0";
+  private static final String MEMBERS = Integer.toHexString(List.of("a", "b", "c").hashCode());
+  private static final String CONTROL = "tidemark-peer 2 " + MEMBERS + " CONTROL 0";
 
   private TestNetwork network;
   private Peers a;
@@ -78,9 +80,16 @@ class AdmissionTest {
   @Test
   void anUnknownGreetingIsRefused() throws IOException {
     Credential b = issueNode(network.authority, "b");
-    assertThat(isWelcomed(b, "tidemark-peer 3 CONTROL 0")).isFalse();
-    assertThat(isWelcomed(b, "tidemark-peer 2 CONTROL 9")).isFalse();
+    assertThat(isWelcomed(b, CONTROL.replace("peer 2", "peer 3"))).isFalse();
+    assertThat(isWelcomed(b, CONTROL.replace("CONTROL 0", "CONTROL 9"))).isFalse();
     assertThat(isWelcomed(b, "x".repeat(5000))).isFalse();
+  }
+
+  @Test
+  void aNodeThatListsOtherMembersIsRefused() throws IOException {
+    String fewer = Integer.toHexString(List.of("a", "b").hashCode());
+    assertThat(isWelcomed(issueNode(network.authority, "b"), CONTROL.replace(MEMBERS, fewer)))
+        .isFalse();
   }
 
   @Test
