@@ -62,7 +62,8 @@ public final class Catalog {
   public StoredTable stored(String name) {
     if (withheld.contains(name)) {
       throw TidemarkException.unavailable(
-          "this node's application jars lack table %s, or give it another layout".formatted(name));
+          "this node's application jars lack table %s, or give it another layout or other indexes"
+              .formatted(name));
     }
     StoredTable declared = tables.get(name);
     if (declared != null) {

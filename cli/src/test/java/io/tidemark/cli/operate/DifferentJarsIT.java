@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.lab.cluster.LocalCluster;
@@ -51,8 +52,16 @@ class DifferentJarsIT {
     }
   }
 
+  /** A later release, whose index would lack the rows that are there. */
+  public static class IndexedVault extends Vault {
+    @Override
+    public List<Table> tables() {
+      return List.of(GOLD.withIndex(Index.of("by_value", (_, value) -> value)));
+    }
+  }
+
   @Test
-  void aNodeWithoutTheJarNeitherShowsNorWritesItsTable() throws IOException {
+  void aNodeThatDeclaresATableOtherwiseNeitherShowsNorWritesIt() throws IOException {
     var shell = new Shell(folder);
     Path jar = folder.resolve("vault.jar");
     writeJar(jar, Vault.class.getName());
@@ -72,6 +81,11 @@ class DifferentJarsIT {
       assertThat(shell.run("tidemark put gold k forged" + there).exitCode()).isNotZero();
       assertThat(shell.ok("tidemark get --dir c gold k --view linearizable")).contains("minted");
       shell.ok("tidemark put --dir c notes k served");
+
+      cluster.process("west-1").stop();
+      writeJar(jar, IndexedVault.class.getName());
+      cluster.start(List.of("west-1"));
+      shell.eventually("tidemark scan gold --index by_value minted" + there, "other indexes");
     }
   }
 
@@ -81,7 +95,8 @@ class DifferentJarsIT {
     try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
       out.putNextEntry(new JarEntry("META-INF/services/" + Application.class.getName()));
       out.write(provider.getBytes(UTF_8));
-      for (Class<?> type : List.of(DifferentJarsIT.class, Vault.class, Vault.Nothing.class)) {
+      for (Class<?> type :
+          List.of(DifferentJarsIT.class, Vault.class, Vault.Nothing.class, IndexedVault.class)) {
         String name = type.getName().replace('.', '/') + ".class";
         out.putNextEntry(new JarEntry(name));
         try (InputStream in = requireNonNull(type.getResourceAsStream("/" + name))) {

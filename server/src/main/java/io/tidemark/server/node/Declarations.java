@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps nodes with different jars from harming each other's tables. To a node without its jar, a
  * table would look plain: empty if it has another layout, and open to raw reads and writes. So the
- * first leader to know a table records its layout, and a node that disagrees withholds the table.
+ * first leader to know a table records its layout and indexes, and a node that disagrees withholds
+ * the table: an index that came later would lack rows.
  */
 final class Declarations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Declarations.class);
@@ -58,9 +59,16 @@ final class Declarations implements AutoCloseable {
     this.store = store;
     this.replica = replica;
     for (Table table : applications.fromJars()) {
-      ownLayouts.put(table.name(), table.layout().name());
+      ownLayouts.put(table.name(), describe(table));
     }
     loop = new DutyLoop("declarations", this::check, onFailure);
+  }
+
+  private static String describe(Table table) {
+    return table.indexes().stream()
+        .map(index -> " " + index.name())
+        .sorted()
+        .collect(Collectors.joining("", table.layout().name(), ""));
   }
 
   /** Returns once what the store already records is in force. */
@@ -102,7 +110,9 @@ final class Declarations implements AutoCloseable {
     if (!differing.equals(withheld)) {
       withheld = differing;
       catalog.withhold(differing);
-      LOG.warn("This node's jars lack these tables, or give them another layout: {}", differing);
+      LOG.warn(
+          "This node's jars lack these tables, or give them another layout or other indexes: {}",
+          differing);
     }
   }
 
