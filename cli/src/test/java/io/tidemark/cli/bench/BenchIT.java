@@ -99,6 +99,21 @@ class BenchIT {
   }
 
   @Test
+  void aLedgerThatHasMoneyOfItsOwnIsLeftAlone() throws IOException {
+    try (LocalCluster live = LocalCluster.options().voters(1).small().start()) {
+      String there = " " + live.folder().clusterFile();
+      String accounts =
+          "{\"accounts\":[{\"account\":\"north/ops\",\"currency\":\"USD\",\"balance\":5}]}";
+      assertThat(tidemark("call ledger.open " + accounts + " --dir" + there).exitCode()).isZero();
+
+      Ended refused = tidemark("bench steady --rate 100" + SMALL + " --cluster" + there);
+
+      assertThat(refused.err()).contains("accounts in USD");
+      assertThat(tidemark("get l.supply EUR --dir" + there).exitCode()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void everyOperationGivesRightAnswersThroughEveryInterface() {
     JsonNode result = bench("wide --value-bytes 8 --callers 2 --seconds 1 --json").result();
 

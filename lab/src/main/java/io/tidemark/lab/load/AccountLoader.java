@@ -2,6 +2,8 @@ package io.tidemark.lab.load;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
@@ -11,7 +13,9 @@ import io.tidemark.lab.load.traffic.Generator;
 import io.tidemark.lab.load.traffic.Population;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
+import io.tidemark.ledger.Tables;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -24,6 +28,7 @@ import java.util.stream.IntStream;
  */
 final class AccountLoader {
   private static final Bytes NOTE = Bytes.utf8("accounts");
+  private static final Bytes DISPOSABLE = Bytes.utf8("disposable");
   private static final int BATCH_BYTES = 512 << 10;
   private static final int BYTES_BESIDE_DETAILS = 128;
   private static final int BATCHES_IN_FLIGHT = 32;
@@ -49,6 +54,7 @@ final class AccountLoader {
   /** Returns how many accounts were missing. */
   long load(Consumer<String> progress) {
     int detailsBytes = shared.traffic().detailsBytes;
+    requireDisposable();
     Loaded loaded =
         admin
             .get(Load.NOTES_TABLE, NOTE, View.LINEARIZABLE)
@@ -79,6 +85,26 @@ final class AccountLoader {
     }
     admin.write(Write.put(Load.NOTES_TABLE, NOTE, Json.write(after(loaded))));
     return wanted;
+  }
+
+  /** The load creates money, so it stays out of a ledger that has some of its own. */
+  private void requireDisposable() {
+    if (hasNote(DISPOSABLE) || hasNote(NOTE)) {
+      return;
+    }
+    for (Row supply : admin.scan(Tables.SUPPLY.name(), KeyRange.ALL, View.LINEARIZABLE)) {
+      String code = supply.key().asUtf8();
+      if (Currency.availableCurrencies().anyMatch(real -> real.getCurrencyCode().equals(code))) {
+        throw new IllegalArgumentException(
+            "this cluster has accounts in %s, and a load would create money among them. If it is only for tests, say so: tidemark put %s disposable yes"
+                .formatted(code, Load.NOTES_TABLE));
+      }
+    }
+    admin.write(Write.put(Load.NOTES_TABLE, DISPOSABLE, Bytes.utf8("yes")));
+  }
+
+  private boolean hasNote(Bytes key) {
+    return admin.get(Load.NOTES_TABLE, key, View.LINEARIZABLE).value().isPresent();
   }
 
   private List<Batch> missing(Loaded loaded) {
