@@ -23,6 +23,13 @@ public record KeyRange(Bytes from, @Nullable Bytes to) {
     return key.compareTo(from) >= 0 && (to == null || key.compareTo(to) < 0);
   }
 
+  /** The keys that are in both ranges. */
+  public KeyRange intersect(KeyRange other) {
+    return new KeyRange(
+        from.compareTo(other.from) >= 0 ? from : other.from,
+        to == null || (other.to != null && other.to.compareTo(to) < 0) ? other.to : to);
+  }
+
   /** What is left of this range once {@code last} has been read. */
   public KeyRange after(Bytes last) {
     return last.compareTo(from) < 0 ? this : new KeyRange(last.successor(), to);

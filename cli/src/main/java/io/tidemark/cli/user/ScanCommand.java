@@ -67,15 +67,8 @@ public final class ScanCommand extends ClientCommand {
   }
 
   private KeyRange range() {
-    KeyRange range = KeyRange.prefix(Text.key(prefix));
-    Bytes start = range.from();
-    if (from != null && Text.key(from).compareTo(start) > 0) {
-      start = Text.key(from);
-    }
-    Bytes end = range.to();
-    if (to != null && (end == null || Text.key(to).compareTo(end) < 0)) {
-      end = Text.key(to);
-    }
-    return new KeyRange(start, end);
+    var bounds =
+        new KeyRange(from == null ? Bytes.EMPTY : Text.key(from), to == null ? null : Text.key(to));
+    return KeyRange.prefix(Text.key(prefix)).intersect(bounds);
   }
 }

@@ -1,8 +1,7 @@
 package io.tidemark.lab.cluster;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -178,9 +177,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Deletes a file or a whole folder, if it exists. */
   public static void delete(Path path) throws IOException {
-    if (Files.exists(path)) {
-      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
+    Trees.delete(path);
   }
 
   private ClusterFile writeConfigurations() throws IOException {

@@ -1,7 +1,5 @@
 package io.tidemark.lab.size;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.TxId;
 import io.tidemark.lab.load.check.Violations;
 import io.tidemark.lab.load.report.Report;
@@ -10,6 +8,7 @@ import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.os.Trees;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,7 +74,7 @@ public final class SizeCommand implements Callable<Integer> {
     try {
       measure(new Trial(shared, report.summary(), violations), folder);
     } finally {
-      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      Trees.delete(folder);
     }
     return report.publish(output, spec.commandLine().getOut());
   }

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.tidemark.api.Check;
+import io.tidemark.store.os.Libc;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -17,11 +18,10 @@ final class BootClock {
   private static final int CLOCK_BOOTTIME = 7;
 
   private static final MethodHandle CLOCK_GETTIME =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
-              Linker.Option.critical(true));
+      Libc.function(
+          "clock_gettime",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
+          Linker.Option.critical(true));
 
   private BootClock() {}
 

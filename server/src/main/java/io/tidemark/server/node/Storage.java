@@ -1,8 +1,6 @@
 package io.tidemark.server.node;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.DataFolder;
@@ -19,6 +17,7 @@ import io.tidemark.server.transfer.InstalledPosition;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -45,14 +44,13 @@ record Storage(DataFolder folder, RocksEngine engine, SegmentedLog log, Witness 
 
   /** Whether the failure, or what caused it, is damage to stored data. */
   static boolean isDamage(Throwable failure) {
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof DamagedException
-          || cause instanceof DamagedLogException
-          || (cause instanceof EngineException e && e.kind() == EngineException.Kind.DAMAGED)) {
-        return true;
-      }
-    }
-    return false;
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof DamagedException
+                    || cause instanceof DamagedLogException
+                    || (cause instanceof EngineException e
+                        && e.kind() == EngineException.Kind.DAMAGED));
   }
 
   /** Whether a failure was for lack of space, and so passes once there is some. */
@@ -145,10 +143,7 @@ record Storage(DataFolder folder, RocksEngine engine, SegmentedLog log, Witness 
 
   /** Deletes what was set aside. Call it once a peer is known to have the state. */
   void dropSetAside() throws IOException {
-    if (hasSetAside()) {
-      MoreFiles.deleteRecursively(
-          folder.path().resolve(SET_ASIDE), RecursiveDeleteOption.ALLOW_INSECURE);
-    }
+    Trees.delete(folder.path().resolve(SET_ASIDE));
   }
 
   @Override

@@ -1,10 +1,8 @@
 package io.tidemark.server.transfer;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Where transfers keep their files, inside the data folder and so on the engine's disk. */
@@ -22,11 +20,9 @@ record Folders(Path data) {
   }
 
   static void deleteTree(Path folder) {
-    if (!Files.exists(folder)) {
-      return;
-    }
+
     try {
-      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      Trees.delete(folder);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot delete " + folder, e);
     }

@@ -2,17 +2,19 @@ package io.tidemark.server.front.admission;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.tidemark.store.os.Libc;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A thread as Linux's scheduler sees it, which Java does not show. */
 final class KernelThread {
-  private static final MethodHandle NICE = function("nice", FunctionDescriptor.ofVoid(JAVA_INT));
-  private static final MethodHandle GETTID = function("gettid", FunctionDescriptor.of(JAVA_INT));
+  private static final MethodHandle NICE =
+      Libc.function("nice", FunctionDescriptor.ofVoid(JAVA_INT));
+  private static final MethodHandle GETTID =
+      Libc.function("gettid", FunctionDescriptor.of(JAVA_INT));
 
   private final Path statistics;
 
@@ -37,10 +39,5 @@ final class KernelThread {
     } catch (IOException _) {
       return 0;
     }
-  }
-
-  private static MethodHandle function(String name, FunctionDescriptor signature) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
 }

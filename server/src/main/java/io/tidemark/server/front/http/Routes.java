@@ -149,23 +149,20 @@ final class Routes {
   }
 
   private ScanRequest.Builder scan() {
-    KeyRange prefix = KeyRange.prefix(target.key("prefix").map(Wire::bytes).orElse(Bytes.EMPTY));
-    Bytes from = later(prefix.from(), target.key("from"));
-    Bytes to =
-        target
-            .key("to")
-            .map(Wire::bytes)
-            .filter(end -> prefix.to() == null || end.compareTo(prefix.to()) < 0)
-            .orElse(prefix.to());
+    KeyRange range =
+        KeyRange.prefix(orEmpty(target.key("prefix")))
+            .intersect(
+                new KeyRange(
+                    orEmpty(target.key("from")), target.key("to").map(Wire::bytes).orElse(null)))
+            .intersect(new KeyRange(orEmpty(target.base64("next")), null));
     return ScanRequest.newBuilder()
-        .setRange(
-            Wire.range(target.segment(), new KeyRange(later(from, target.base64("next")), to)))
+        .setRange(Wire.range(target.segment(), range))
         .setOptions(readOptions())
         .setLimit(target.count("limit"));
   }
 
-  private static Bytes later(Bytes start, Optional<ByteString> other) {
-    return other.map(Wire::bytes).filter(key -> key.compareTo(start) > 0).orElse(start);
+  private static Bytes orEmpty(Optional<ByteString> key) {
+    return key.map(Wire::bytes).orElse(Bytes.EMPTY);
   }
 
   private IndexRequest.Builder index() {

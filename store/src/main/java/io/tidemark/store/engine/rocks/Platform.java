@@ -1,19 +1,16 @@
 package io.tidemark.store.engine.rocks;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
+import io.tidemark.store.os.Libc;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -40,7 +37,7 @@ final class Platform {
       Path unpacked = Files.createTempDirectory("tidemark-rocksdb");
       NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
       RocksDB.loadLibrary();
-      MoreFiles.deleteRecursively(unpacked, RecursiveDeleteOption.ALLOW_INSECURE);
+      Trees.delete(unpacked);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unpack RocksDB into java.io.tmpdir", e);
     }
@@ -50,14 +47,11 @@ final class Platform {
    * Has glibc reuse freed memory rather than hand it back to the kernel. Each of its many arenas
    * then stays at its peak, so a process with little memory does the opposite.
    */
-  @SuppressWarnings("restricted")
   static void tuneAllocator() {
-    Linker linker = Linker.nativeLinker();
-    Optional<MemorySegment> address = linker.defaultLookup().find("mallopt");
-    if (address.isPresent()) {
-      ValueLayout integer = ValueLayout.JAVA_INT;
+    if (Libc.has("mallopt")) {
       MethodHandle mallopt =
-          linker.downcallHandle(address.get(), FunctionDescriptor.ofVoid(integer, integer));
+          Libc.function(
+              "mallopt", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
       try {
         if (allowedMemoryBytes() >= ROOMY_BYTES) {
           mallopt.invokeExact(M_TRIM_THRESHOLD, Integer.MAX_VALUE);

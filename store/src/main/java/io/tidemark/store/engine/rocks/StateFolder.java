@@ -1,8 +1,7 @@
 package io.tidemark.store.engine.rocks;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -31,7 +30,7 @@ final class StateFolder {
   Path prepare() {
     try {
       if (Files.exists(incoming)) {
-        delete(database);
+        Trees.delete(database);
         Files.move(incoming, database, StandardCopyOption.ATOMIC_MOVE);
       }
       Files.createDirectories(database);
@@ -68,12 +67,6 @@ final class StateFolder {
         && list(database).stream().anyMatch(file -> file.toString().endsWith(".sst"))) {
       throw new EngineException(
           EngineException.Kind.DAMAGED, "the state in " + database + " has no CURRENT file", null);
-    }
-  }
-
-  private static void delete(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 

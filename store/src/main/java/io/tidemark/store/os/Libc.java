@@ -1,0 +1,22 @@
+package io.tidemark.store.os;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+
+/** Functions of the C library. */
+public final class Libc {
+  private Libc() {}
+
+  public static boolean has(String name) {
+    return Linker.nativeLinker().defaultLookup().find(name).isPresent();
+  }
+
+  /** Keep the handle in a constant, so that calls through it are compiled. */
+  @SuppressWarnings("restricted")
+  public static MethodHandle function(
+      String name, FunctionDescriptor signature, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+  }
+}
