@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -82,6 +84,24 @@ class HttpsIT {
       assertThat(otherConnection.get("/v1/kv/own/k").ok().value()).isEqualTo("v" + i);
       assertThat(node.get("/v1/tx/" + txid + "?wait=final").text("status")).isEqualTo("Committed");
     }
+  }
+
+  @Test
+  void aMemberThatPollsWithoutRestIsAnsweredAtItsPace() throws Exception {
+    String txid = node.put("/v1/kv/polled/k", "v").ok().text("txid");
+    Https poller = rig.https(rig.follower(), rig.member("poller"));
+    long startNanos = System.nanoTime();
+
+    List<String> answers =
+        IntStream.range(0, 4000)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(32, _ -> poller.get("/v1/tx/" + txid).text("status")))
+            .toList();
+
+    assertThat(answers).containsOnly("Committed");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .as("2,000 at once, and 500 a second after that")
+        .isGreaterThan(Duration.ofMillis(3900));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tidemark.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
@@ -161,6 +162,27 @@ class ClientIT {
     assertThat(scanned).isEqualTo(keys);
     assertThat(changes).hasSize(keys.size() + 1);
     assertThat(changes.getLast().value()).isNull();
+  }
+
+  @Test
+  void aScanOfManyFullPagesShowsItsVersionWhileTheRowsChange() throws Exception {
+    TidemarkClient admin = connect(ADMIN);
+    List<Bytes> keys = IntStream.range(0, 250_000).mapToObj(i -> Bytes.ofLong(i)).toList();
+    for (List<Bytes> some : Lists.partition(keys, 25_000)) {
+      admin.transact(tx -> some.forEach(key -> tx.put("longer", key, key)));
+    }
+    List<Bytes> scanned = new ArrayList<>();
+    try (Snapshot snapshot = admin.pin()) {
+      for (Row row : snapshot.scan("longer", KeyRange.ALL)) {
+        if (scanned.size() % 20_000 == 0) {
+          admin.write(Write.delete("longer", Bytes.ofLong(scanned.size() + 110_000L)));
+          admin.write(Write.put("longer", Bytes.ofLong(scanned.size() + 120_001L), KEY));
+        }
+        assertThat(row.value()).isEqualTo(row.key());
+        scanned.add(row.key());
+      }
+    }
+    assertThat(scanned).isEqualTo(keys);
   }
 
   @Test

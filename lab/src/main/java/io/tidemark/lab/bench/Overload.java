@@ -63,6 +63,7 @@ final class Overload extends Scenario {
     session
         .summary()
         .put("rate", rate)
+        .put("rss_before_mb", round.figures(flood - 1).path("rss_mb").asLong())
         .put("others_excess_p99_before_ms", othersP99(round, flood - 1))
         .put("others_excess_p99_ms", othersP99(round, flood))
         .put("others_excess_p99_2s_after_ms", othersP99(round, flood + 2))

@@ -9,6 +9,7 @@ package io.tidemark.server.front.admission;
  * @param calls open sessions, streams and unary calls
  * @param refusals slows the connections of an identity whose requests are being shed
  * @param polls slows the connections of an identity that polls for transactions' statuses
+ * @param singlePolls the same for polls in calls of their own, which cost many times as much
  * @param reports slows those of one that polls for the node's status, which the core thread gives
  */
 public record Account(
@@ -24,6 +25,7 @@ public record Account(
     Pacer refusals,
     Contention contention,
     Pacer polls,
+    Pacer singlePolls,
     Pacer reports) {
 
   /** If this identity has plenty of writes waiting, says so and runs {@code resume} in its turn. */

@@ -99,6 +99,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
         new Pacer(10_000, 100, Duration.ofMillis(50)),
         new Contention(System::nanoTime),
         new Pacer(20_000, 20_000, Duration.ofMillis(50)),
+        new Pacer(500, 2000, Duration.ofSeconds(1)),
         new Pacer(1000, 1000, Duration.ofMillis(50)));
   }
 

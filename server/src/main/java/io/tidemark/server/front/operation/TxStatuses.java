@@ -2,6 +2,8 @@ package io.tidemark.server.front.operation;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.server.front.admission.Account;
+import io.tidemark.server.front.admission.Pacer;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.wire.Wire;
@@ -22,8 +24,12 @@ final class TxStatuses {
   }
 
   CompletableFuture<TxReply> status(Origin origin, TxRequest request) {
-    origin.slowDown(origin.caller().account().polls().delayNanos(System.nanoTime()));
     TxId id = Wire.txId(request.getTxid());
+    // Waiting is what a client should do in place of polling, so it keeps the higher pace.
+    boolean waits = request.getWaitUntilFinal() && replica.standing().finalStatus(id) == null;
+    Account account = origin.caller().account();
+    Pacer pacer = origin.isSingle() && !waits ? account.singlePolls() : account.polls();
+    origin.slowDown(pacer.delayNanos(System.nanoTime()));
     CompletableFuture<TxStatus> status =
         request.getWaitUntilFinal()
             ? Tasks.within(LONGEST_WAIT, replica.whenFinal(id))

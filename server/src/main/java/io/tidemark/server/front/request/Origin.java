@@ -31,6 +31,11 @@ public interface Origin {
     return false;
   }
 
+  /** Whether the request has a whole call to itself. */
+  default boolean isSingle() {
+    return false;
+  }
+
   /** Whether another node passed the request on, so that this one must not. */
   default boolean isForwarded() {
     return false;

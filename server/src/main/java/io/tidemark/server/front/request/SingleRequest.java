@@ -71,6 +71,11 @@ public final class SingleRequest implements Origin {
     delayNanos = nanos;
   }
 
+  @Override
+  public boolean isSingle() {
+    return true;
+  }
+
   private void giveUp() {
     TxId id = issued;
     String message =

@@ -102,6 +102,22 @@ class RocksEngineTest {
   }
 
   @Test
+  void aScanFindsMoreDeletedBytesThanItMayHoldAtOnce() {
+    Space details = Rig.SPACES.get(2);
+    for (int i = 0; i < 40; i++) {
+      rig.put(details, "a/" + i, String.valueOf(i % 10).repeat(1_000_000));
+    }
+    TxId before = rig.engine.position();
+    for (int i = 39; i >= 0; i--) {
+      byte[] key = Rig.key(details, "a/" + i);
+      rig.commit(writer -> writer.write(key, null));
+    }
+
+    assertThat(new History(rig.engine).digest(before))
+        .isEqualTo(new History(rig.model).digest(before));
+  }
+
+  @Test
   void insertedKeysAreFoundHoweverManyOwnersThereAre() {
     Space payments = Rig.SPACES.get(3);
     for (String tail : List.of("/b/5", "/a/1")) {
