@@ -219,6 +219,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  void paceDeletes(boolean paced) {
+    run(_ -> tuning.paceDeletes(paced));
+  }
+
   void checkpoint(Path target) {
     run(
         db -> {

@@ -12,6 +12,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +50,12 @@ final class HotCache implements AutoCloseable {
   private static final int LONGEST_ENTRY = 200;
   private static final int STRIPES = 256;
 
+  private static final int PAGE_BYTES = 4096;
   private static final int CACHE_LINE_BYTES = 64;
 
   private final ByteWriter value = new ByteWriter(4096);
   private final Arena arena = Arena.ofShared();
+  private final ExecutorService toucher = Workers.named("cache-touch-", 1);
   private final MemorySegment memory;
   private final long buckets;
 
@@ -69,8 +72,10 @@ final class HotCache implements AutoCloseable {
 
   HotCache(long bytes, long seqno) {
     this.buckets = bytes / BUCKET_BYTES;
-    this.memory = arena.allocate(buckets * BUCKET_BYTES, BUCKET_BYTES);
+    this.memory = Platform.untouched(buckets * BUCKET_BYTES, BUCKET_BYTES, arena);
     this.seqno = seqno;
+    toucher.execute(this::touchPages);
+    toucher.shutdown();
   }
 
   long sizeBytes() {
@@ -192,7 +197,18 @@ final class HotCache implements AutoCloseable {
 
   @Override
   public void close() {
+    toucher.shutdownNow();
+    toucher.close();
     arena.close();
+  }
+
+  /** A first touch can take milliseconds, which neither the start nor the drain should wait for. */
+  private void touchPages() {
+    Thread thread = Thread.currentThread();
+    for (long at = 0; at < memory.byteSize() && !thread.isInterrupted(); at += PAGE_BYTES) {
+      // Adding zero atomically cannot undo another thread's write.
+      long _ = (long) ValueLayout.JAVA_LONG.varHandle().getAndAdd(memory, at, 0L);
+    }
   }
 
   private long bucketOf(long hash) {

@@ -29,6 +29,7 @@ final class Instance implements AutoCloseable {
   private final Generations generations;
   private final Flusher flusher;
   private final Drain drain;
+  private final BlobGarbage blobGarbage;
   private final PastChunks pastChunks = new PastChunks();
   private final long pieceBytes;
 
@@ -46,6 +47,7 @@ final class Instance implements AutoCloseable {
 
     hot = new HotCache(Tuning.hotCacheBytes(options.memoryBytes()), head.position().seqno());
     survey = new KeySurvey(database.live(), hot);
+    blobGarbage = new BlobGarbage(database);
     drain = new Drain(hot, frontiers);
     generations = new Generations(database, hot, frontiers, head.position());
     flusher = new Flusher(database, lastFlush, generations, this::head, clock, bufferBytes);
@@ -95,7 +97,7 @@ final class Instance implements AutoCloseable {
   }
 
   /** Gives up history and request IDs that are past their limits. */
-  void reclaim() {
+  private void reclaim() {
     pastChunks.releaseExpired();
     Layer.Builder writes = new Layer.Builder(flusher.withRoom());
     long now = clock.millis();
@@ -124,7 +126,11 @@ final class Instance implements AutoCloseable {
     generations.reclaimed(writes.build(clock.millis()), 0);
   }
 
-  void surveyKeys() {
+  void maintain() {
+    flusher.dropExpiredFiles();
+    reclaim();
+    flusher.advance();
+    blobGarbage.review();
     survey.step();
   }
 

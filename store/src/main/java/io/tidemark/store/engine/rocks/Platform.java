@@ -5,9 +5,10 @@ import io.tidemark.store.os.Libc;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,21 +50,38 @@ final class Platform {
    */
   static void tuneAllocator() {
     if (Libc.has("mallopt")) {
-      MethodHandle mallopt =
-          Libc.function(
-              "mallopt", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
-      try {
-        if (allowedMemoryBytes() >= ROOMY_BYTES) {
-          mallopt.invokeExact(M_TRIM_THRESHOLD, Integer.MAX_VALUE);
-          mallopt.invokeExact(M_TOP_PAD, 64 << 20);
-          mallopt.invokeExact(M_MMAP_THRESHOLD, 32 << 20);
-        } else {
-          mallopt.invokeExact(M_TRIM_THRESHOLD, 1 << 20);
-          mallopt.invokeExact(M_MMAP_THRESHOLD, 256 << 10);
-        }
-      } catch (Throwable e) {
-        throw new IllegalStateException("cannot call mallopt", e);
+      var option = FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+      if (allowedMemoryBytes() >= ROOMY_BYTES) {
+        call("mallopt", option, M_TRIM_THRESHOLD, Integer.MAX_VALUE);
+        call("mallopt", option, M_TOP_PAD, 64 << 20);
+        call("mallopt", option, M_MMAP_THRESHOLD, 32 << 20);
+      } else {
+        call("mallopt", option, M_TRIM_THRESHOLD, 1 << 20);
+        call("mallopt", option, M_MMAP_THRESHOLD, 256 << 10);
       }
+    }
+  }
+
+  /** Zeroed memory that the kernel supplies at first touch, so that asking for it takes no time. */
+  @SuppressWarnings("restricted")
+  static MemorySegment untouched(long bytes, int alignment, Arena arena) {
+    var calloc =
+        FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG);
+    var free = FunctionDescriptor.ofVoid(ValueLayout.ADDRESS);
+    MemorySegment memory = (MemorySegment) call("calloc", calloc, bytes + alignment, 1L);
+    if (memory.address() == 0) {
+      throw new OutOfMemoryError("cannot allocate " + bytes + " bytes for the engine");
+    }
+    return memory
+        .reinterpret(bytes + alignment, arena, all -> call("free", free, all))
+        .asSlice(Math.floorMod(-memory.address(), alignment), bytes);
+  }
+
+  private static Object call(String function, FunctionDescriptor type, Object... arguments) {
+    try {
+      return Libc.function(function, type).invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call " + function, e);
     }
   }
 

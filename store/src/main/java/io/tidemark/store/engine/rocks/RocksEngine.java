@@ -19,6 +19,9 @@ public final class RocksEngine implements Engine {
   /** Left free, so that what is already buffered can usually still be flushed. */
   private static final long RESERVE_BYTES = 32 << 20;
 
+  /** With less free, space that is no longer needed is given back at once. */
+  private static final long AMPLE_BYTES = 2L << 30;
+
   private final StateFolder folder;
   private final EngineOptions options;
   private final InstantSource clock;
@@ -67,10 +70,8 @@ public final class RocksEngine implements Engine {
   @Override
   public synchronized void maintain() {
     requireOpen();
-    instance.flusher().dropExpiredFiles();
-    instance.reclaim();
-    instance.flusher().advance();
-    instance.surveyKeys();
+    instance.database().paceDeletes(freeBytes.getAsLong() > AMPLE_BYTES);
+    instance.maintain();
   }
 
   @Override

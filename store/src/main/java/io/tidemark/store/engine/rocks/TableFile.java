@@ -1,7 +1,10 @@
 package io.tidemark.store.engine.rocks;
 
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.DirectSlice;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
@@ -10,22 +13,18 @@ final class TableFile {
   /** Larger keys and values go as arrays, which RocksDB copies. */
   private static final int DIRECT_BYTES = 8 << 10;
 
-  private static final ThreadLocal<TableFile> OF_THREAD = ThreadLocal.withInitial(TableFile::new);
-
-  private final ByteBuffer key = ByteBuffer.allocateDirect(DIRECT_BYTES);
-  private final ByteBuffer value = ByteBuffer.allocateDirect(DIRECT_BYTES);
-
   private TableFile() {}
 
   /** Writes at least one row, and syncs the file. */
   static void write(Database database, Column column, Path path, RowMerge rows, Pace pace) {
-    TableFile buffers = OF_THREAD.get();
     database.run(
         _ -> {
-          try (SstFileWriter file = database.newFileWriter(column)) {
+          try (SstFileWriter file = database.newFileWriter(column);
+              Slot key = new Slot();
+              Slot value = new Slot()) {
             file.open(path.toString());
             for (; rows.isValid(); rows.next()) {
-              buffers.add(rows.row(), file);
+              add(rows.row(), key, value, file);
               pace.advance(rows.row().keyLength() + rows.row().valueLength());
             }
             file.finish();
@@ -33,15 +32,46 @@ final class TableFile {
         });
   }
 
-  private void add(RowCursor row, SstFileWriter file) throws RocksDBException {
+  private static void add(RowCursor row, Slot key, Slot value, SstFileWriter file)
+      throws RocksDBException {
     if (row.isDelete()) {
       file.delete(row.copyKey());
     } else if (row.keyLength() > DIRECT_BYTES || row.valueLength() > DIRECT_BYTES) {
       file.put(row.copyKey(), row.copyValue());
     } else {
-      key.clear().put(row.array(), row.keyOffset(), row.keyLength()).flip();
-      value.clear().put(row.array(), row.valueOffset(), row.valueLength()).flip();
-      file.put(key, value);
+      file.put(
+          key.fill(row.array(), row.keyOffset(), row.keyLength()),
+          value.fill(row.array(), row.valueOffset(), row.valueLength()));
+    }
+  }
+
+  /**
+   * Native memory for one key or value, with a slice ready for each length. Given an array or a
+   * buffer, the binding calls back into the JVM four times for each row.
+   */
+  private static final class Slot implements AutoCloseable {
+    private final Arena arena = Arena.ofConfined();
+    private final ByteBuffer bytes = arena.allocate(DIRECT_BYTES).asByteBuffer();
+    private final @Nullable DirectSlice[] byLength = new DirectSlice[DIRECT_BYTES + 1];
+
+    DirectSlice fill(byte[] array, int offset, int length) {
+      bytes.put(0, array, offset, length);
+      DirectSlice slice = byLength[length];
+      if (slice == null) {
+        slice = new DirectSlice(bytes, length);
+        byLength[length] = slice;
+      }
+      return slice;
+    }
+
+    @Override
+    public void close() {
+      for (DirectSlice slice : byLength) {
+        if (slice != null) {
+          slice.close();
+        }
+      }
+      arena.close();
     }
   }
 }

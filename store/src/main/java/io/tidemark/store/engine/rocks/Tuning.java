@@ -13,20 +13,32 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Options;
 import org.rocksdb.PrepopulateBlobCache;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** RocksDB's settings, and how one memory budget is shared out. Owns the native option objects. */
 final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
+  /**
+   * A disk that is told of freed blocks may serve nothing else meanwhile, and the log's syncs would
+   * wait for all of a compaction's inputs. So files are cut down in steps.
+   */
+  private static final long DELETE_STEP_BYTES = 4 * MIB;
+
+  private static final long DELETED_BYTES_PER_SECOND = 128 * MIB;
+
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final long writeBufferBytes;
   private final long largeValueCacheBytes;
   private final Cache blockCache;
+  private final SstFileManager deletes = own(pacedDeletes());
 
   Tuning(long memoryBytes) {
     writeBufferBytes = writeBufferBytes(memoryBytes);
@@ -49,6 +61,10 @@ final class Tuning implements AutoCloseable {
     return blockCache.getUsage();
   }
 
+  void paceDeletes(boolean paced) {
+    deletes.setDeleteRateBytesPerSecond(paced ? DELETED_BYTES_PER_SECOND : 0);
+  }
+
   DBOptions database(boolean directIo) {
     // Flushes and compactions bypass the page cache: its fresh pages are dear, and their write-back
     // would delay the log's syncs. Other reads use it, or a scan would wait for each separated
@@ -56,6 +72,8 @@ final class Tuning implements AutoCloseable {
     Properties settings = new Properties();
     settings.put("use_direct_io_for_compaction_reads", Boolean.toString(directIo));
     return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(settings)))
+        .setSstFileManager(deletes)
+        .setAllowFAllocate(false)
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         // Without a write-ahead log, only this keeps the columns and the position in step.
@@ -102,15 +120,26 @@ final class Tuning implements AutoCloseable {
               .setCompressionType(CompressionType.NO_COMPRESSION)
               .setLevel0FileNumCompactionTrigger(4)
               .setTableFormatConfig(table(4096));
-      case SMALL, REQUESTS -> options.setTableFormatConfig(filteredTable(4096));
+      case SMALL -> options.setTableFormatConfig(filteredTable(4096));
+      case REQUESTS -> tiered(options, 100).setTableFormatConfig(filteredTable(4096));
       case LARGE -> separated(options).setTableFormatConfig(filteredTable(4096));
-      case APPEND -> tiered(options).setTableFormatConfig(filteredTable(16 << 10));
+      case APPEND -> tiered(options, 400).setTableFormatConfig(filteredTable(16 << 10));
       case UNDO ->
           options
               .setNumLevels(2)
               .setLevel0FileNumCompactionTrigger(1)
               .setTableFormatConfig(table(4096));
     };
+  }
+
+  /** It stops pacing while more is waiting to go than is live. */
+  private static SstFileManager pacedDeletes() {
+    try {
+      return new SstFileManager(
+          Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 1, DELETE_STEP_BYTES);
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("RocksDB refuses to pace deletes", e);
+    }
   }
 
   /** The settings that the Java binding takes only by name. */
@@ -129,17 +158,17 @@ final class Tuning implements AutoCloseable {
   }
 
   /**
-   * Merges runs of like size, which rewrites a key less often than levels do. It is slow to free
-   * space, so it suits only records that stay.
+   * Merges runs of like size, which rewrites a key less often than levels do. What is deleted stays
+   * until a full merge, which comes once the column has grown by so much.
    */
-  private ColumnFamilyOptions tiered(ColumnFamilyOptions options) {
+  private ColumnFamilyOptions tiered(ColumnFamilyOptions options, int growthPercent) {
     return options
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setCompactionOptionsUniversal(
             own(new CompactionOptionsUniversal())
                 .setMinMergeWidth(4)
                 .setSizeRatio(20)
-                .setMaxSizeAmplificationPercent(400))
+                .setMaxSizeAmplificationPercent(growthPercent))
         .setLevel0FileNumCompactionTrigger(16);
   }
 
@@ -148,7 +177,8 @@ final class Tuning implements AutoCloseable {
     return options
         .setEnableBlobFiles(true)
         .setMinBlobSize(512)
-        .setEnableBlobGarbageCollection(true)
+        // Its levels hold little but keys, so the first must be small to spare the last.
+        .setMaxBytesForLevelBase(8 * MIB)
         .setPrepopulateBlobCache(PrepopulateBlobCache.PREPOPULATE_BLOB_FLUSH_ONLY)
         .setBlobCompactionReadaheadSize(2 * MIB)
         .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
