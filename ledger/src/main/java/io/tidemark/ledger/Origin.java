@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
  * <p>A request ID alone would not do, as it may be used again once its retention has passed. With
  * the time in front, a key is new without being looked up, and keys sort by time.
  *
- * @param atMs the leader's wall clock, in milliseconds since 1970
+ * @param atMs the transaction's wall-clock time, in milliseconds since 1970
  * @param sender who sent the request
  */
 public record Origin(long atMs, String sender, String requestId) {

@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive transactions that the leader of one term sealed together. An entry is never split or
@@ -45,6 +46,7 @@ public final class Entry {
   private final Kind kind;
   private final byte[] payload;
   private final int checksum;
+  private volatile byte @Nullable [] packed;
 
   /** Checksums the payload on the calling thread. */
   public Entry(long term, long firstSeqno, int count, Kind kind, byte[] payload) {
@@ -67,6 +69,13 @@ public final class Entry {
     this.checksum = (int) crc.getValue();
   }
 
+  /** The entry with this {@link #packed} payload, or {@link IllegalArgumentException}. */
+  public static Entry unpack(long term, long firstSeqno, int count, Kind kind, byte[] packed) {
+    var entry = new Entry(term, firstSeqno, count, kind, Packing.unpack(packed, MAX_PAYLOAD_BYTES));
+    entry.packed = packed;
+    return entry;
+  }
+
   public long term() {
     return term;
   }
@@ -85,6 +94,24 @@ public final class Entry {
 
   public byte[] payload() {
     return payload;
+  }
+
+  /**
+   * The payload as it is stored and sent. An entry is packed once in the whole cluster, by the
+   * first of the leader's threads to ask, which should not be the core.
+   */
+  public byte[] packed() {
+    byte[] known = packed;
+    return known != null ? known : packOnce();
+  }
+
+  private synchronized byte[] packOnce() {
+    byte[] known = packed;
+    if (known == null) {
+      known = Packing.pack(payload);
+      packed = known;
+    }
+    return known;
   }
 
   /** The CRC-32C of the payload. */

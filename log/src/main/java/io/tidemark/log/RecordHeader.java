@@ -32,7 +32,7 @@ record RecordHeader(
         entry.firstSeqno(),
         entry.count(),
         entry.kind(),
-        entry.payload().length,
+        entry.packed().length,
         entry.checksum(),
         append.end().hash(),
         append.released(),

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class Segment {
   static final String SUFFIX = ".seg";
 
-  private static final Envelope HEADER = new Envelope("TMLG", 1, "log segment");
+  private static final Envelope HEADER = new Envelope("TMLG", 2, "log segment");
   private static final int INDEX_STEP_BYTES = 64 << 10;
 
   final long number;

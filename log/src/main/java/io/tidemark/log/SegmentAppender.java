@@ -43,14 +43,14 @@ final class SegmentAppender implements AutoCloseable {
         flush();
       }
       RecordHeader.of(append, syncedOffset).encode(segment.salt, buffer);
-      put(append.entry().payload());
+      put(append.entry().packed());
     }
     int end = writtenOffset + buffer.position();
     flush();
     file.sync();
 
     for (Change.Append append : appends) {
-      syncedOffset += RecordHeader.BYTES + append.entry().payload().length;
+      syncedOffset += RecordHeader.BYTES + append.entry().packed().length;
       segment.noteBoundary(append.end().seqno(), syncedOffset);
     }
     segment.fileBytes = Math.max(segment.fileBytes, end);

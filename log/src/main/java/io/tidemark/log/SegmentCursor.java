@@ -49,10 +49,14 @@ final class SegmentCursor implements AutoCloseable {
     if (payload.hasRemaining()) {
       return null;
     }
-    var entry =
-        new Entry(
-            header.term(), header.firstSeqno(), header.count(), header.kind(), payload.array());
-    return entry.checksum() == header.payloadChecksum() ? entry : null;
+    try {
+      Entry entry =
+          Entry.unpack(
+              header.term(), header.firstSeqno(), header.count(), header.kind(), payload.array());
+      return entry.checksum() == header.payloadChecksum() ? entry : null;
+    } catch (IllegalArgumentException damaged) {
+      return null;
+    }
   }
 
   void advance(RecordHeader header) {

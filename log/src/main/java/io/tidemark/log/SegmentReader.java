@@ -73,13 +73,13 @@ final class SegmentReader implements LogReader {
       while (cursor.seqno() < end.seqno()) {
         RecordHeader header = nextHeader(cursor, end);
         if (header.lastSeqno() > seqno) {
-          bytes += RecordHeader.BYTES + header.payloadBytes();
-          if (bytes > maxBytes && !entries.isEmpty()) {
-            break;
-          }
           Entry entry = cursor.entry(header);
           if (entry == null) {
             throw new DamagedLogException(cursor.describeDamage());
+          }
+          bytes += RecordHeader.BYTES + entry.payload().length;
+          if (bytes > maxBytes && !entries.isEmpty()) {
+            break;
           }
           entries.add(entry);
         }

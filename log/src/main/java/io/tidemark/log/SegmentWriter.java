@@ -122,7 +122,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
         break;
       }
       run.add(append);
-      size += RecordHeader.BYTES + append.entry().payload().length;
+      size += RecordHeader.BYTES + append.entry().packed().length;
       appendedBytes += append.entry().payload().length;
     }
     target.append(run);

@@ -107,11 +107,11 @@ class DamageTest {
   @Example
   void aLaterFormatIsRefusedAndLeftAlone() {
     var disk = new SimulatedDisk(new Random(3));
-    disk.replace("000000000001.seg", new Envelope("TMLG", 2, "").wrap(ByteBuffer.allocate(9)));
+    disk.replace("000000000001.seg", new Envelope("TMLG", 3, "").wrap(ByteBuffer.allocate(9)));
 
     assertThatThrownBy(() -> SegmentedLog.open(disk, TINY, new Random(3), 0))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("version 2");
+        .hasMessageContaining("version 3");
     assertThat(disk.list()).containsExactly("000000000001.seg");
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.sim;
 
+import io.tidemark.log.Entry;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.MessageCodec;
 import io.tidemark.server.replica.Inquiry;
@@ -107,7 +108,7 @@ final class Network {
     Link link = link(from, to);
     long queued = 0;
     if (link.nanosPerBulkByte > 0 && message instanceof Message.Bulk) {
-      long transmission = link.nanosPerBulkByte * MessageCodec.encodedBytes(message);
+      long transmission = link.nanosPerBulkByte * unpackedBytes(message);
       link.bulkFreeAt = Math.max(link.bulkFreeAt, world.now()) + transmission;
       queued = link.bulkFreeAt - world.now();
     }
@@ -131,5 +132,16 @@ final class Network {
       long late = world.chance(weather.late()) ? world.millis(20, 3000) : 0;
       world.after(link.delayNanos + queuedNanos + jitter + late, delivery);
     } while (world.chance(weather.duplication()));
+  }
+
+  /** A message's size as the links count it: as if the users' data did not compress. */
+  static int unpackedBytes(Message message) {
+    int bytes = MessageCodec.encodedBytes(message);
+    if (message instanceof Message.Bulk bulk) {
+      for (Entry entry : bulk.entries()) {
+        bytes += entry.payload().length - entry.packed().length;
+      }
+    }
+    return bytes;
   }
 }

@@ -250,7 +250,7 @@ class ReplicationTest {
     s.cluster.setTap(
         (_, to, message) -> {
           if (to.equals(silent) && message instanceof Message.Bulk) {
-            bytes.addAndGet(MessageCodec.encodedBytes(message));
+            bytes.addAndGet(Network.unpackedBytes(message));
           }
           return true;
         });

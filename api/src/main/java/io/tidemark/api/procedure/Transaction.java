@@ -14,7 +14,9 @@ public interface Transaction extends Reader {
   /** The caller's ID for this request, or one that the server made up if the caller gave none. */
   Bytes requestId();
 
-  /** The leader's wall clock when the request arrived. Use it for expiry times only. */
+  /**
+   * When the request arrived, within 2 s of the leader's wall clock. Use it for expiry times only.
+   */
   Instant now();
 
   void put(Table table, Bytes key, Bytes value);

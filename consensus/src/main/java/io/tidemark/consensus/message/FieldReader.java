@@ -85,7 +85,7 @@ final class FieldReader {
     int count = in.getInt();
     var kind = Entry.Kind.fromCode(tag());
     int checksum = in.getInt();
-    var entry = new Entry(term, firstSeqno, count, kind, raw(in.getInt()));
+    var entry = Entry.unpack(term, firstSeqno, count, kind, raw(in.getInt()));
     require(entry.checksum() == checksum, "an entry that fails its checksum");
     return entry;
   }

@@ -68,7 +68,7 @@ final class FieldWriter {
     for (Entry entry : entries) {
       number(entry.term()).number(entry.firstSeqno()).integer(entry.count());
       tag(entry.kind().code()).integer(entry.checksum());
-      integer(entry.payload().length).raw(entry.payload());
+      integer(entry.packed().length).raw(entry.packed());
     }
     return this;
   }

@@ -27,7 +27,7 @@ import java.util.List;
  */
 public final class MessageCodec {
   /** The format that this build writes, and the only one that it reads. */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** No message that the consensus core sends is longer. */
   public static final int MAX_MESSAGE_BYTES = Entry.MAX_PAYLOAD_BYTES + 4096;

@@ -64,9 +64,9 @@ class MessageCodecTest {
   }
 
   @Test
-  void theLayoutOfVersionOneIsFixed() {
+  void theLayoutOfThisVersionIsFixed() {
     assertThat(HexFormat.of().formatHex(MessageCodec.encode(new LaterTerm(FROM, 6))))
-        .isEqualTo("01" + "06656173742d31" + "fffffffffffffff9" + "04" + "0000000000000006");
+        .isEqualTo("02" + "06656173742d31" + "fffffffffffffff9" + "04" + "0000000000000006");
   }
 
   @Test

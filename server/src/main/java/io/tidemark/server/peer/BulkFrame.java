@@ -9,30 +9,24 @@ import java.util.List;
 
 /**
  * What the bulk lane carries: the hops, each as two indexes into the sorted member names, and then
- * the message, packed with LZ4 if that makes it shorter. Every recipient gets the same bytes, so a
- * relay passes them on untouched.
+ * the message. Every recipient gets the same bytes, so a relay passes them on untouched.
  */
 record BulkFrame(List<FanOut.Hop> hops, Message.Bulk message) {
-  static final int MAX_HEADER_BYTES = 1 + 2 * Byte.MAX_VALUE + Integer.BYTES;
+  static final int MAX_HEADER_BYTES = 1 + 2 * Byte.MAX_VALUE;
 
   private static final ByteBufAllocator ALLOCATOR = ByteBufAllocator.DEFAULT;
 
   /** Works in pooled buffers, as this runs for every entry. */
   ByteBuf encode(List<String> members) {
-    int plainBytes = MessageCodec.encodedBytes(message);
-    int room = Packing.room(plainBytes);
-    ByteBuf frame = ALLOCATOR.directBuffer(Connection.LENGTH_BYTES + MAX_HEADER_BYTES + room);
+    int bytes = MessageCodec.encodedBytes(message);
+    ByteBuf frame = ALLOCATOR.directBuffer(Connection.LENGTH_BYTES + MAX_HEADER_BYTES + bytes);
     frame.writerIndex(Connection.LENGTH_BYTES).writeByte(hops.size());
     for (FanOut.Hop hop : hops) {
       frame.writeByte(members.indexOf(hop.relay())).writeByte(members.indexOf(hop.target()));
     }
-    ByteBuf plain = ALLOCATOR.directBuffer(plainBytes);
-    try {
-      MessageCodec.encode(message, plain.nioBuffer(0, plainBytes));
-      return Packing.pack(plain.nioBuffer(0, plainBytes), frame);
-    } finally {
-      plain.release();
-    }
+    MessageCodec.encode(message, frame.nioBuffer(frame.writerIndex(), bytes));
+    frame.writerIndex(frame.writerIndex() + bytes);
+    return frame.setInt(0, frame.writerIndex() - Connection.LENGTH_BYTES);
   }
 
   static List<FanOut.Hop> readHops(ByteBuf frame, List<String> members) {
@@ -44,6 +38,6 @@ record BulkFrame(List<FanOut.Hop> hops, Message.Bulk message) {
   }
 
   static Message readMessage(ByteBuf frame) {
-    return Packing.unpack(frame, MessageCodec.MAX_MESSAGE_BYTES, MessageCodec::decode);
+    return MessageCodec.decode(frame.nioBuffer());
   }
 }

@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBufUtil;
+import io.tidemark.log.Packing;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
@@ -62,12 +63,14 @@ final class Conversation implements Exchange.Sender {
   /** Sends on one or two of these connections. False means that the message is never sent. */
   boolean send(List<Connection> connections, byte[] message) {
     lane.requireFits(HEADER_BYTES + message.length);
-    int room = Connection.LENGTH_BYTES + HEADER_BYTES + Packing.room(message.length);
+    byte[] packed = Packing.pack(message);
+    int room = Connection.LENGTH_BYTES + HEADER_BYTES + packed.length;
     ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(room);
     try {
       frame.writerIndex(Connection.LENGTH_BYTES).writeLong(id).writeLong(0);
       frame.writeBoolean(arrivals.isLossy(System.nanoTime()));
-      return numberAndSend(connections, Packing.pack(ByteBuffer.wrap(message), frame));
+      frame.writeBytes(packed).setInt(0, frame.writerIndex() - Connection.LENGTH_BYTES);
+      return numberAndSend(connections, frame);
     } finally {
       frame.release();
     }
@@ -81,7 +84,7 @@ final class Conversation implements Exchange.Sender {
     if (!arrivals.add(number, roundTripNanos.getAsLong(), System.nanoTime())) {
       return null;
     }
-    return Packing.unpack(frame, lane.maxMessageBytes(), Conversation::copy);
+    return Packing.unpack(ByteBufUtil.getBytes(frame), lane.maxMessageBytes());
   }
 
   /** If a message or its reply may have been on this connection, sends no more and says so. */
@@ -103,11 +106,5 @@ final class Conversation implements Exchange.Sender {
     }
     lastNumber += sent ? 1 : 0;
     return sent;
-  }
-
-  private static byte[] copy(ByteBuffer buffer) {
-    byte[] bytes = new byte[buffer.remaining()];
-    buffer.get(bytes);
-    return bytes;
   }
 }

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 record Greeting(Lane lane, int stream) {
   static final int MAX_BYTES = 128;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final Pattern ANY_VERSION = Pattern.compile("tidemark-peer ([0-9]{1,9}) (.*)");
 
   ByteBuf toFrame(String members) {

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Who gets past the handshake of node "a". */
 class AdmissionTest {
   private static final String MEMBERS = Integer.toHexString(List.of("a", "b", "c").hashCode());
-  private static final String CONTROL = "tidemark-peer 2 " + MEMBERS + " CONTROL 0";
+  private static final String CONTROL = "tidemark-peer 3 " + MEMBERS + " CONTROL 0";
 
   private TestNetwork network;
   private Peers a;
@@ -80,7 +80,7 @@ class AdmissionTest {
   @Test
   void anUnknownGreetingIsRefused() throws IOException {
     Credential b = issueNode(network.authority, "b");
-    assertThat(isWelcomed(b, CONTROL.replace("peer 2", "peer 3"))).isFalse();
+    assertThat(isWelcomed(b, CONTROL.replace("peer 3", "peer 4"))).isFalse();
     assertThat(isWelcomed(b, CONTROL.replace("CONTROL 0", "CONTROL 9"))).isFalse();
     assertThat(isWelcomed(b, "x".repeat(5000))).isFalse();
   }

@@ -8,7 +8,6 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Entry;
 import java.util.List;
 import java.util.Random;
-import net.jpountz.lz4.LZ4Exception;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -64,8 +63,7 @@ class BulkFrameTest {
                     .isEqualTo(payload));
     if (refusal != null) {
       assertThat(refusal)
-          .isInstanceOfAny(
-              IllegalArgumentException.class, IndexOutOfBoundsException.class, LZ4Exception.class);
+          .isInstanceOfAny(IllegalArgumentException.class, IndexOutOfBoundsException.class);
     }
   }
 }

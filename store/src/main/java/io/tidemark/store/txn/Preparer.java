@@ -88,7 +88,9 @@ public final class Preparer {
    */
   public byte @Nullable [] ship(Snapshot snapshot, Request request) {
     Prepared<?> prepared = prepare(snapshot, request, request);
-    if (!(prepared.ending instanceof Ending.Ran ran) || !prepared.ranges.isEmpty()) {
+    if (!(prepared.ending instanceof Ending.Ran ran)
+        || !prepared.ranges.isEmpty()
+        || prepared.runNanos > Reservations.LAPSE_NANOS) {
       return null;
     }
     return new Shipment(

@@ -75,12 +75,17 @@ record Shipment(
     return out.size() <= MAX_BYTES ? out.toArray() : null;
   }
 
-  /** The shipment, or null if another program encoded it. */
+  /** The shipment, or null if these are not the bytes of one that this program encoded. */
   static @Nullable Shipment decode(byte[] bytes, long code, Principal caller) {
     var in = new ByteReader(bytes);
-    if (in.getNumber() != code) {
+    try {
+      return in.getNumber() == code ? decode(in, caller) : null;
+    } catch (RuntimeException malformed) {
       return null;
     }
+  }
+
+  private static Shipment decode(ByteReader in, Principal caller) {
     var version = new TxId(in.getNumber(), in.getNumber());
     long wallMillis = in.getNumber();
     long runNanos = in.getNumber();

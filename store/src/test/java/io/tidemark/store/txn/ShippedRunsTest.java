@@ -16,6 +16,7 @@ import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,15 @@ class ShippedRunsTest {
           new Preparer(Catalog.of(List.of(BANK)), options, 1)
               .ship(snapshot, request("1", "add", 1));
       assertSentBack(Request.of(ADMIN, new Operation.Shipped(Bytes.wrap(run))));
+    }
+  }
+
+  @Test
+  void aRunThatIsCutShortIsSentBack() {
+    byte[] run = ((Operation.Shipped) shipped("1", "times", 2).operation()).run().array();
+    for (int length = 0; length < run.length; length++) {
+      assertSentBack(
+          Request.of(ADMIN, new Operation.Shipped(Bytes.wrap(Arrays.copyOf(run, length)))));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.front.operation;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.admission.Contention;
+import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.wire.v1.Reply;
@@ -55,7 +56,11 @@ final class Ticket {
       release();
       return;
     }
-    Runnable answer = () -> tally.fail(origin, tag, error);
+    // A run that is sent back comes again as a request, so nothing has failed yet.
+    Runnable answer =
+        operation instanceof Operation.Shipped && error.code() == ErrorCode.CONFLICT
+            ? () -> origin.reply(Failures.reply(tag, error))
+            : () -> tally.fail(origin, tag, error);
     // Only the node that faces the client holds a reply back.
     if (origin.isForwarded()
         || error.code() != ErrorCode.CONFLICT
