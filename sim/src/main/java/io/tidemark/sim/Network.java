@@ -1,8 +1,8 @@
 package io.tidemark.sim;
 
-import io.tidemark.log.Entry;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.MessageCodec;
+import io.tidemark.log.Entry;
 import io.tidemark.server.replica.Inquiry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

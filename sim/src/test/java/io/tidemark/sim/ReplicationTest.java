@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.consensus.message.MessageCodec;
 import io.tidemark.log.LogOptions;
 import io.tidemark.server.replica.View;
 import java.time.Duration;
