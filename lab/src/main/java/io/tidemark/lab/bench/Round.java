@@ -16,11 +16,6 @@ record Round(Schedule schedule, Tally tally, long originNanos, Meter meter) {
     return schedule.phases().size() - 1;
   }
 
-  /** This round, with its phases from one on taken as a single phase. */
-  Round joinedFrom(int index) {
-    return new Round(schedule.joinedFrom(index), tally.joinedFrom(index), originNanos, meter);
-  }
-
   /** What the banks saw in a phase, and what the nodes spent on it. */
   ObjectNode figures(int index) {
     Phase phase = schedule.phases().get(index);

@@ -109,9 +109,19 @@ final class Session implements AutoCloseable {
     load.watch().listen(meter::record);
   }
 
-  /** Plays the run's traffic on a schedule. */
+  /** Plays the run's traffic on a schedule. Long phases are also reported in parts. */
   Round play(Schedule schedule) {
-    return play(schedule, Source.openLoop(load.shared(), load.banks(), schedule));
+    Schedule parts = schedule.inParts();
+    Round round = play(parts, Source.openLoop(load.shared(), load.banks(), parts));
+    for (int i = 0; i < parts.phases().size(); i++) {
+      Schedule.Phase part = parts.phases().get(i);
+      if (!schedule.phases().contains(part)) {
+        ObjectNode row = summary().withArrayProperty("parts").addObject();
+        row.put("from_s", part.startNanos() / 1_000_000_000).setAll(round.brief(i));
+      }
+    }
+    List<Integer> runs = schedule.phases().stream().map(phase -> phase.parts().size()).toList();
+    return new Round(schedule, round.tally().joined(runs), round.originNanos(), meter);
   }
 
   /** Plays this driver's sources, starting when the others do, and merges what all of them saw. */

@@ -3,6 +3,8 @@ package io.tidemark.lab.load.drive;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** The rate over time: phases that follow one another, each tallied by itself. Immutable. */
 public record Schedule(List<Phase> phases) {
@@ -10,6 +12,20 @@ public record Schedule(List<Phase> phases) {
 
   /** From {@code startNanos} to {@code endNanos}, the rate goes evenly from one to the other. */
   public record Phase(double firstRate, double lastRate, long startNanos, long endNanos) {
+    private static final long LEAST_PART_NANOS = Duration.ofMinutes(2).toNanos();
+    private static final int MOST_PARTS = 10;
+
+    /** Equal stretches of a long phase, to show what grows with time. A short one is its own. */
+    public List<Phase> parts() {
+      long nanos = endNanos - startNanos;
+      int count = firstRate == lastRate ? Math.clamp(nanos / LEAST_PART_NANOS, 1, MOST_PARTS) : 1;
+      IntToLongFunction start = part -> startNanos + nanos * part / count;
+      return IntStream.range(0, count)
+          .mapToObj(
+              i -> new Phase(firstRate, lastRate, start.applyAsLong(i), start.applyAsLong(i + 1)))
+          .toList();
+    }
+
     double rateAt(long nanos) {
       return firstRate + (lastRate - firstRate) * (nanos - startNanos) / (endNanos - startNanos);
     }
@@ -38,11 +54,9 @@ public record Schedule(List<Phase> phases) {
     return new Schedule(List.copyOf(longer));
   }
 
-  /** This schedule, with its phases from one on, which have one rate, as a single phase. */
-  public Schedule joinedFrom(int index) {
-    Phase first = phases.get(index);
-    return new Schedule(phases.subList(0, index))
-        .then(first.firstRate(), Duration.ofNanos(endNanos() - first.startNanos()));
+  /** The same rates, with each phase replaced by its {@linkplain Phase#parts parts}. */
+  public Schedule inParts() {
+    return new Schedule(phases.stream().flatMap(phase -> phase.parts().stream()).toList());
   }
 
   public long endNanos() {

@@ -45,15 +45,14 @@ public record Tally(List<PhaseTally> phases, Timeline timeline, Balances implied
     return counts[what.ordinal()];
   }
 
-  /** This tally, with its phases from one on added up into one. The rest is shared. */
-  public Tally joinedFrom(int index) {
-    var joined = new PhaseTally(phases.get(index).bankExcess().size());
-    phases.subList(index, phases.size()).forEach(joined::add);
-    return new Tally(
-        Stream.concat(phases.stream().limit(index), Stream.of(joined)).toList(),
-        timeline,
-        implied,
-        counts);
+  /** This tally, with each run of so many phases added up into one. The rest is shared. */
+  public Tally joined(List<Integer> runs) {
+    var joined = new Tally(runs.size(), phases.getFirst().bankExcess().size()).phases;
+    int from = 0;
+    for (int i = 0; i < runs.size(); from += runs.get(i++)) {
+      phases.subList(from, from + runs.get(i)).forEach(joined.get(i)::add);
+    }
+    return new Tally(joined, timeline, implied, counts);
   }
 
   public void add(Tally other) {
