@@ -33,10 +33,12 @@ and `972b267`.
 | `no-lease-discount` | A follower's lease leaves no margin for clock drift | 21 of 48 | `DRIFT_MARGIN` |
 | `no-promise-margin` | Nor does a promise | 20 of 465 | `DRIFT_MARGIN` |
 | `serve-own-watermark` | A restarted follower serves once it has applied its own log | 20 of 7,072 | `WATERMARK_FALLS` |
+| `shipped-skips-a-version` | A shipped run is not checked against the first write after it | 20 of 35 | `SERIALIZABLE`, `READS_ONE_VERSION` |
+| `shipped-from-any-term` | A leader accepts a run made on another term's version | 20 of 4,962 | `SERIALIZABLE`, `READS_ONE_VERSION` |
 
-The last three came later, with their checks. The drift margin is 10 ms, less than an election takes, so
+The last five came later, with their checks. The drift margin is 10 ms, less than an election takes, so
 none of 30,000 runs without it ended in a wrong answer; `Leases` now compares each promise and lease with
-the leader's lease in true time. The third was a [real fault](status-and-visibility.md#a-watermark-that-fell).
+the leader's lease in true time. The falling watermark was a [real fault](status-and-visibility.md#a-watermark-that-fell).
 The rarest four need more seeds than CI's 1,500; of
 those, `roll-call-once` also fails a scenario in `RejoinTest`.
 
