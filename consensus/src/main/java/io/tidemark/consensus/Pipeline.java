@@ -39,6 +39,14 @@ final class Pipeline {
     return (long) entry.payload().length + ENTRY_OVERHEAD_BYTES;
   }
 
+  static long weight(List<Entry> entries) {
+    long weight = 0;
+    for (Entry entry : entries) {
+      weight += weight(entry);
+    }
+    return weight;
+  }
+
   long sent() {
     return sent;
   }
@@ -51,10 +59,7 @@ final class Pipeline {
     if (sent == received) {
       stuckSince = now;
     }
-    long weight = 0;
-    for (Entry entry : entries) {
-      weight += weight(entry);
-    }
+    long weight = weight(entries);
     flights.addLast(new Flight(sent, entries.getLast().lastSeqno(), weight));
     bytes += weight;
     sent = entries.getLast().lastSeqno();

@@ -13,6 +13,7 @@ final class Progress {
   private final Contact contact;
   private final ReplicatedLog log;
   private final Pipeline pipeline;
+  private final Ration ration;
   private final LagTimer lag;
 
   private @Nullable Ack latest;
@@ -27,6 +28,7 @@ final class Progress {
     log = member.log();
     lag = new LagTimer(member.timing().heartbeat());
     pipeline = new Pipeline(log.last().seqno(), member.settings().inFlightBytes(), now);
+    ration = new Ration(member.settings(), member.timing(), now);
     anchorTerm = member.standing().term() - 1;
   }
 
@@ -87,6 +89,10 @@ final class Progress {
 
   Pipeline pipeline() {
     return pipeline;
+  }
+
+  Ration ration() {
+    return ration;
   }
 
   long boot() {

@@ -14,6 +14,8 @@ import java.util.List;
  * <p>The bulk lane reorders and may be slow, so nothing is sent twice merely for being late. When a
  * follower stops advancing, the gaps that it reports get one more copy. If it reports none, the
  * last message is repeated, which exposes any. Only after a long wait does all of it go again.
+ *
+ * <p>While commits go on without a follower, it catches up on a {@link Ration}.
  */
 final class Replicator {
   /** The most messages that one acknowledgement causes to be sent again. */
@@ -22,6 +24,10 @@ final class Replicator {
   private final Member member;
   private final ReplicatedLog log;
   private final Followers followers;
+  private long newestSent;
+  private long writtenBytes;
+  private long committed;
+  private long committedAt = Consensus.NEVER;
 
   Replicator(Member member, Followers followers) {
     this.member = member;
@@ -31,10 +37,14 @@ final class Replicator {
 
   /** Sends what there is room for, and says whether that included the newest entry. */
   boolean send(long now) {
+    if (log.committed().seqno() > committed) {
+      committed = log.committed().seqno();
+      committedAt = now;
+    }
     boolean newest = false;
     for (Progress follower : followers.all()) {
       Pipeline pipeline = follower.pipeline();
-      while (pipeline.hasRoom() && pipeline.sent() < log.last().seqno()) {
+      while (pipeline.hasRoom() && pipeline.sent() < log.last().seqno() && isDue(follower, now)) {
         if (!log.inMemoryAfter(pipeline.sent())) {
           readFromDisk(follower, pipeline.sent(), now);
           break;
@@ -46,12 +56,29 @@ final class Replicator {
     return newest;
   }
 
+  private boolean isDue(Progress follower, long now) {
+    return follower.pipeline().sent() >= committed
+        || now - committedAt > member.timing().heartbeat()
+        || follower.ration().allows(writtenBytes, now);
+  }
+
+  private void noteSent(Progress follower, List<Entry> entries, long now) {
+    if (follower.pipeline().sent() < committed) {
+      follower.ration().spend(Pipeline.weight(entries));
+    }
+    follower.pipeline().onSent(entries, now);
+    if (follower.pipeline().sent() > newestSent) {
+      newestSent = follower.pipeline().sent();
+      writtenBytes += Pipeline.weight(entries);
+    }
+  }
+
   private void sendToAllAt(long seqno, long now) {
     List<Entry> entries = log.messageAfter(seqno);
     var to = new ArrayList<String>(followers.all().size());
     for (Progress follower : followers.all()) {
       if (follower.pipeline().hasRoom() && follower.pipeline().sent() == seqno) {
-        follower.pipeline().onSent(entries, now);
+        noteSent(follower, entries, now);
         to.add(follower.name());
       }
     }
@@ -62,7 +89,7 @@ final class Replicator {
     Pipeline pipeline = follower.pipeline();
     long after = entries.getFirst().firstSeqno() - 1;
     if (after == pipeline.sent() && pipeline.hasRoom()) {
-      pipeline.onSent(entries, now);
+      noteSent(follower, entries, now);
       ship(List.of(follower.name()), entries);
     } else if (after < pipeline.sent() && after >= pipeline.repaired()) {
       pipeline.onRepaired(resend(follower, entries, pipeline.sent()));

@@ -242,6 +242,37 @@ class ReplicationTest {
   }
 
   @Test
+  void aFollowerThatCommitsDoNotNeedCatchesUpAtABoundedRate() {
+    var s = new Scenario(3);
+    Machine west = s.machine("west-1");
+    Node leader = s.leader().running();
+    long perSecond = s.cluster.profile().inFlightBytes();
+    s.cluster.setTap((_, to, message) -> !(to.equals(west) && message instanceof Message.Bulk));
+    while (leader.replica().report().counters().logBytes() < 3 * perSecond) {
+      s.clients.write(leader, Stream.generate(s.clients::newMove).limit(100).toList());
+      s.run(ofMillis(20));
+    }
+    s.cluster.setTap((_, _, _) -> true);
+    long backlog = leader.standing().committed().seqno();
+    Runnable trickle =
+        () -> {
+          s.write(s.leader());
+          s.run(ofMillis(20));
+        };
+    long held = west.running().standing().applied().seqno();
+    while (west.running().standing().applied().seqno() < held + backlog / 10) {
+      trickle.run();
+    }
+
+    int steps = 0;
+    for (; west.running().standing().applied().seqno() < backlog; steps++) {
+      trickle.run();
+      assertThat(steps).isLessThan(1000);
+    }
+    assertThat(ofMillis(20L * steps)).isGreaterThan(ofSeconds(2));
+  }
+
+  @Test
   void aFollowerThatIsSilentIsSentABoundedAmount() {
     var s = new Scenario(3);
     Machine silent = s.machine("west-1");

@@ -15,16 +15,33 @@ import java.util.function.Consumer;
  *
  * <p>Nothing here knows whether a relay works. The consensus core repeats what a follower lacks,
  * and a follower that needed a repeat is sent its own copies for a while. So a dead relay or a cut
- * inside a region costs one repair, and then no more than sending directly does.
+ * inside a region costs a few repairs, ever further apart, and otherwise no more than sending
+ * directly does.
  */
 final class BulkLane implements LaneHandler {
-  private static final long SUSPECT_NANOS = Duration.ofSeconds(10).toNanos();
+  /** Short at first: the cause is often a hiccup, and more copies then only add to the load. */
+  private static final long SHORTEST_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long LONGEST_NANOS = Duration.ofSeconds(16).toNanos();
+  private static final long RELAPSE_NANOS = Duration.ofMillis(500).toNanos();
 
   /** What has been sent to one member. The sending thread's. */
   private static final class Sent {
     long term;
     long lastSeqno;
-    long suspectUntilNanos = System.nanoTime() - SUSPECT_NANOS;
+    long suspectForNanos = SHORTEST_NANOS;
+    long suspectUntilNanos = System.nanoTime() - RELAPSE_NANOS;
+
+    void noteRepeat(long now) {
+      long relayedForNanos = now - suspectUntilNanos;
+      if (relayedForNanos >= 0) {
+        suspectForNanos =
+            relayedForNanos < RELAPSE_NANOS
+                ? Math.min(4 * suspectForNanos, LONGEST_NANOS)
+                : SHORTEST_NANOS;
+        suspectUntilNanos = now + suspectForNanos;
+      }
+    }
   }
 
   private final Peers peers;
@@ -68,7 +85,7 @@ final class BulkLane implements LaneHandler {
     if (message instanceof Message.Append append && !append.entries().isEmpty()) {
       if (append.term() == before.term
           && append.entries().getFirst().firstSeqno() <= before.lastSeqno) {
-        before.suspectUntilNanos = now + SUSPECT_NANOS;
+        before.noteRepeat(now);
       }
       before.term = append.term();
       before.lastSeqno = append.entries().getLast().lastSeqno();
