@@ -71,8 +71,9 @@ public sealed interface Event {
   /** A node said that an ID had not been issued, although a client had seen it. */
   record Denied(Span span, TxId id) implements Event {}
 
-  /** A node's commit watermark, and how long its process had been running. */
-  record Watermark(Span span, TxId committed, long uptimeNanos) implements Event {}
+  /** A node's commit watermark, how long it had been running, and whether it had caught up. */
+  record Watermark(Span span, TxId committed, long uptimeNanos, boolean confirmed)
+      implements Event {}
 
   /** A node's hash of its whole state at a committed version. */
   record Digest(Span span, TxId at, String hash) implements Event {}

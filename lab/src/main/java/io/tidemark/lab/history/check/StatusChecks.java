@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 record StatusChecks(List<Event> events, Fates fates, Consumer<Violation> report) {
   void run() {
     var watermarks = new HashMap<String, Event.Watermark>();
+    var served = new HashMap<String, Event.Watermark>();
     var digests = new HashMap<TxId, Event.Digest>();
     for (Event event : events) {
       Fates.claim(event)
@@ -29,7 +30,10 @@ record StatusChecks(List<Event> events, Fates fates, Consumer<Violation> report)
                 event);
         case Event.Unanswered open ->
             flag(Promise.EVERY_ID_BECOMES_FINAL, "no answer to " + open.what(), event);
-        case Event.Watermark mark -> checkWatermark(mark, watermarks);
+        case Event.Watermark mark -> {
+          checkWatermark(mark, watermarks);
+          checkServed(mark, served);
+        }
         case Event.Digest digest -> checkDigest(digest, digests);
         default -> {}
       }
@@ -63,6 +67,16 @@ record StatusChecks(List<Event> events, Fates fates, Consumer<Violation> report)
         && mark.span().endNanos() - mark.uptimeNanos() < earlier.span().startNanos()
         && mark.committed().compareTo(earlier.committed()) < 0) {
       flag(Promise.STATUS_MOVES_FORWARD, "a running node's watermark fell", earlier, mark);
+    }
+  }
+
+  /** A restart may lower the watermark only until the node says that it has caught up. */
+  private void checkServed(Event.Watermark mark, Map<String, Event.Watermark> latest) {
+    Event.Watermark earlier = mark.confirmed() ? latest.put(mark.span().node(), mark) : null;
+    if (earlier != null
+        && earlier.span().endNanos() < mark.span().startNanos()
+        && mark.committed().compareTo(earlier.committed()) < 0) {
+      flag(Promise.OLD_DISKS_CATCH_UP, "a node served below its earlier watermark", earlier, mark);
     }
   }
 

@@ -172,7 +172,10 @@ public final class Line {
   private Event watermark(long start, NodeStatus status) {
     long uptimeNanos = TimeUnit.MILLISECONDS.toNanos(status.getCounters().getUptimeMs());
     return new Event.Watermark(
-        history.since(node, start), Wire.txId(status.getCommitted()), uptimeNanos);
+        history.since(node, start),
+        Wire.txId(status.getCommitted()),
+        uptimeNanos,
+        status.getConfirmed());
   }
 
   private Optional<Event.Read> answered(

@@ -121,11 +121,18 @@ class CheckerTest {
 
   @Test
   void aWatermarkMayFallOnlyAcrossARestart() {
-    events.add(new Event.Watermark(span("c"), id("2.3"), 1000));
-    events.add(new Event.Watermark(span("c"), id("2.2"), 1));
+    events.add(new Event.Watermark(span("c"), id("2.3"), 1000, true));
+    events.add(new Event.Watermark(span("c"), id("2.2"), 1, false));
     assertThat(Checker.check(events)).isEmpty();
-    events.add(new Event.Watermark(span("c"), id("1.1"), 1000));
+    events.add(new Event.Watermark(span("c"), id("1.1"), 1000, false));
     assertBroken(STATUS_MOVES_FORWARD);
+  }
+
+  @Test
+  void catchesARestartedNodeServingBelowItsOldWatermark() {
+    events.add(new Event.Watermark(span("c"), id("2.3"), 1000, true));
+    events.add(new Event.Watermark(span("c"), id("2.2"), 1, true));
+    assertBroken(OLD_DISKS_CATCH_UP);
   }
 
   @Test

@@ -12,7 +12,7 @@ import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
@@ -101,16 +101,19 @@ final class Responses {
     return line(json, 0);
   }
 
-  /** Starts with room for Base64 and field names, so that a large page is written in one piece. */
+  /**
+   * Writes into the kind of buffer that the socket takes, with room for Base64 and field names. The
+   * server releases it.
+   */
   private static HttpData line(ObjectNode json, int binaryBytes) {
-    ByteBuf text = Unpooled.buffer(256 + binaryBytes * 3 / 2);
+    ByteBuf text = PooledByteBufAllocator.DEFAULT.directBuffer(256 + binaryBytes * 3 / 2);
     try {
       Json.MAPPER.writeValue((OutputStream) new ByteBufOutputStream(text), json);
     } catch (IOException e) {
+      text.release();
       throw new UncheckedIOException(e);
     }
-    text.writeByte('\n');
-    return HttpData.wrap(text.array(), text.arrayOffset(), text.readableBytes());
+    return HttpData.wrap(text.writeByte('\n'));
   }
 
   private static HttpResponse json(ResponseHeadersBuilder headers, ObjectNode body) {
