@@ -21,7 +21,7 @@ final class Chunk {
 
   private static final int ROW_OVERHEAD_BYTES = 32;
 
-  /** Longer scans would push what transactions need out of the cache, unless rows are small. */
+  /** Longer scans would push what transactions need out of the cache. */
   private static final int MOST_CACHED_ROWS = 256;
 
   byte[] end;
@@ -48,7 +48,7 @@ final class Chunk {
         Column.ofKey(from),
         from,
         to,
-        mostRows <= MOST_CACHED_ROWS || Column.ofKey(from) == Column.SMALL,
+        mostRows <= MOST_CACHED_ROWS,
         (key, stored) -> {
           if (chunk.rowsRead == mostRows || chunk.bytesRead >= MOST_BYTES) {
             chunk.end = key;
