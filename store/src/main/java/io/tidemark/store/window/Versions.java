@@ -52,7 +52,7 @@ final class Versions {
         kept.add(new Slice(slice.generation, Math.min(slice.limit, seqno)));
       }
     }
-    return new Versions(kept.toArray(Slice[]::new), floor);
+    return new Versions(kept.toArray(new Slice[0]), floor);
   }
 
   /** Without the generations that end at or below {@code seqno}, but for the newest few of them. */

@@ -116,7 +116,12 @@ public final class Window {
     }
     if (position.seqno() < head.seqno()) {
       lineage = lineage.endAt(position.seqno());
-      termStarts = termStarts.stream().filter(start -> start.seqno() <= position.seqno()).toList();
+      // A loop, because the first use of a lambda can take longer than the rest of a rollback.
+      int kept = termStarts.size();
+      while (kept > 0 && termStarts.get(kept - 1).seqno() > position.seqno()) {
+        kept--;
+      }
+      termStarts = List.copyOf(termStarts.subList(0, kept));
       head = position;
     }
     publish();
