@@ -12,7 +12,7 @@ groups:
           runbook: docs/runbooks.md#lost-majority
 
       - alert: TidemarkNoMargin
-        expr: min(tidemark_failures_survivable) == 0
+        expr: tidemark_failures_survivable == 0 and tidemark_leader == 1
         for: 1m
         labels: {severity: page}
         annotations:
@@ -46,11 +46,19 @@ groups:
           runbook: docs/runbooks.md#full-disk
 
       - alert: TidemarkReplicaLagging
-        expr: max by (replica) (tidemark_replica_lag_versions) > 100000
+        expr: max by (replica) (tidemark_replica_lag_versions and on (instance) tidemark_leader == 1) > 100000
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.replica }} is {{ $value }} versions behind the leader."
+          runbook: docs/runbooks.md#lagging-replica
+
+      - alert: TidemarkReplicaStuck
+        expr: tidemark_writable == 0 and tidemark_confirmed == 1 and on () tidemark_leader == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but is cut off or applies nothing."
           runbook: docs/runbooks.md#lagging-replica
 
       - alert: TidemarkLeaderFlapping

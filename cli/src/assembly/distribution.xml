@@ -23,7 +23,7 @@
         <include>bin/find-java.sh</include>
         <include>conf/**</include>
         <include>docs/**</include>
-        <include>ops/**</include>
+        <include>ops/alerts.yml</include>
         <include>wire/src/main/proto/**</include>
         <include>examples/tickets/pom.xml</include>
         <include>examples/tickets/src/**</include>

@@ -1,0 +1,52 @@
+# promtool test rules ops/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a follower that is cut off is reported, but its own view of the cluster pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_leader{instance="a"}', values: 1x9}
+      - {series: 'tidemark_lease{instance="a"}', values: 1x9}
+      - {series: 'tidemark_live{instance="a"}', values: 1x9}
+      - {series: 'tidemark_failures_survivable{instance="a"}', values: 2x9}
+      - {series: 'tidemark_replica_lag_versions{instance="a", replica="b"}', values: 0+900000x9}
+      - {series: 'tidemark_leader{instance="b"}', values: 0x9}
+      - {series: 'tidemark_confirmed{instance="b"}', values: 1x9}
+      - {series: 'tidemark_writable{instance="b"}', values: 0x9}
+      - {series: 'tidemark_failures_survivable{instance="b"}', values: 0x9}
+      - {series: 'tidemark_replica_lag_versions{instance="b", replica="c"}', values: 900000x9}
+    promql_expr_test:
+      - expr: count by (alertname, replica) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TidemarkReplicaLagging", replica="b"}', value: 1}
+          - {labels: '{alertname="TidemarkReplicaStuck"}', value: 1}
+
+  - name: a leader with no replica to spare pages, as do its disk and its certificate
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_leader{instance="a"}', values: 1x11}
+      - {series: 'tidemark_lease{instance="a"}', values: 1x11}
+      - {series: 'tidemark_live{instance="a"}', values: 1x11}
+      - {series: 'tidemark_failures_survivable{instance="a"}', values: 0x11}
+      - {series: 'tidemark_disk_free_bytes{instance="a"}', values: 1000000x11}
+      - {series: 'tidemark_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x11}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNoMargin"}', value: 1}
+          - {labels: '{alertname="TidemarkDiskFilling"}', value: 1}
+          - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
+
+  - name: a lost majority is one alert, and not one for each node that is left
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_leader{instance="a"}', values: 0x9}
+      - {series: 'tidemark_confirmed{instance="a"}', values: 1x9}
+      - {series: 'tidemark_writable{instance="a"}', values: 0x9}
+      - {series: 'tidemark_failures_survivable{instance="a"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TidemarkMajorityLost"}', value: 1}
