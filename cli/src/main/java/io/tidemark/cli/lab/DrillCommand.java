@@ -1,6 +1,5 @@
 package io.tidemark.cli.lab;
 
-import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.drill.Drill;
 import io.tidemark.lab.drill.Settings;
 import io.tidemark.lab.load.report.Report;
@@ -88,7 +87,7 @@ public final class DrillCommand implements Callable<Integer> {
     }
     Report report =
         cluster != null
-            ? Drill.observe(ClusterFile.read(cluster), settings(Drill.CHAOS))
+            ? Drill.observe(cluster, settings(Drill.CHAOS))
             : drill().run(settings(drill()));
     return report.publish(output, spec.commandLine().getOut());
   }

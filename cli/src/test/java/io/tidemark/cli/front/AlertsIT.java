@@ -27,6 +27,8 @@ class AlertsIT {
 
     assertThat(find("(?m)^(tidemark_\\w+)", metrics))
         .containsAll(find("(tidemark_\\w+)", rules + runbooks));
+    assertThat(find("(?m)^# HELP (tidemark_\\w+) +\\w", metrics))
+        .containsAll(find("(?m)^# TYPE (tidemark_\\w+)", metrics));
     List<String> links = find("runbook: docs/runbooks.md#(\\S+)", rules);
     assertThat(links).isNotEmpty().hasSameSizeAs(find("- alert: (\\w+)", rules));
     assertThat(find("(?m)^## (.+)$", runbooks))

@@ -1,17 +1,21 @@
 package io.tidemark.lab.cluster;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Suppliers;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -68,6 +72,19 @@ public record ClusterFile(
     } catch (JsonProcessingException e) {
       throw new IOException(file + " is not a cluster file: " + e.getOriginalMessage(), e);
     }
+  }
+
+  /** The file's content, at most a second old, as replacing a machine rewrites it. */
+  public static Supplier<ClusterFile> follow(Path fileOrFolder) {
+    return Suppliers.memoizeWithExpiration(
+        () -> {
+          try {
+            return read(fileOrFolder);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Duration.ofSeconds(1));
   }
 
   /** Writes the file in one step, so that whoever waits for it finds it whole. */

@@ -10,7 +10,9 @@ import io.tidemark.lab.cluster.Nodes;
 import io.tidemark.lab.load.report.Report;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** The drills, each with the load under which it is judged. */
 public enum Drill {
@@ -65,11 +67,12 @@ public enum Drill {
 
   /**
    * Loads and judges a running cluster for a time, while someone else causes the faults. Every node
-   * must be back by the end.
+   * must be back by the end, at the address that the file then has.
    */
-  public static Report observe(ClusterFile cluster, Settings settings) throws IOException {
-    try (var nodes = new Nodes(() -> cluster);
-        var trial = new Trial("observe", () -> cluster, nodes, settings)) {
+  public static Report observe(Path clusterFile, Settings settings) throws IOException {
+    Supplier<ClusterFile> cluster = ClusterFile.follow(clusterFile);
+    try (var nodes = new Nodes(cluster);
+        var trial = new Trial("observe", cluster, nodes, settings)) {
       trial.note(
           "ready: faults may begin, and should be over in " + settings.length().toSeconds() + " s");
       Await.sleep(settings.length());

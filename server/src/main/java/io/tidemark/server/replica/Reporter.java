@@ -36,7 +36,7 @@ final class Reporter {
         overview.confirmed() ? overview.role() : "unconfirmed",
         overview.durable(),
         hasLease,
-        hasLease && (!standing.leading() || (consensus.canPropose() && !store.isFull())),
+        hasLease && !store.isFull() && (!standing.leading() || consensus.canPropose()),
         Math.max(0, overview.spareMembers()),
         limit(standing, overview, hasLease),
         overview.members().stream()

@@ -21,12 +21,25 @@ public final class Tally {
   public Tally(MeterRegistry registry) {
     for (OperationCase operation : OperationCase.values()) {
       String name = operation.name().toLowerCase(Locale.ROOT);
-      requests.put(operation, registry.counter("tidemark.requests", "operation", name));
+      requests.put(
+          operation,
+          Counter.builder("tidemark.requests")
+              .description("Requests received")
+              .tag("operation", name)
+              .register(registry));
     }
     for (ErrorCode code : ErrorCode.values()) {
-      failures.put(code, registry.counter("tidemark.failures", "code", code.name()));
+      failures.put(
+          code,
+          Counter.builder("tidemark.failures")
+              .description("Requests answered with an error")
+              .tag("code", code.name())
+              .register(registry));
     }
-    admitted = registry.counter("tidemark.writes.admitted");
+    admitted =
+        Counter.builder("tidemark.writes.admitted")
+            .description("Writes let in for execution")
+            .register(registry);
   }
 
   void countRequest(OperationCase operation) {
