@@ -147,6 +147,8 @@ final class Tuning implements AutoCloseable {
     Properties settings = new Properties();
     // Or each file that reaches the last level would be rewritten, to zero its sequence numbers.
     settings.put("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
+    // Or the cache would fill up with blocks of files that compaction has removed.
+    settings.put("uncache_aggressiveness", "300");
     if (column == Column.LARGE) {
       settings.put("blob_cache", Long.toString(largeValueCacheBytes));
     }
