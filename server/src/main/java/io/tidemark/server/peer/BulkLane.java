@@ -1,5 +1,7 @@
 package io.tidemark.server.peer;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.netty.buffer.ByteBuf;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.server.config.NodeConfig;
@@ -13,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Sends, relays and receives entries.
  *
- * <p>Nothing here knows whether a relay works. The consensus core repeats what a follower lacks,
+ * <p>The consensus core repeats what a follower lacks, as this lane does for {@link Stragglers},
  * and a follower that needed a repeat is sent its own copies for a while. So a dead relay or a cut
  * inside a region costs a few repairs, ever further apart, and otherwise no more than sending
  * directly does.
@@ -48,6 +50,7 @@ final class BulkLane implements LaneHandler {
   private final String self;
   private final List<String> members;
   private final FanOut fanOut;
+  private final Stragglers stragglers;
   private final Consumer<Message> receiver;
   private final Map<String, Sent> sent = new HashMap<>();
 
@@ -56,7 +59,20 @@ final class BulkLane implements LaneHandler {
     this.self = config.name();
     this.members = config.memberNames();
     this.fanOut = new FanOut(config);
+    this.stragglers =
+        new Stragglers(
+            config.peers().stream()
+                .filter(peer -> peer.region().equals(config.self().region()))
+                .map(NodeConfig.Member::name)
+                .collect(toUnmodifiableSet()));
     this.receiver = receiver;
+  }
+
+  /** The control lane's thread shows it what followers hold. */
+  void overhear(Message message) {
+    if (message instanceof Message.Ack ack) {
+      stragglers.heard(ack);
+    }
   }
 
   /** One thread only. */
@@ -74,6 +90,13 @@ final class BulkLane implements LaneHandler {
       }
     }
     FanOut.Route route = fanOut.route(recipients, suspects, peers::roundTripNanos);
+    if (message instanceof Message.Append append && !append.entries().isEmpty()) {
+      route.hops().forEach(hop -> stragglers.noteRelayed(hop.target(), append));
+    }
+    send(route, message);
+  }
+
+  private void send(FanOut.Route route, Message.Bulk message) {
     ByteBuf frame = new BulkFrame(route.hops(), message).encode(members);
     route.direct().forEach(member -> sendCopy(member, frame));
     frame.release();
@@ -86,6 +109,12 @@ final class BulkLane implements LaneHandler {
       if (append.term() == before.term
           && append.entries().getFirst().firstSeqno() <= before.lastSeqno) {
         before.noteRepeat(now);
+      }
+      for (Message.Append overdue : stragglers.takeOverdue(member)) {
+        if (overdue.term() == append.term()) {
+          before.noteRepeat(now);
+          send(new FanOut.Route(List.of(member), List.of()), overdue);
+        }
       }
       before.term = append.term();
       before.lastSeqno = append.entries().getLast().lastSeqno();

@@ -75,7 +75,7 @@ public final class Peers implements AutoCloseable {
     var bulk = new BulkLane(this, config, receiver);
     open(Lane.BULK, bulk, bulkLoop);
     EventLoop controlLoop = newLoop(Lane.CONTROL);
-    open(Lane.ACK, ConsensusLanes.controlHandler(receiver), controlLoop);
+    open(Lane.ACK, ConsensusLanes.controlHandler(receiver.andThen(bulk::overhear)), controlLoop);
     open(Lane.CONTROL, ConsensusLanes.controlHandler(receiver), controlLoop);
     return new ConsensusLanes(this, bulk, bulkLoop);
   }
