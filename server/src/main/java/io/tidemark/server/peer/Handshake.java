@@ -99,6 +99,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     Channel channel = context.channel();
     var connection = new Connection(channel, identity, open, wanted != null);
     int limit = lane.maxQueuedBytes();
+    Congestion.review(channel);
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit - 1, limit));
 
     EventLoop loop = open.loop();

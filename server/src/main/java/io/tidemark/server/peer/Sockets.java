@@ -60,8 +60,10 @@ final class Sockets implements AutoCloseable {
 
   /** Listens, and hands each accepted channel over on the set-up thread. */
   Channel listen(Address address, Consumer<Channel> accepted) throws IOException {
+    var bootstrap = new ServerBootstrap();
+    Congestion.begin(bootstrap::option);
     ChannelFuture bound =
-        new ServerBootstrap()
+        bootstrap
             .group(setUpLoop)
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -85,6 +87,7 @@ final class Sockets implements AutoCloseable {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .disableResolver()
             .handler(tuneThen(_ -> {}));
+    Congestion.begin(bootstrap::option);
     return CompletableFuture.supplyAsync(address::resolve, Thread::startVirtualThread)
         .thenComposeAsync(resolved -> toFuture(bootstrap.connect(resolved)), setUpLoop);
   }
