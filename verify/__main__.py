@@ -23,6 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     live.add_argument("--pause-ms", type=float, default=40, help="between a client's steps")
     live.add_argument("--settle", type=float, default=180, help="seconds allowed for finality")
     live.add_argument("--digest", action="store_true", help="hash every replica at the end")
+    live.add_argument("--no-java", action="store_true", help="leave out the Java client")
     live.add_argument("--seed", type=int, default=0, help="for the choice of faults")
     live.add_argument(
         "--faults", nargs="+", default=[], choices=["all", *FAULTS], help="on a local demo only"
@@ -44,6 +45,7 @@ def main() -> int:
                 digest=arguments.digest,
                 faults=list(FAULTS) if "all" in arguments.faults else arguments.faults,
                 seed=arguments.seed,
+                java=not arguments.no_java,
             )
             run(Cluster.load(arguments.cluster), plan, path)
         nodes, ops = record.load(path)

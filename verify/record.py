@@ -4,21 +4,40 @@ import base64
 import gzip
 import json
 import threading
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 
-FORMAT = 1
+FORMAT = 2
 PLAIN = "verify"
+ACCOUNTS = "l.acc"
 AVAILABLE = "l.av"
 HELD = "l.hd"
 HOLDS = "l.ho"
 PAYMENTS = "l.pa"
-MODELLED = (PLAIN, AVAILABLE, HELD, HOLDS)
+POSITIONS = "l.po"
+MODELLED = (PLAIN, ACCOUNTS, AVAILABLE, HELD, HOLDS)
 CURRENCY = "VFY"
 NO_REPLY = 0
+JAVA = "java"
+ANY_NODE = "any"
+
+# The errors that a well-formed, permitted request can get.
+ERRORS = {
+    "NOT_FOUND": 404,
+    "CONFLICT": 409,
+    "ROLLED_BACK": 409,
+    "TOO_OLD": 410,
+    "REQUEST_ID_REUSED": 422,
+    "OVERLOADED": 429,
+    "UNAVAILABLE": 503,
+    "UNKNOWN": 504,
+}
+# The refusals of a resend which show that no attempt of it has taken effect.
+CONCLUSIVE = ("CONFLICT", "REQUEST_ID_REUSED")
 
 
 class TxId(NamedTuple):
@@ -40,9 +59,10 @@ class Op:
 
     By `kind`, `ask` holds:
 
-    - write: id, op, args, wait
-    - read: via, either keys [[table, key]] or range [table, from, to], view, at?, after?, limit?
-    - history: table, key
+    - write: id, op, args, wait, and request_id if it borrows the ID of another write
+    - read: via, either keys [[table, key]] or range [table, from, to], view, at?, after?, limit?,
+      payee for an index read, and books if the keys are all that money moves between
+    - history: table, key, at?
     - tx: txid, wait?
     - feed: after; the reply is consecutive pages, joined
     - digest: at
@@ -50,6 +70,8 @@ class Op:
     - fault: name, and `no_majority` or `lost_disk`: the nodes so afflicted from start to end
 
     `final` is set on what is asked after the writes have stopped and all faults have ended.
+    `java` is set on a call of the Java client, which may make many attempts. Then `connection`
+    numbers the client, and `node` is `any` unless it knows only one.
     """
 
     kind: str
@@ -64,6 +86,10 @@ class Op:
     @property
     def ok(self) -> bool:
         return self.http == 200
+
+    @property
+    def java(self) -> bool:
+        return JAVA in self.ask
 
     @property
     def refused(self) -> bool:
@@ -87,12 +113,13 @@ class Op:
 
 
 class RecordWriter:
-    """Appends to a record from any thread."""
+    """Appends to a record from any thread. `elapsed` is the present time on the record's clock."""
 
-    def __init__(self, path: Path, nodes: list[str]) -> None:
+    def __init__(self, path: Path, nodes: list[str], elapsed: float = 0) -> None:
         self._lock = threading.Lock()
         self._file = gzip.open(path, "wt", compresslevel=1)  # noqa: SIM115
-        self._file.write(json.dumps({"format": FORMAT, "nodes": nodes}) + "\n")
+        header = {"format": FORMAT, "nodes": nodes, "unix_time_at_zero": time.time() - elapsed}
+        self._file.write(json.dumps(header) + "\n")
 
     def add(self, op: Op) -> None:
         line = op.to_line() + "\n"
@@ -111,6 +138,14 @@ def load(path: Path) -> tuple[list[str], list[Op]]:
         if header.get("format") != FORMAT:
             raise ValueError(f"{path} has format {header.get('format')}, not {FORMAT}")
         return header["nodes"], [Op(*json.loads(line)) for line in lines]
+
+
+def request_id(write: Json) -> str:
+    return write.get("request_id", write["id"])
+
+
+def bank_of(name: str) -> str:
+    return name.split("/")[0]
 
 
 def encode(text: str) -> str:

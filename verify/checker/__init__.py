@@ -4,7 +4,7 @@
 ID order. Neither trusts a read, the feed or the history: those are compared with the replay.
 """
 
-from verify.checker import faults, reads, status, streams, writes
+from verify.checker import faults, past, reads, status, streams, writes
 from verify.checker.facts import Facts
 from verify.checker.model import Model
 from verify.checker.verdict import Verdict
@@ -19,5 +19,6 @@ def judge(nodes: list[str], ops: list[Op]) -> Verdict:
     writes.check(facts, model, verdict)
     reads.check(facts, model, verdict)
     streams.check(facts, model, verdict)
+    past.check(facts, verdict)
     faults.check(nodes, facts, verdict)
     return verdict

@@ -49,6 +49,9 @@ class Facts:
         self._undone: dict[int, list[tuple[TxId, Op]]] = defaultdict(list)
         for op in self.ops:
             self._add(op)
+        # Every node has kept every version from this sequence number on, by its own word.
+        oldest = [op.id_in_reply("oldest_available") for op in self.of_kind["node"]]
+        self.horizon = max((txid.seqno for txid in oldest if txid), default=0)
 
     def _add(self, op: Op) -> None:
         self.of_kind[op.kind].append(op)
@@ -107,6 +110,7 @@ class Facts:
         fates = Counter(map(self.fate, written))
         return {
             "requests": len(self.ops) - len(self.of_kind["fault"]),
+            "java_calls": sum(op.java for op in self.ops),
             "terms": len({txid.term for txid in self.issued}),
             "committed": fates[COMMITTED],
             "invalid": fates[INVALID],

@@ -1,13 +1,13 @@
 """The documented behaviour on one thread: the Committed requests, replayed in ID order."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from verify.checker.effect import OPAQUE, Effect, Key
+from verify.checker.ledger import Books
 from verify.record import (
-    AVAILABLE,
-    CURRENCY,
+    ACCOUNTS,
     HELD,
     HOLDS,
     PLAIN,
@@ -19,39 +19,25 @@ from verify.record import (
     of_counter,
 )
 
-Key = tuple[str, str]
-OPAQUE = "?"
-
 
 class Row(NamedTuple):
     value: str | None
     version: TxId
 
 
-@dataclass
-class Effect:
-    """What one transaction must have done. Any of `declines` would be a right reason."""
-
-    changes: dict[Key, str | None] = field(default_factory=dict)
-    declines: set[str] = field(default_factory=set)
-    result: Json = field(default_factory=dict)
-    stale: list[str] = field(default_factory=list)
-
-
 def comparable(table: str, value: str | None) -> str | None:
-    """A hold's encoding is not documented, and nor is whether a held amount of 0 has a row."""
+    """It is not documented how a record is encoded, nor whether a held amount of 0 has a row."""
     if value is None or (table == HELD and counter(value) == 0):
         return None
-    return OPAQUE if table == HOLDS else value
+    return OPAQUE if table in (HOLDS, ACCOUNTS) else value
 
 
 class Model:
     def __init__(self, writes: dict[TxId, Json]) -> None:
         self.rows: dict[Key, list[Row]] = defaultdict(list)
         self.effects: dict[TxId, Effect] = {}
-        self.payments: set[TxId] = set()
-        self.supply = 0
-        self._holds: dict[str, Json] = {}
+        self.books = Books()
+        self._keys: list[Key] = []
         self.order = sorted(writes, key=lambda txid: txid.seqno)
         for txid in self.order:
             self._apply(txid, writes[txid])
@@ -62,7 +48,10 @@ class Model:
         return rows[index - 1] if index and rows[index - 1].value is not None else None
 
     def keys_between(self, table: str, low: str, high: str) -> list[Key]:
-        return sorted(key for key in self.rows if key[0] == table and low <= key[1] < high)
+        return self._keys[slice(*(bisect_left(self._keys, (table, key)) for key in (low, high)))]
+
+    def payments_of(self, bank: str) -> list[TxId]:
+        return [i for i, e in self.effects.items() if e.paying_bank == bank and not e.declines]
 
     def changes_something(self, key: Key, value: str | None, txid: TxId) -> bool:
         """Deleting what is absent may or may not be listed as a change."""
@@ -76,7 +65,7 @@ class Model:
         elif op == "commit":
             self._commit(txid, arguments, effect)
         else:
-            self._ledger(txid, op.removeprefix("ledger."), arguments, effect)
+            effect = self.books.call(op, arguments)
         changes = {} if effect.declines else effect.changes
         effect.changes = {
             key: value
@@ -84,6 +73,8 @@ class Model:
             if self.changes_something(key, value := comparable(key[0], raw), txid)
         }
         for key, value in effect.changes.items():
+            if key not in self.rows:
+                insort(self._keys, key)
             self.rows[key].append(Row(value, txid))
         self.effects[txid] = effect
 
@@ -111,46 +102,3 @@ class Model:
                     effect.declines.add("out_of_bounds")
             else:
                 effect.changes[key] = mutation.get("put")
-
-    def _ledger(self, txid: TxId, procedure: str, arguments: Json, effect: Effect) -> None:
-        def amount(table: str, account: str) -> int:
-            return self._count((table, f"{account},{CURRENCY}"), txid)
-
-        def move(table: str, account: str, delta: int) -> None:
-            total = amount(table, account) + delta
-            effect.changes[table, f"{account},{CURRENCY}"] = of_counter(total)
-            if total < 0:
-                effect.declines.add("insufficient_funds")
-
-        match procedure:
-            case "open":
-                for account in arguments["accounts"]:
-                    move(AVAILABLE, account["account"], account["balance"])
-                    self.supply += account["balance"]
-            case "account":
-                available, held = (amount(t, arguments["account"]) for t in (AVAILABLE, HELD))
-                effect.result = {"available": available, "held": held, "balance": available + held}
-            case "transfer":
-                move(AVAILABLE, arguments["from"], -arguments["amount"])
-                move(AVAILABLE, arguments["to"], arguments["amount"])
-            case "net":
-                for leg in arguments["legs"]:
-                    move(AVAILABLE, leg["account"], leg["amount"])
-            case "hold":
-                move(AVAILABLE, arguments["from"], -arguments["amount"])
-                move(HELD, arguments["from"], arguments["amount"])
-                move(AVAILABLE, arguments["to"], 0)  # A hold rewrites the payee's row, unchanged.
-                effect.changes[HOLDS, arguments["hold"]] = OPAQUE
-                if arguments["hold"] in self._holds:
-                    effect.declines.add("hold_exists")
-                if not effect.declines:
-                    self._holds[arguments["hold"]] = arguments
-            case "capture" | "release" if arguments["hold"] in self._holds:
-                hold = self._holds.pop(arguments["hold"])
-                move(HELD, hold["from"], -hold["amount"])
-                move(AVAILABLE, hold["to" if procedure == "capture" else "from"], hold["amount"])
-                effect.changes[HOLDS, arguments["hold"]] = None
-            case _:
-                effect.declines.add("no_such_hold")
-        if procedure in ("transfer", "capture") and not effect.declines:
-            self.payments.add(txid)

@@ -1,12 +1,29 @@
 """Promises about reads."""
 
-from collections import defaultdict
+from bisect import bisect_right
+from collections import Counter, defaultdict
 
+from verify.checker.effect import Key
 from verify.checker.facts import COMMITTED, INVALID, Facts, claims_committed, shown
-from verify.checker.model import Key, Model
+from verify.checker.model import Model, Row
 from verify.checker.rows import rows_of
 from verify.checker.verdict import Promise, Verdict
-from verify.record import AVAILABLE, HELD, PAYMENTS, PLAIN, Op, TxId, counter, decode, encode
+from verify.record import (
+    AVAILABLE,
+    HELD,
+    MODELLED,
+    PAYMENTS,
+    PLAIN,
+    POSITIONS,
+    Op,
+    TxId,
+    bank_of,
+    counter,
+    decode,
+    encode,
+)
+
+OLD_SECONDS = 10
 
 
 def check(facts: Facts, model: Model, verdict: Verdict) -> None:
@@ -17,15 +34,16 @@ def check(facts: Facts, model: Model, verdict: Verdict) -> None:
         if as_of is None:
             continue
         _view(op, as_of, facts, verdict)
-        if op.ask["via"] == "get":
+        if op.ask.get("books"):
             _books(op, as_of, model, verdict)
         if op.ask.get("range", [""])[0] == PAYMENTS:
             continue
         if facts.fate(as_of) == COMMITTED:
-            _matches_replay(op, as_of, model, verdict)
+            _matches_replay(op, as_of, facts, model, verdict)
         else:
             _speculative(op, as_of, facts, model, undone_puts, verdict)
     _own_writes(facts, verdict)
+    _own_commits(facts, verdict)
 
 
 def _view(op: Op, as_of: TxId, facts: Facts, verdict: Verdict) -> None:
@@ -44,11 +62,22 @@ def _view(op: Op, as_of: TxId, facts: Facts, verdict: Verdict) -> None:
 
 
 def _books(op: Op, as_of: TxId, model: Model, verdict: Verdict) -> None:
-    rows = rows_of(op).items()
-    amounts = [counter(row.value or "") for key, row in rows if key[0] in (AVAILABLE, HELD)]
-    if model.order and as_of.seqno >= model.order[0].seqno:
-        holds = sum(amounts) == model.supply and min(amounts, default=0) >= 0
-        verdict.expect(Promise.MONEY_CONSERVED, holds, f"{amounts} is not {model.supply}", op)
+    """Needs no replay, so it also judges versions that were undone."""
+    available = [key for table, key in op.ask["keys"] if table == AVAILABLE]
+    if not model.at((AVAILABLE, available[0]), as_of.seqno):
+        return  # They were not open yet.
+    gains, positions, amounts = Counter[str](), Counter[str](), [0]
+    for key in available:
+        gains[bank_of(key)] -= model.books.accounts[key.split(",")[0]].opening
+    for (table, key), row in rows_of(op).items():
+        if table in (AVAILABLE, HELD):
+            amounts.append(counter(row.value or ""))
+            gains[bank_of(key)] += amounts[-1]
+        elif table == POSITIONS:
+            positions[bank_of(key)] = counter(row.value or "")
+    holds = gains.total() == 0 and gains == positions and min(amounts) >= 0
+    what = f"amounts {amounts[1:]} gain {dict(gains)}, and positions are {dict(positions)}"
+    verdict.expect(Promise.MONEY_CONSERVED, holds, what, op)
 
 
 def _covered(op: Op, model: Model) -> list[Key]:
@@ -61,9 +90,13 @@ def _covered(op: Op, model: Model) -> list[Key]:
     return keys
 
 
-def _matches_replay(op: Op, as_of: TxId, model: Model, verdict: Verdict) -> None:
+def _matches_replay(op: Op, as_of: TxId, facts: Facts, model: Model, verdict: Verdict) -> None:
     expected = {key: row for key in _covered(op, model) if (row := model.at(key, as_of.seqno))}
-    actual = rows_of(op)
+    if payee := op.ask.get("payee"):
+        expected = {
+            k: r for k, r in expected.items() if model.effects[r.version].index_key == payee
+        }
+    actual = _modelled_rows(op)
     wrong = [key for key in expected | actual if expected.get(key) != actual.get(key)]
     what = "; ".join(f"{key} is {actual.get(key)}, not {expected.get(key)}" for key in wrong)
     if "range" in op.ask and [decode(row["key"]) for row in op.reply["rows"]] != sorted(
@@ -71,7 +104,20 @@ def _matches_replay(op: Op, as_of: TxId, model: Model, verdict: Verdict) -> None
     ):
         what += "rows are repeated or out of order"
     promise = Promise.INDEX if op.ask["via"] == "index" else Promise.ONE_VERSION
-    verdict.expect(Promise.REPLICAS_AGREE if op.ask.get("final") else promise, not what, what, op)
+    if op.ask.get("final"):
+        promise = Promise.REPLICAS_AGREE
+    elif "at" in op.ask and _is_old(as_of, op, facts):
+        promise = Promise.OLD_VERSIONS
+    verdict.expect(promise, not what, what, op)
+
+
+def _is_old(version: TxId, op: Op, facts: Facts) -> bool:
+    lately, before = (facts.newest_committed(op.start - s) for s in (0, OLD_SECONDS))
+    return bool(lately and lately[0].term > version.term or before and before[0] > version)
+
+
+def _modelled_rows(op: Op) -> dict[Key, Row]:
+    return {key: row for key, row in rows_of(op).items() if key[0] in MODELLED}
 
 
 def _undone_puts(facts: Facts) -> dict[Key, dict[TxId, str]]:
@@ -93,11 +139,12 @@ def _speculative(
     """An undone branch may hold writes whose replies were lost, so it cannot be replayed. Each
     row must still be part of that version, and no older than a write known to be in it."""
     wrong = []
-    for key, row in rows_of(op).items():
+    for key, row in _modelled_rows(op).items():
         puts = undone_puts.get(key, {})
-        same_term = [txid for txid in puts if txid.term == as_of.term] + [
-            known.version for known in model.rows.get(key, []) if known.version.term == as_of.term
-        ]
+        known = model.rows.get(key, [])
+        end = bisect_right(known, as_of, key=lambda row: row.version)
+        versions = [*puts, *(last.version for last in known[max(0, end - 1) : end])]
+        same_term = [txid for txid in versions if txid.term == as_of.term]
         if (
             not facts.may_include(as_of, row.version)
             or any(row.version < txid <= as_of for txid in same_term)
@@ -109,6 +156,7 @@ def _speculative(
 
 
 def _own_writes(facts: Facts, verdict: Verdict) -> None:
+    """A write counts from when it was answered, as threads may share a Java client."""
     owed: dict[int, dict[TxId, Op]] = defaultdict(dict)
     for op in facts.ops:
         writes, version = owed[op.connection], shown(op)
@@ -132,10 +180,29 @@ def _includes_all(
 ) -> None:
     """Keeps in `writes` those that the next read could still miss."""
     newest = max((txid for txid in writes if facts.fate(txid) == COMMITTED), default=None)
-    for txid, write in list(writes.items()):
+    for txid, write in [entry for entry in writes.items() if entry[1].end < op.start]:
         holds, undone = facts.may_include(as_of, txid), facts.fate(txid) == INVALID
-        promise = Promise.TOLD_OF_ROLLBACK if undone else Promise.OWN_WRITES
+        own = Promise.JAVA_OWN_WRITES if op.java else Promise.OWN_WRITES
+        promise = Promise.TOLD_OF_ROLLBACK if undone else own
         judge = verdict.expect if txid == newest else verdict.require
         judge(promise, holds, f"it misses {txid}, and does not say so", write, op)
         if not holds or not (undone or txid == newest):
             del writes[txid]
+
+
+def _own_commits(facts: Facts, verdict: Verdict) -> None:
+    """The Java client's committed view, too, has the writes that it was told are Committed."""
+    told: dict[int, list[tuple[TxId, Op]]] = defaultdict(list)
+    for op in facts.ops:
+        if not op.java or not (version := shown(op)):
+            continue
+        peaks = told[op.connection]
+        if op.kind == "write":
+            if op.reply.get("status") == COMMITTED and (not peaks or version > peaks[-1][0]):
+                peaks.append((version, op))
+        elif not {"at", "after"} & op.ask.keys():
+            earlier = (peak for peak in reversed(peaks) if peak[1].end < op.start)
+            if peak := next(earlier, None):
+                holds = facts.may_include(version, peak[0])
+                judge = verdict.require if op.ask["view"] == "current" else verdict.expect
+                judge(Promise.JAVA_OWN_WRITES, holds, f"it misses {peak[0]}", peak[1], op)

@@ -5,18 +5,7 @@ from itertools import pairwise
 from verify.checker.facts import COMMITTED, INVALID, PENDING, Facts, reports, shown
 from verify.checker.rows import rows_of
 from verify.checker.verdict import Promise, Verdict
-from verify.record import NO_REPLY, Op, TxId
-
-# The errors that a well-formed, permitted request can get.
-ERRORS = {
-    "NOT_FOUND": 404,
-    "CONFLICT": 409,
-    "ROLLED_BACK": 409,
-    "TOO_OLD": 410,
-    "OVERLOADED": 429,
-    "UNAVAILABLE": 503,
-    "UNKNOWN": 504,
-}
+from verify.record import ERRORS, NO_REPLY, Op, TxId
 
 
 def check(facts: Facts, verdict: Verdict) -> None:

@@ -2,8 +2,9 @@
 
 from bisect import bisect_right
 
+from verify.checker.effect import Key
 from verify.checker.facts import Facts
-from verify.checker.model import Key, Model, Row, comparable
+from verify.checker.model import Model, Row, comparable
 from verify.checker.verdict import Promise, Verdict
 from verify.record import Json, Op, TxId, decode
 
@@ -14,7 +15,7 @@ def check(facts: Facts, model: Model, verdict: Verdict) -> None:
             _feed(op, model, verdict)
     for op in facts.of_kind["history"]:
         if op.ok:
-            _history(op, model, verdict)
+            _history(op, facts, model, verdict)
 
 
 def _changes(transaction: Json, model: Model) -> dict[Key, str | None]:
@@ -43,10 +44,13 @@ def _feed(op: Op, model: Model, verdict: Verdict) -> None:
     judge(Promise.FEED, holds, f"out of order, or missing {missing[:1]}, or extra {extra[:1]}", op)
 
 
-def _history(op: Op, model: Model, verdict: Verdict) -> None:
+def _history(op: Op, facts: Facts, model: Model, verdict: Verdict) -> None:
     key, as_of = (op.ask["table"], op.ask["key"]), TxId.parse(op.reply["as_of"])
     listed = [
-        Row(change["value"] if change["found"] else None, TxId.parse(change["version"]))
+        Row(
+            comparable(key[0], change["value"]) if change["found"] else None,
+            TxId.parse(change["version"]),
+        )
         for change in op.reply["changes"]
     ]
     actual = [row for row in listed if model.changes_something(key, row.value, row.version)]
@@ -55,3 +59,10 @@ def _history(op: Op, model: Model, verdict: Verdict) -> None:
     expected = rows[max(0, end - len(actual)) : end][::-1]
     holds = actual == expected and (bool(listed) or model.at(key, as_of.seqno) is None)
     verdict.expect(Promise.HISTORY, holds, f"it should begin {expected or rows[:end][-1:]}", op)
+    if "at" in op.ask:
+        verdict.require(Promise.HISTORY, str(as_of) == op.ask["at"], "another version", op)
+    if (left := end - len(actual)) > 0:
+        older, next_at = rows[left - 1].version, op.id_in_reply("next")
+        reached = older <= next_at < listed[-1].version if next_at and listed else False
+        holds = reached or (not next_at and older.seqno <= facts.horizon)
+        verdict.require(Promise.HISTORY, holds, f"it does not go on to {older}", op)

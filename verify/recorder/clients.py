@@ -4,6 +4,8 @@ that waits on a cut-off node does not keep the others from asking it."""
 import json
 import random
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from math import inf
 
 from verify.record import Json, Op, TxId, decode
 from verify.recorder.connection import BROKEN, Connection, Context, now
@@ -11,6 +13,7 @@ from verify.recorder.workload import Workload
 
 FEED_JOIN_SECONDS = 0.2
 KEEP_WARM_SECONDS = 60
+RACERS = 3
 
 
 class Client:
@@ -20,6 +23,7 @@ class Client:
         self._workload = workload
         self._here = Connection(context, node)
         self._other = Connection(context, random.choice(list(context.cluster.nodes)))
+        self._racers = [Connection(context, n) for n in context.cluster.some_nodes(node, RACERS)]
         self._heard = 0
         self._warm_until = 0.0
         self._feed_position: str | None = None
@@ -37,6 +41,20 @@ class Client:
     def duplicate(self) -> None:
         if write := self._knowledge.some_write():
             self._here.write(write, random.choice(["pending", "committed"]))
+
+    def write_quietly(self) -> None:
+        self._here.write(self._workload.quiet_write(), "pending")
+
+    def race(self) -> None:
+        """Sends one request, or rival ones, to different nodes at the same moment."""
+        writes = self._workload.rivals()
+        if random.random() < 0.2:
+            inquiry = self._here.write(self._workload.inquiry(), "pending")
+            if inquiry.reply.get("result"):
+                writes = self._workload.amendments(inquiry)
+        waits = random.choices(["pending", "committed"], k=RACERS)
+        with ThreadPoolExecutor(RACERS) as pool:
+            list(pool.map(Connection.write, random.sample(self._racers, RACERS), writes, waits))
 
     def transact(self) -> None:
         view = random.choice(["current", "current", "committed"])
@@ -65,6 +83,20 @@ class Client:
         page = self._here.read(self._workload.any_read() | {"view": view} | version)
         if page.ok and page.reply.get("next"):
             self._other.read(next_page(page))
+
+    def look_back(self) -> None:
+        """Reads at a committed version of any age, and goes on to the next page elsewhere."""
+        at, draw = str(self._knowledge.once_committed()), random.random()
+        if draw < 0.3:
+            key = self._workload.some_key()
+            if older := self._here.history(*key, at).reply.get("next"):
+                self._other.history(*key, older)
+            return
+        long_scan = self._workload.long_scan() | {"limit": 900}
+        ask = long_scan if draw < 0.31 else self._workload.any_read()
+        page = self._here.read(ask | {"view": "committed", "at": at})
+        while page.ok and page.reply.get("next"):
+            page = random.choice([self._here, self._other]).read(next_page(page))
 
     def poll(self) -> None:
         self._here.tx(self._knowledge.some_id(), wait=random.random() < 0.05)
@@ -98,15 +130,22 @@ class Client:
 
     def follow_feed(self) -> None:
         """Follows the feed for a few seconds. The next step resumes it, at times elsewhere."""
-        connection = self._here if random.random() < 0.8 else self._other
+        self._feed(self._here if random.random() < 0.8 else self._other, seconds=5)
+
+    def replay_feed(self) -> None:
+        """Reads a little of the feed from any point of the past, and so from the log on disk."""
+        self._feed_position = str(self._knowledge.once_committed())
+        self._feed(self._here, seconds=2, transactions=50)
+
+    def _feed(self, connection: Connection, seconds: float, transactions: float = inf) -> None:
         try:
-            self._read_feed(connection, until=now() + 5)
+            self._read_feed(connection, now() + seconds, transactions)
         except (*BROKEN, json.JSONDecodeError):
             pass  # The node has gone, perhaps in the middle of a line.
         finally:
             connection.close()
 
-    def _read_feed(self, connection: Connection, until: float) -> None:
+    def _read_feed(self, connection: Connection, until: float, enough: float) -> None:
         start, response = now(), connection.feed(self._feed_position)
         transactions: list[Json] = []
         while now() < until and (line := response.readline()):
@@ -118,16 +157,20 @@ class Client:
                     self._feed_position = None
                 return
             transactions += page["transactions"]
-            if now() > start + FEED_JOIN_SECONDS:
+            done = len(transactions) >= enough
+            if done or now() > start + FEED_JOIN_SECONDS:
                 reply = {"transactions": transactions, "through": page["through"]}
                 self._context.record.add(Op("feed", connection.node, start, now(), ask, 200, reply))
                 start, transactions, self._feed_position = now(), [], page["through"]
+            if done:
+                return
 
 
 def next_page(page: Op) -> Json:
     """Asks for the rest of a scan. `past` tells the checker where the last page ended."""
     ask = {name: value for name, value in page.ask.items() if name != "after"}
-    past = decode(page.reply["rows"][-1]["key"])
+    rows = page.reply["rows"]
+    past = decode(rows[-1]["key"]) if rows else ask.get("past", "")
     return ask | {"at": page.reply["as_of"], "next": page.reply["next"], "past": past}
 
 
@@ -137,11 +180,14 @@ KINDS: list[tuple[Callable[[Client], None], int]] = [
     (Client.write_and_read_back, 2),
     (Client.write_committed, 2),
     (Client.duplicate, 3),
+    (Client.write_quietly, 8),
+    (Client.race, 4),
     (Client.transact, 3),
     (Client.read_current, 1),
     (Client.read_linearizable, 2),
     (Client.read_committed, 2),
     (Client.read_version, 2),
+    (Client.look_back, 3),
     (Client.poll, 1),
     (Client.poll, 1),
     (Client.ambush_read, 1),
@@ -149,4 +195,5 @@ KINDS: list[tuple[Callable[[Client], None], int]] = [
     (Client.ambush_poll, 1),
     (Client.ambush_write, 1),
     (Client.follow_feed, 5),
+    (Client.replay_feed, 100),
 ]

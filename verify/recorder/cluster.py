@@ -1,6 +1,7 @@
 """A cluster as its cluster.json describes it, and the command line that goes with it."""
 
 import json
+import random
 import ssl
 import subprocess
 from dataclasses import dataclass
@@ -28,6 +29,12 @@ class Cluster:
     def nodes(self) -> dict[str, Json]:
         return {node["name"]: node for node in self.description["nodes"]}
 
+    def some_nodes(self, first: str, count: int) -> list[str]:
+        """That node and others, all different if there are enough."""
+        others = [node for node in self.nodes if node != first]
+        random.shuffle(others)
+        return ([first, *others] * count)[:count]
+
     def command(self, verb: list[str], *arguments: str) -> None:
         line = [str(LAUNCHER), *verb, "--dir", str(self.folder), *arguments]
         done = subprocess.run(line, capture_output=True, text=True, check=False)
@@ -39,9 +46,14 @@ class Cluster:
 
     def new_member(self, name: str) -> ssl.SSLContext:
         self.command(["cert", "issue"], name)
-        return self._identity(f"certs/{name}.pem", f"certs/{name}.key")
+        return self._identity(*self.files_of(name)[1:])
 
-    def _identity(self, certificate: str, key: str) -> ssl.SSLContext:
+    def files_of(self, member: str) -> list[Path]:
+        """The authority's certificate, and the member's certificate and key."""
+        names = [self.description["ca"], f"certs/{member}.pem", f"certs/{member}.key"]
+        return [self.folder / name for name in names]
+
+    def _identity(self, certificate: str | Path, key: str | Path) -> ssl.SSLContext:
         context = ssl.create_default_context(cafile=self.folder / self.description["ca"])
         context.load_cert_chain(self.folder / certificate, self.folder / key)
         return context

@@ -8,14 +8,26 @@ import time
 from dataclasses import dataclass
 from urllib.parse import urlencode, urlsplit
 
-from verify.record import MODELLED, NO_REPLY, PLAIN, Json, Op, RecordWriter, TxId, encode
+from verify.record import (
+    MODELLED,
+    NO_REPLY,
+    PLAIN,
+    Json,
+    Op,
+    RecordWriter,
+    TxId,
+    encode,
+    request_id,
+)
+from verify.recorder.bridge import Bridge
 from verify.recorder.cluster import Cluster
 from verify.recorder.knowledge import Knowledge
 
 TIMEOUT = 12
+STATUS_FIELDS = ("role", "term", "committed", "confirmed", "oldest_available")
 BROKEN = (OSError, http.client.HTTPException)
 
-_numbers = itertools.count(1)
+connection_numbers = itertools.count(1)
 _origin = time.monotonic()
 
 
@@ -30,6 +42,7 @@ class Context:
     identity: ssl.SSLContext
     record: RecordWriter
     knowledge: Knowledge
+    bridge: Bridge | None
 
 
 class Connection:
@@ -68,15 +81,16 @@ class Connection:
                 keys = [{"table": table, "key": encode(key)} for table, key in ask["keys"]]
                 return self._exchange("read", ask, "POST", "get", query, json.dumps({"keys": keys}))
             case "index":
-                table, bank, _ = ask["range"]
-                return self._exchange("read", ask, "GET", f"index/{table}/l.payee/{bank}", query)
+                path = f"index/{ask['range'][0]}/l.payee/{ask['payee']}"
+                return self._exchange("read", ask, "GET", path, query)
             case _:
                 table, query["from"], query["to"] = ask["range"]
                 return self._exchange("read", ask, "GET", f"scan/{table}", query)
 
-    def history(self, table: str, key: str) -> Op:
-        ask = {"table": table, "key": key}
-        return self._exchange("history", ask, "GET", f"history/{table}/{key}", {"limit": 5})
+    def history(self, table: str, key: str, at: str | None = None) -> Op:
+        start = {"at": at} if at else {}
+        ask = {"table": table, "key": key} | start
+        return self._exchange("history", ask, "GET", f"history/{table}/{key}", start | {"limit": 5})
 
     def tx(self, txid: TxId, wait: bool = False, final: bool = False) -> Op:
         ask = {"txid": str(txid), "wait": wait, "final": final}
@@ -106,7 +120,7 @@ class Connection:
             self._http = http.client.HTTPSConnection(
                 address, timeout=self.timeout, context=self._identity
             )
-            self._number = next(_numbers)
+            self._number = next(connection_numbers)
             self._http.connect()
         return self._http
 
@@ -120,7 +134,7 @@ class Connection:
             self.close()
             time.sleep(0.2)
             return op  # Nothing was sent, so there is nothing to record.
-        headers = {"Idempotency-Key": ask["id"]} if kind == "write" else {}
+        headers = {"Idempotency-Key": request_id(ask)} if kind == "write" else {}
         op.connection, op.start = self._number, now()
         try:
             connection.request(method, f"/v1/{path}?{urlencode(query)}".rstrip("?"), body, headers)
@@ -131,7 +145,7 @@ class Connection:
             self.close()
         op.end = now()
         if kind == "node" and op.ok:
-            op.reply = {name: op.reply.get(name) for name in ("role", "term", "committed")}
+            op.reply = {name: op.reply.get(name) for name in STATUS_FIELDS}
         self.context.record.add(op)
         self.context.knowledge.learn(op)
         return op

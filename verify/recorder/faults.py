@@ -41,14 +41,17 @@ class Faults:
                     FAULTS[name](self)
 
     def kill_leader(self) -> None:
-        self._do("kill", self._leader)
-        self._hold()
-        self._do("start", self._leader)
+        self._kill([self._leader])
+
+    def kill_followers(self) -> None:
+        self._kill(self._followers()[: self._random.randint(1, self._minority)])
 
     def pause_leader(self) -> None:
-        self._do("pause", self._leader)
-        self._hold()
-        self._do("resume", self._leader)
+        self._pause([self._leader])
+
+    def pause_followers(self) -> None:
+        """They wake up with procedures half run, which their clients have sent elsewhere."""
+        self._pause(self._followers()[: self._minority])
 
     def cut_leader(self) -> None:
         self._cut([self._leader])
@@ -148,6 +151,16 @@ class Faults:
             time.sleep(6)
         self._start([n for n in ahead if n != node])
 
+    def _kill(self, nodes: list[str]) -> None:
+        self._do("kill", *nodes)
+        self._hold()
+        self._start(nodes)
+
+    def _pause(self, nodes: list[str]) -> None:
+        self._do("pause", *nodes)
+        self._hold()
+        self._do("resume", *nodes)
+
     def _cut(self, nodes: list[str]) -> None:
         self._do("partition", *nodes)
         with self._noting("cut", no_majority=nodes):
@@ -197,7 +210,9 @@ FAULTS: dict[str, Callable[[Faults], None]] = {
     fault.__name__.replace("_", "-"): fault
     for fault in (
         Faults.kill_leader,
+        Faults.kill_followers,
         Faults.pause_leader,
+        Faults.pause_followers,
         Faults.cut_leader,
         Faults.cut_region,
         Faults.cut_followers,

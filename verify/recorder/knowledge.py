@@ -22,7 +22,7 @@ class Knowledge:
         self.unknown: set[str] = set()
         self._seen: set[TxId] = set()
         self._invalid: list[TxId] = []
-        self._committed: deque[TxId] = deque(maxlen=2)
+        self._committed: list[TxId] = []
         self._latest_writes: deque[Json] = deque(maxlen=4)
         self._all_writes: list[Json] = []
 
@@ -34,7 +34,7 @@ class Knowledge:
                 self._all_writes.append(write)
 
     def keep_from_resending(self, write: Json) -> None:
-        """For the administrator's write, which the member may not send."""
+        """For another identity's write, which the member may not send."""
         with self._lock:
             self._latest_writes.remove(write)
             self._all_writes.remove(write)
@@ -91,10 +91,19 @@ class Knowledge:
                 self.issued[terms[-1]][-3:],
                 self.issued[random.choice(terms[-2:])][-RECENT:],
                 self.issued[random.choice(terms)],
-                list(self._committed),
+                self._committed[-2:],
                 self._invalid[-RECENT:],
             ]
             return random.choice(random.choice([pool for pool in pools if pool]))
+
+    def just_committed(self) -> TxId:
+        with self._lock:
+            return self._committed[-1]
+
+    def once_committed(self) -> TxId:
+        """A Committed ID of any age."""
+        with self._lock:
+            return random.choice(self._committed)
 
     def some_write(self) -> Json | None:
         """An earlier write: still in flight, Invalid, or of any age."""

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from verify.record import HOLDS, PAYMENTS, PLAIN, Json, Op, TxId
+from verify.record import ACCOUNTS, AVAILABLE, CONCLUSIVE, PAYMENTS, PLAIN, Json, Op, TxId
 from verify.recorder.clients import next_page
 from verify.recorder.connection import Connection, Context, now
 from verify.recorder.workload import Workload
@@ -15,6 +15,7 @@ from verify.recorder.workload import Workload
 T = TypeVar("T")
 THREADS = 28
 OLD_IDS_PER_NODE = 100
+OLD_READS_PER_NODE = 50
 
 
 class Settlement:
@@ -85,12 +86,14 @@ class Settlement:
     def _resend(self, connection: Connection, write: Json) -> None:
         self._until(
             lambda: self._roam(connection, connection.write(write | {"final": True}, "committed")),
-            lambda op: op.reply.get("status") == "Committed" or op.reply.get("error") == "CONFLICT",
+            lambda op: op.reply.get("status") == "Committed" or op.reply.get("error") in CONCLUSIVE,
         )
 
     def _read_replica(self, node: str) -> str | None:
         connection, workload, version = Connection(self._context, node), self._workload, None
-        tables = [workload.whole(PLAIN), workload.whole(HOLDS, "index"), workload.whole(PAYMENTS)]
+        tables = [workload.whole(table) for table in (PLAIN, ACCOUNTS, AVAILABLE)]
+        for bank in workload.banks:
+            tables += [workload.holds_in_favour(bank), workload.whole(PAYMENTS, bank)]
         for ask in [*tables, workload.books()]:
             page = self._read(connection, ask | {"view": "linearizable", "final": True})
             while page and page.reply.get("next"):
@@ -99,6 +102,11 @@ class Settlement:
         for txid in _sample(self._knowledge.final):
             if now() < self._deadline:
                 connection.tx(txid, final=True)
+        for _ in range(OLD_READS_PER_NODE):
+            if now() < self._deadline:
+                at = str(self._knowledge.once_committed())
+                connection.read(workload.any_read() | {"view": "committed", "at": at})
+        self._until(connection.status, lambda op: op.ok)
         return version
 
     def _read(self, connection: Connection, ask: Json) -> Op | None:

@@ -1,11 +1,16 @@
 """A short, correct record of two nodes, in which `a` leads term 1 and is deposed by `b`."""
 
+from typing import Any
+
 from verify.record import (
+    ACCOUNTS,
     AVAILABLE,
     HELD,
     HOLDS,
+    JAVA,
     PAYMENTS,
     PLAIN,
+    POSITIONS,
     Json,
     Op,
     encode,
@@ -13,7 +18,7 @@ from verify.record import (
 )
 
 NODES = ["a", "b"]
-KEY, OTHER, X, Y = "m/k", "m/other", "m/x,VFY", "m/y,VFY"
+KEY, OTHER, X, Y = "m/k", "m/other", "m/x,VFY", "n/y,VFY"
 
 
 def put(request: str) -> Json:
@@ -21,8 +26,12 @@ def put(request: str) -> Json:
 
 
 def pay(request: str, amount: int, op: str = "ledger.transfer") -> Json:
-    arguments = {"from": "m/x", "to": "m/y", "amount": amount, "hold": "m/h"}
+    arguments = {"from": "m/x", "to": "n/y", "amount": amount, "hold": "m/h"}
     return {"id": request, "op": op, "args": arguments}
+
+
+def call(request: str, procedure: str, **arguments: Any) -> Json:
+    return {"id": request, "op": f"ledger.{procedure}", "args": arguments}
 
 
 def done(txid: str, status: str = "Committed", decline: str = "", duplicate: bool = False) -> Json:
@@ -55,6 +64,7 @@ class Story(dict[str, Op]):
         self._first_term()
         self._deposal()
         self._second_term()
+        self._races()
 
     def add(self, name: str, kind: str, node: str, ask: Json, reply: Json, http: int = 200) -> Op:
         self[name] = Op(kind, node, len(self), len(self) + 0.5, ask, http, reply, len(self))
@@ -63,10 +73,18 @@ class Story(dict[str, Op]):
     def poll(self, name: str, node: str, txid: str, status: str) -> None:
         self.add(name, "tx", node, {"txid": txid}, {"txid": txid, "status": status})
 
+    def race(self, name: str, asks: tuple[Json, Json], replies: tuple[Json, Json]) -> None:
+        """Two writes under way at once, named `NAME a` and `NAME b` after their nodes."""
+        start = len(self)
+        for node, ask, reply in zip(NODES, asks, replies, strict=True):
+            http = 422 if "error" in reply else 200
+            self.add(f"{name} {node}", "write", node, ask, reply, http).start = start
+
     def _first_term(self) -> None:
-        accounts = [{"account": "m/x", "balance": 100}, {"account": "m/y", "balance": 0}]
+        accounts = [{"account": "m/x", "balance": 100}, {"account": "n/y", "balance": 0}]
         opening = {"id": "open", "op": "ledger.open", "args": {"accounts": accounts}}
-        self.add("open", "write", "a", opening, done("1.1"))
+        opened = done("1.1") | {"result": {"opened": 2, "existing": 0}}
+        self.add("open", "write", "a", opening, opened)
         self.add("first put", "write", "a", put("first"), done("1.2"))
         self.add("payment", "write", "a", pay("pay", 30), done("1.3"))
         self.add("payment again", "write", "b", pay("pay", 30), done("1.3", duplicate=True))
@@ -126,7 +144,42 @@ class Story(dict[str, Op]):
     def _ledger_reads(self) -> None:
         keys = [[AVAILABLE, X], [AVAILABLE, Y], [HELD, X]]
         values = [{"found": True, "value": of_counter(n), "version": "1.5"} for n in (65, 30, 5)]
+        keys += [[POSITIONS, "m/VFY"], [POSITIONS, "n/VFY"]]
+        values += [{"found": True, "value": of_counter(n), "version": "1.3"} for n in (-30, 30)]
         books = {"values": values, "as_of": "2.9", "committed": True}
-        self.add("books", "read", "b", {"via": "get", "keys": keys, "view": "committed"}, books)
-        self.add("index", "read", "b", listing(HOLDS, "index"), rows("2.9", ("m/h", "1.5")))
-        self.add("payments", "read", "b", listing(PAYMENTS), rows("2.9", ("m/m/pay", "1.3")))
+        ask = {"via": "get", "keys": keys, "view": "committed", "books": True}
+        self.add("books", "read", "b", ask, books)
+        index = listing(HOLDS, "index") | {"payee": "n/"}
+        self.add("index", "read", "b", index, rows("2.9", ("m/h", "1.5")))
+        self.add("holds", "read", "a", listing(HOLDS), rows("2.9", ("m/h", "1.5")))
+
+    def _races(self) -> None:
+        again = done("2.10", duplicate=True)
+        self.race("twin", (pay("twin", 1), pay("twin", 1)), (done("2.10"), again))
+        parts = call("part", "capture", hold="m/h", amount=2), call("rest", "capture", hold="m/h")
+        self.race("capture", parts, (done("2.11"), done("2.12")))
+        one, other = (
+            call(text, "amend", changes=[{"account": "m/x", "details": text, "if_revision": 1}])
+            for text in ("one", "other")
+        )
+        self.race("amend", (one, other), (done("2.13"), done("2.14", decline="stale_revision")))
+        shown = {"available": 64, "held": 0, "balance": 64, "revision": 2, "details": "one"}
+        inquiry = call("inquiry", "account", account="m/x")
+        self.add("inquiry", "write", "b", inquiry, done("2.15") | {"result": shown})
+        position = done("2.16") | {"result": {"positions": {"VFY": 36}}}
+        self.add("position", "write", "b", call("position", "positions", bank="n"), position)
+        taken = {"error": "REQUEST_ID_REUSED", "outcome": "refused"}
+        impostor = put("impostor") | {"request_id": "owner"}
+        self.race("reuse", (put("owner"), impostor), (done("2.17"), taken))
+        self.add(
+            "java put", "write", "a", put("java") | {JAVA: True}, done("2.18")
+        ).connection = 300
+        for view in ("current", "committed"):
+            ask, own = get(view) | {JAVA: True}, value("java", "2.18", "2.18")
+            self.add(f"java {view}", "read", "a", ask, own).connection = 300
+        self.add("details", "read", "b", listing(ACCOUNTS), rows("2.18", ("m/x", "2.13")))
+        paid = [(f"m/n/{txid}", txid) for txid in ("1.3", "2.10", "2.11", "2.12")]
+        self.add("payments", "read", "b", listing(PAYMENTS), rows("2.18", *paid))
+        for name in ("status", "status again"):
+            status = {"committed": "2.18", "confirmed": True, "oldest_available": "1.1"}
+            self.add(name, "node", "a", {}, status)

@@ -35,8 +35,8 @@ class CheckerTest(unittest.TestCase):
                 writer.add(op)
             writer.close()
             self.assertEqual((NODES, list(self.story.values())), load(path))
-            path.write_bytes(gzip.compress(b'{"format": 2}\n'))
-            self.assertRaisesRegex(ValueError, "format 2", load, path)
+            path.write_bytes(gzip.compress(b'{"format": 1}\n'))
+            self.assertRaisesRegex(ValueError, "format 1", load, path)
 
     def test_committed_turns_invalid(self) -> None:
         self.story["old poll"].reply["status"] = "Invalid"
@@ -130,7 +130,7 @@ class CheckerTest(unittest.TestCase):
 
     def test_a_refused_write_has_a_duplicate(self) -> None:
         ask = self.story["refusal"].ask
-        self.story.add("resend", "write", "b", ask, done("2.10", duplicate=True))
+        self.story.add("resend", "write", "b", ask, done("2.20", duplicate=True))
         self.assert_breaks(Promise.REFUSED_NO_EFFECT)
 
     def test_a_transaction_commits_on_a_stale_read(self) -> None:
@@ -154,11 +154,11 @@ class CheckerTest(unittest.TestCase):
         self.assert_breaks(Promise.UNIQUE_IDS)
 
     def test_a_duplicate_pays_again(self) -> None:
-        self.answer("payment again", done("2.10"))
+        self.answer("payment again", done("2.20"))
         self.assert_breaks(Promise.ONCE)
 
     def test_a_payment_is_recorded_that_no_reply_named(self) -> None:
-        self.answer("payments", rows("2.9", ("m/m/pay", "1.3"), ("m/m/pay2", "2.7")))
+        self.story["payments"].reply["rows"] += rows("2.18", ("m/n/extra", "2.7"))["rows"]
         self.assert_breaks(Promise.ONCE)
 
     def test_a_duplicate_turns_a_decline_into_a_payment(self) -> None:
@@ -170,7 +170,7 @@ class CheckerTest(unittest.TestCase):
         self.assert_breaks(Promise.RETRY_AFTER_INVALID)
 
     def test_an_id_stays_pending(self) -> None:
-        self.answer("refusal", done("3.20", "Pending"))
+        self.answer("refusal", done("3.30", "Pending"))
         self.assert_breaks(Promise.FINALITY)
 
     def test_an_unknown_write_is_never_resolved(self) -> None:
@@ -204,3 +204,90 @@ class CheckerTest(unittest.TestCase):
     def test_a_good_request_gets_an_internal_error(self) -> None:
         self.answer("cut-off read", {"not_json": "Internal Server Error"}, 500)
         self.assert_breaks(Promise.CLEAR_ERRORS)
+
+    def test_twins_on_two_nodes_both_pay(self) -> None:
+        self.answer("twin b", done("2.20"))
+        self.assert_breaks(Promise.RACING_DUPLICATES)
+
+    def test_twins_are_both_called_the_first(self) -> None:
+        self.answer("twin b", done("2.10"))
+        self.assert_breaks(Promise.RACING_DUPLICATES)
+
+    def test_a_capture_is_ordered_after_the_one_that_closed_its_hold(self) -> None:
+        self.answer("capture a", done("2.12"))
+        self.answer("capture b", done("2.11"))
+        self.assert_breaks(Promise.SERIALIZABLE)
+
+    def test_a_capture_is_declined_for_a_hold_that_its_rival_left_open(self) -> None:
+        self.answer("capture b", done("2.12", decline="no_such_hold"))
+        self.assert_breaks(Promise.RACING_PROCEDURES)
+
+    def test_two_amendments_of_one_revision_both_succeed(self) -> None:
+        self.answer("amend b", done("2.14"))
+        self.assert_breaks(Promise.SERIALIZABLE)
+
+    def test_a_procedure_answers_from_a_stale_version(self) -> None:
+        self.story["inquiry"].reply["result"]["revision"] = 1
+        self.assert_breaks(Promise.SERIALIZABLE)
+
+    def test_a_position_misses_a_payment(self) -> None:
+        self.story["position"].reply["result"]["positions"]["VFY"] = 35
+        self.assert_breaks(Promise.SERIALIZABLE)
+
+    def test_positions_do_not_match_the_balances(self) -> None:
+        self.story["books"].reply["values"][-1]["value"] = of_counter(29)
+        self.assert_breaks(Promise.MONEY_CONSERVED)
+
+    def test_two_requests_take_effect_under_one_id(self) -> None:
+        self.answer("reuse b", done("2.20"))
+        self.assert_breaks(Promise.REUSED_ID)
+
+    def test_a_true_duplicate_is_called_a_reuse(self) -> None:
+        self.answer("twin b", self.story["reuse b"].reply, 422)
+        self.assert_breaks(Promise.REUSED_ID)
+
+    def test_the_java_client_misses_its_write_in_the_current_view(self) -> None:
+        self.answer("java current", value("owner", "2.17", "2.17"))
+        self.assert_breaks(Promise.JAVA_OWN_WRITES)
+
+    def test_the_java_client_misses_its_write_in_the_committed_view(self) -> None:
+        self.answer("java committed", value("owner", "2.17", "2.17"))
+        self.assert_breaks(Promise.JAVA_OWN_WRITES)
+
+    def test_a_read_may_miss_a_write_that_another_thread_has_under_way(self) -> None:
+        self.answer("java current", value("owner", "2.17", "2.17"))
+        self.story["java current"].start = self.story["java put"].start
+        self.assertEqual(set(), judge(NODES, list(self.story.values())).broken())
+
+    def test_a_node_steps_back(self) -> None:
+        self.answer("details", rows("2.8", ("m/x", "1.1")))
+        self.assert_breaks(Promise.NEVER_BACK)
+
+    def test_a_confirmed_watermark_falls(self) -> None:
+        self.story["status again"].reply["committed"] = "2.17"
+        self.assert_breaks(Promise.NEVER_BACK)
+
+    def test_an_old_version_shows_a_newer_value(self) -> None:
+        self.answer("past read", value("second", "1.6", "1.2"))
+        self.assert_breaks(Promise.OLD_VERSIONS)
+
+    def test_a_version_that_every_node_keeps_is_called_too_old(self) -> None:
+        self.answer("past read", {"error": "TOO_OLD"}, 410)
+        self.assert_breaks(Promise.OLD_VERSIONS)
+
+    def test_a_record_has_other_bytes_on_another_node(self) -> None:
+        self.story["holds"].reply["rows"][0]["value"] = encode("patched wrongly")
+        self.assert_breaks(Promise.SAME_BYTES)
+
+    def test_the_index_lists_a_hold_under_the_wrong_bank(self) -> None:
+        self.story["index"].ask["payee"] = "m/"
+        self.assert_breaks(Promise.INDEX)
+
+    def test_the_history_ends_early(self) -> None:
+        del self.story["history"].reply["changes"][2]
+        self.assert_breaks(Promise.HISTORY)
+
+    def test_the_next_page_of_a_history_would_skip_a_change(self) -> None:
+        del self.story["history"].reply["changes"][1:]
+        self.story["history"].reply["next"] = "1.5"
+        self.assert_breaks(Promise.HISTORY)
