@@ -213,7 +213,7 @@ class ClientIT {
     List<TxId> ids = new ArrayList<>();
     for (int i = 0; i < 5; i++) {
       ids.addFirst(
-          admin.write(Write.put("bulky", KEY, Bytes.wrap(new byte[Limits.VALUE_BYTES]))).id());
+          admin.write(Write.put("bulky", KEY, Bytes.wrap(new byte[Limits.VALUE_BYTES - 1]))).id());
     }
     assertThat(admin.history("bulky", KEY, 10).stream().map(change -> change.id())).isEqualTo(ids);
   }

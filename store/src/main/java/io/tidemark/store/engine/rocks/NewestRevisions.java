@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Keeps the newest revisions up to a version, within a count and a page of bytes. */
+/** Keeps the newest revisions up to a version, until they reach a count or fill a page. */
 final class NewestRevisions {
   private final NavigableMap<Long, Revision> kept = new TreeMap<>();
   private final long upToSeqno;
@@ -28,7 +28,8 @@ final class NewestRevisions {
       return;
     }
     bytes += sizeOf(revision);
-    while (kept.size() > limit || (bytes > Limits.PAGE_BYTES && kept.size() > 1)) {
+    while (kept.size() > limit
+        || bytes - sizeOf(kept.firstEntry().getValue()) >= Limits.PAGE_BYTES) {
       Revision dropped = kept.pollFirstEntry().getValue();
       bytes -= sizeOf(dropped);
       droppedSeqno = dropped.version().seqno();
