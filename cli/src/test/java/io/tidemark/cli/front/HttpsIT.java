@@ -239,7 +239,7 @@ class HttpsIT {
     assertRefused(https.put("/v1/kv/sys.revoked/k", "x"), 403, "server");
     assertRefused(https.post("/v1/call/nothing", "{}"), 404, "nothing");
     assertRefused(https.post("/v1/call/ledger.transfer", "{\"from\":"), 400, "JSON");
-    assertRefused(https.put("/v1/kv/bad/%00", "x"), 400, "base64");
+    assertRefused(https.put("/v1/kv/bad/%00", ""), 400, "base64");
     assertRefused(
         https.post("/v1/commit", "{\"mutations\": [{\"table\": \"bad\", \"put\": \"\"}]}"),
         400,
