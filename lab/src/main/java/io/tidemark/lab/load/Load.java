@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * try (Load load = Load.connect(cluster, new Traffic(), seed, 2000)) {
  *   load.openAccounts(System.err::println);
  *   load.markStart();
- *   Drive drive = load.start(Schedule.endless(40_000), settled -> {});
+ *   Drive drive = load.start(Schedule.warmUp(40_000, length), _ -> {});
  *   // Cause faults, and heal them.
  *   drive.stop();
  *   load.checkBooks(drive.await());

@@ -140,7 +140,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    open.traffic().received.add(frame.readableBytes());
+
     if (frame.skipBytes(LENGTH_BYTES).isReadable()) {
       open.handler().frame(this, frame);
     } else if (dialled) {

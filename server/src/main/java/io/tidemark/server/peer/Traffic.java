@@ -5,17 +5,13 @@ import java.util.concurrent.atomic.LongAdder;
 /** One lane's totals since the start, over all peers. Bytes are counted before TLS. */
 public final class Traffic {
   final LongAdder sent = new LongAdder();
-  final LongAdder received = new LongAdder();
+
   final LongAdder overflows = new LongAdder();
 
   Traffic() {}
 
   public long sentBytes() {
     return sent.sum();
-  }
-
-  public long receivedBytes() {
-    return received.sum();
   }
 
   /** Messages refused because a queue was full. */

@@ -20,8 +20,4 @@ public record WindowLimits(long versions, long bytes, int generationWrites) {
     long bytes = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3);
     return new WindowLimits(500_000, bytes, 1 << 17);
   }
-
-  public WindowLimits withBytes(long maxBytes) {
-    return new WindowLimits(versions, maxBytes, generationWrites);
-  }
 }

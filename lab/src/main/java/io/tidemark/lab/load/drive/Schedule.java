@@ -31,11 +31,6 @@ public record Schedule(List<Phase> phases) {
     }
   }
 
-  /** One rate until the load is stopped, for a week at most. */
-  public static Schedule endless(double rate) {
-    return EMPTY.then(rate, Duration.ofDays(7));
-  }
-
   /**
    * Two phases that climb to {@code rate} and hold it, so that compilers, connections and caches
    * are warm when the next one starts.

@@ -111,21 +111,9 @@ final class Desk {
     }
   }
 
-  private final class Remote implements Origin {
-    private final Caller caller;
-
+  private final class Remote extends Origin {
     Remote(Caller caller) {
-      this.caller = caller;
-    }
-
-    @Override
-    public Caller caller() {
-      return caller;
-    }
-
-    @Override
-    public Mailbox mailbox() {
-      return mailbox;
+      super(caller, Desk.this.mailbox);
     }
 
     @Override

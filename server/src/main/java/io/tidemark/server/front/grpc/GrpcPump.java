@@ -44,7 +44,7 @@ final class GrpcPump<T extends Message> {
     if (!fetching && stream.isReady()) {
       fetching = true;
       visit.handedOver(partBytes);
-      var _ = source.next().whenCompleteAsync(this::deliver, visit.mailbox()::post);
+      visit.fetch(source, this::deliver);
     }
   }
 

@@ -7,8 +7,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.operation.Operations;
-import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Mailbox;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.Wire;
@@ -22,7 +20,7 @@ import java.time.Duration;
  * One session stream. It has one message in flight each way: replies that arrive meanwhile share
  * the next, and it stops reading while its client does.
  */
-final class Session implements Origin, StreamObserver<ClientMessage> {
+final class Session extends Origin implements StreamObserver<ClientMessage> {
   /** With this much unsent, no more requests are read. */
   private static final long PAUSE_BYTES = 1 << 20;
 
@@ -64,6 +62,7 @@ final class Session implements Origin, StreamObserver<ClientMessage> {
       ServerCallStreamObserver<ServerMessage> stream,
       Operations operations,
       Sessions sessions) {
+    super(visit.caller(), visit.mailbox());
     this.visit = visit;
     this.stream = stream;
     this.operations = operations;
@@ -112,16 +111,6 @@ final class Session implements Origin, StreamObserver<ClientMessage> {
   @Override
   public void onError(Throwable cause) {
     close();
-  }
-
-  @Override
-  public Caller caller() {
-    return visit.caller();
-  }
-
-  @Override
-  public Mailbox mailbox() {
-    return visit.mailbox();
   }
 
   @Override

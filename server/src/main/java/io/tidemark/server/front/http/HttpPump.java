@@ -1,5 +1,6 @@
 package io.tidemark.server.front.http;
 
+import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpResponseWriter;
@@ -16,7 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Moves a source into a streamed response, one part at a time. */
-final class HttpPump<T> {
+final class HttpPump<T extends Message> {
   private final Visit visit;
   private final Source<T> source;
   private final MediaType type;
@@ -42,7 +43,7 @@ final class HttpPump<T> {
 
   private void fetch(int lastBytes) {
     visit.handedOver(lastBytes);
-    var _ = source.next().whenCompleteAsync(this::deliver, visit.mailbox()::post);
+    visit.fetch(source, this::deliver);
   }
 
   private void deliver(Optional<T> part, @Nullable Throwable thrown) {

@@ -14,7 +14,6 @@ import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.front.request.Source;
-import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.FeedPage;
@@ -133,28 +132,14 @@ public final class Operations implements ForwardLane.Handler {
             (reply, thrown) -> {
               budget.release(bytes);
               if (thrown == null) {
-                deliver(origin, reply.setTag(tag).build());
+                Reply built = reply.setTag(tag).build();
+                origin
+                    .mailbox()
+                    .postReply(
+                        origin.caller(), built.getSerializedSize(), () -> origin.reply(built));
               } else {
                 origin.mailbox().post(() -> tally.fail(origin, tag, Failures.explain(thrown)));
               }
-            });
-  }
-
-  /** Counts a large reply on its way to the loop too, or readers could run far ahead of it. */
-  private static void deliver(Origin origin, Reply reply) {
-    int bytes = reply.getSerializedSize();
-    if (bytes < Visit.UNIT_BYTES) {
-      origin.mailbox().post(() -> origin.reply(reply));
-      return;
-    }
-    FairBudget.Share buffers = origin.caller().account().bufferBytes();
-    buffers.take(bytes);
-    origin
-        .mailbox()
-        .post(
-            () -> {
-              origin.reply(reply);
-              buffers.release(bytes);
             });
   }
 

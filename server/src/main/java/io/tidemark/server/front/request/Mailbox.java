@@ -1,6 +1,7 @@
 package io.tidemark.server.front.request;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.server.front.admission.FairBudget;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -74,5 +75,23 @@ public final class Mailbox {
         schedule();
       }
     }
+  }
+
+  /** Posts a task that sends a reply, which counts meanwhile, or readers could run far ahead. */
+  public void postReply(Caller caller, int bytes, Runnable send) {
+    if (bytes < Visit.UNIT_BYTES) {
+      post(send);
+      return;
+    }
+    FairBudget.Share buffers = caller.account().bufferBytes();
+    buffers.take(bytes);
+    post(
+        () -> {
+          try {
+            send.run();
+          } finally {
+            buffers.release(bytes);
+          }
+        });
   }
 }

@@ -8,36 +8,48 @@ import io.tidemark.wire.v1.TxReply;
  * Where a request came from, and the way back. Unless a method says otherwise, only the event loop
  * behind {@link #mailbox} may call it. Once the client is gone, answers are dropped.
  */
-public interface Origin {
-  /** Any thread may call this. */
-  Caller caller();
+public abstract class Origin {
+  private final Caller caller;
+  private final Mailbox mailbox;
+
+  protected Origin(Caller caller, Mailbox mailbox) {
+    this.caller = caller;
+    this.mailbox = mailbox;
+  }
 
   /** Any thread may call this. */
-  Mailbox mailbox();
+  public final Caller caller() {
+    return caller;
+  }
 
-  void reply(Reply reply);
+  /** Any thread may call this. */
+  public final Mailbox mailbox() {
+    return mailbox;
+  }
+
+  public abstract void reply(Reply reply);
 
   /** Tells the final status of a write that was answered as Pending, where there is a way to. */
-  default void settled(TxReply status) {}
+  public void settled(TxReply status) {}
 
   /** Learns the ID of a write that is not answered yet. Any thread may call this. */
-  default void issued(TxId id) {}
+  public void issued(TxId id) {}
 
   /** Holds the client back, so that it cannot send its next request at once. */
-  default void slowDown(long nanos) {}
+  public void slowDown(long nanos) {}
 
   /** Whether the client has left too many replies untaken. Any thread may call this. */
-  default boolean isBackedUp() {
+  public boolean isBackedUp() {
     return false;
   }
 
   /** Whether the request has a whole call to itself. */
-  default boolean isSingle() {
+  public boolean isSingle() {
     return false;
   }
 
   /** Whether another node passed the request on, so that this one must not. */
-  default boolean isForwarded() {
+  public boolean isForwarded() {
     return false;
   }
 }

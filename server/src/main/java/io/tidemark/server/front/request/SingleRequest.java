@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The origin of a single request: a unary gRPC call or an HTTP request. */
-public final class SingleRequest implements Origin {
+public final class SingleRequest extends Origin {
   /** Without a majority a write stays Pending, and its caller is then told no more than that. */
   private static final Duration WRITE_DEADLINE = Duration.ofSeconds(10);
 
@@ -24,6 +24,7 @@ public final class SingleRequest implements Origin {
   private long delayNanos;
 
   private SingleRequest(Visit visit) {
+    super(visit.caller(), visit.mailbox());
     this.visit = visit;
   }
 
@@ -36,16 +37,6 @@ public final class SingleRequest implements Origin {
     }
     handler.accept(single, request);
     return single.answer;
-  }
-
-  @Override
-  public Caller caller() {
-    return visit.caller();
-  }
-
-  @Override
-  public Mailbox mailbox() {
-    return visit.mailbox();
   }
 
   @Override

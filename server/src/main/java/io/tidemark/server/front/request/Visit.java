@@ -1,7 +1,11 @@
 package io.tidemark.server.front.request;
 
+import com.google.protobuf.Message;
 import io.tidemark.api.TidemarkException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One open call of either interface, and the buffers that it holds against its caller's budget.
@@ -45,6 +49,20 @@ public final class Visit {
   public void handedOver(long bytes) {
     writingBytes = bytes;
     holdOutput(Math.max(0, outputBytes - bytes));
+  }
+
+  /** Fetches a stream's next part, and gives it or the failure to {@code send} on the loop. */
+  public <T extends Message> void fetch(
+      Source<T> source, BiConsumer<Optional<T>, @Nullable Throwable> send) {
+    var _ =
+        source
+            .next()
+            .whenComplete(
+                (part, thrown) -> {
+                  int bytes =
+                      thrown == null && part.isPresent() ? part.get().getSerializedSize() : 0;
+                  mailbox.postReply(caller, bytes, () -> send.accept(part, thrown));
+                });
   }
 
   /** Says that what was received so far has become requests, which admission counts. */
