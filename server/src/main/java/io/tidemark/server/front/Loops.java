@@ -10,6 +10,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.IntSupplier;
+import io.tidemark.store.os.Scheduler;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -37,8 +38,11 @@ final class Loops {
         Epoll.isAvailable()
             ? EpollIoHandler.newFactory(0, strategy)
             : NioIoHandler.newFactory(SelectorProvider.provider(), strategy);
-    return new MultiThreadIoEventLoopGroup(
-        THREADS, ThreadFactories.newEventLoopThreadFactory("front", true), io);
+    var loops =
+        new MultiThreadIoEventLoopGroup(
+            THREADS, ThreadFactories.newEventLoopThreadFactory("front", true), io);
+    loops.forEach(loop -> loop.execute(Scheduler::takeShortTurns));
+    return loops;
   }
 
   private static final class OnTheBeat implements SelectStrategy {

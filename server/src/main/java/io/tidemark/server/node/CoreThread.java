@@ -2,6 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.server.replica.Core;
 import io.tidemark.server.replica.Replica;
+import io.tidemark.store.os.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,6 +21,7 @@ final class CoreThread implements Core, AutoCloseable {
 
   void start(Replica owned) {
     replica.complete(owned);
+    loop.execute(Scheduler::takeShortTurns);
     loop.start();
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.log.Log;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.os.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -51,6 +52,7 @@ final class DiskThreads implements AutoCloseable {
 
   void start() {
     core.afterStep(this::wakeWriter);
+    logWriter.execute(Scheduler::takeShortTurns);
     logWriter.start();
     logTrimmer.start();
     drain.start();

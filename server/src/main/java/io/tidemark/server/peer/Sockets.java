@@ -22,6 +22,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.server.config.Address;
+import io.tidemark.store.os.Scheduler;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,7 @@ final class Sockets implements AutoCloseable {
             new DefaultThreadFactory("peer-" + name, true),
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     groups.add(group);
+    group.execute(Scheduler::takeShortTurns);
     return group.next();
   }
 

@@ -26,7 +26,7 @@ final class WritePath {
   /** Each entry costs every replica a message, a sync and a reply, so entries are spaced out. */
   private static final long ENTRY_SPACING_NANOS = 1_000_000;
 
-  /** Entries of this many transactions mean that cores are scarcer than milliseconds. */
+  /** This many transactions in one spacing mean that cores are scarcer than milliseconds. */
   private static final int BUSY_TRANSACTIONS = 64;
 
   private static final long TICK_NANOS = 5_000_000;
@@ -56,6 +56,7 @@ final class WritePath {
 
   private @Nullable Term term;
   private long nextEntryNanos = Long.MIN_VALUE;
+  private int spacings = 1;
   private long lastAbleNanos;
   private long proposedBytes;
   private boolean able;
@@ -181,8 +182,8 @@ final class WritePath {
       sequencer.submitAll(taken);
       sequencer.flush(nowNanos);
       if (!taken.isEmpty() && taken.size() < STEP_TRANSACTIONS && keys < STEP_KEYS) {
-        nextEntryNanos =
-            nowNanos + ENTRY_SPACING_NANOS * (taken.size() < BUSY_TRANSACTIONS ? 1 : 2);
+        spacings = taken.size() < BUSY_TRANSACTIONS * spacings ? 1 : 2;
+        nextEntryNanos = nowNanos + ENTRY_SPACING_NANOS * spacings;
       }
     }
 

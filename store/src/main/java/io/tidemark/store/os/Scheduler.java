@@ -1,0 +1,53 @@
+package io.tidemark.store.os;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/** Linux's scheduler, for the threads that every write passes through. */
+public final class Scheduler {
+  private static final MethodHandle SYSCALL =
+      Libc.function(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
+  private static final boolean ARM = "aarch64".equals(System.getProperty("os.arch"));
+  private static final long SCHED_SETATTR = ARM ? 274 : 314;
+  private static final long SCHED_GETATTR = SCHED_SETATTR + 1;
+  private static final long ATTRIBUTES_BYTES = 48;
+  private static final long POLICY_OFFSET = 4;
+  private static final long SLICE_OFFSET = 24;
+  private static final int SCHED_OTHER = 0;
+  private static final long SLICE_NANOS = 300_000;
+
+  private Scheduler() {}
+
+  /**
+   * Asks for short turns for the calling thread. It gets no more of the processor, but when it
+   * wakes it need not wait for a compaction's turn to end. Kernels before 6.12 ignore this.
+   */
+  public static void takeShortTurns() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      if (call(SCHED_GETATTR, attributes, ATTRIBUTES_BYTES) == 0
+          && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
+        attributes.set(JAVA_LONG, SLICE_OFFSET, SLICE_NANOS);
+        var _ = call(SCHED_SETATTR, attributes, 0);
+      }
+    }
+  }
+
+  private static long call(long number, MemorySegment attributes, long argument) {
+    try {
+      return (long) SYSCALL.invokeExact(number, 0L, attributes, argument, 0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call the scheduler", e);
+    }
+  }
+}
