@@ -137,8 +137,10 @@ class TransfersTest {
   @Test
   void aDamagedChunkIsNoticedAndOnlyItsFileIsFetchedAgain() throws IOException {
     Machine giver = machine("e1");
+    // An engine ends its first flush at a random point. After that, one flush makes one file.
+    giver.commit(1, 1).engine.flush();
     for (int term = 1; term <= 3; term++) {
-      giver.commit(term, 25).engine.flush();
+      giver.commit(term, term == 1 ? 24 : 25).engine.flush();
     }
     var source = sourceOn(giver);
     var fullChunks = new AtomicInteger();
@@ -157,6 +159,7 @@ class TransfersTest {
     catchUp(behind, 75, into(behind));
 
     assertThat(behind.machine.digest()).isEqualTo(giver.digest());
+    assertThat(fullChunks).hasValueGreaterThan(6);
     assertThat(peers.traffic(Lane.TRANSFER).sentBytes()).isBetween(8_500_000L, 11_000_000L);
   }
 
