@@ -22,7 +22,8 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
    */
   record Synced(long ticket, LogPosition end, Vote vote, long appendedBytes) {}
 
-  private static final int BUFFER_BYTES = 1 << 20;
+  /** A backlog is synced this much at a time, so that commits go on while it clears. */
+  private static final int BUFFER_BYTES = 4 << 20;
 
   private final Disk disk;
   private final LogOptions options;
@@ -107,7 +108,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     }
   }
 
-  /** Writes the appends at the head of the queue, as far as the segment has room. */
+  /** Writes the appends at the head of the queue, as far as segment and buffer have room. */
   private void appendRun(Synced before) {
     SegmentAppender target =
         appender == null || appender.size() >= options.segmentBytes() || appender.isDamaged()
@@ -115,10 +116,10 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
             : appender;
     List<Change.Append> run = new ArrayList<>();
     long size = target.size();
+    long limit = Math.min(options.segmentBytes(), size + BUFFER_BYTES * 3 / 4);
     long appendedBytes = before.appendedBytes();
     for (Change change : taken) {
-      if (!(change instanceof Change.Append append)
-          || (size >= options.segmentBytes() && !run.isEmpty())) {
+      if (!(change instanceof Change.Append append) || (size >= limit && !run.isEmpty())) {
         break;
       }
       run.add(append);

@@ -9,7 +9,13 @@ import java.nio.ByteBuffer;
 final class BlockFile implements Disk.File {
   static final int BLOCK_BYTES = 4096;
 
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int READ_BYTES = 256 << 10;
+
+  /**
+   * Each request waits its turn on a busy disk, so this over that wait is the most that a log can
+   * write in a second.
+   */
+  private static final int WRITE_BYTES = 4 << 20;
 
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
@@ -17,9 +23,9 @@ final class BlockFile implements Disk.File {
    * Given a heap buffer, Java 25 stages direct I/O in a temporary one, and leaks that whenever it
    * finds it in its cache unaligned.
    */
-  private static final ThreadLocal<ByteBuffer> CHUNK =
-      ThreadLocal.withInitial(
-          () -> ByteBuffer.allocateDirect(CHUNK_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+  private static final ThreadLocal<ByteBuffer> FOR_READS = alignedBuffer(READ_BYTES);
+
+  private static final ThreadLocal<ByteBuffer> FOR_WRITES = alignedBuffer(WRITE_BYTES);
 
   private final Disk.File file;
 
@@ -41,7 +47,7 @@ final class BlockFile implements Disk.File {
   public void read(long offset, ByteBuffer into) {
     while (into.hasRemaining()) {
       int skip = (int) (offset % BLOCK_BYTES);
-      ByteBuffer blocks = blocksFor(skip + (long) into.remaining());
+      ByteBuffer blocks = blocksFor(skip + (long) into.remaining(), FOR_READS.get());
       file.read(offset - skip, blocks);
       int length = Math.min(into.remaining(), blocks.position() - skip);
       if (length <= 0) {
@@ -60,7 +66,7 @@ final class BlockFile implements Disk.File {
       if (skip > 0 && start != tailOffset) {
         read(start, ByteBuffer.wrap(tail, 0, skip));
       }
-      ByteBuffer blocks = blocksFor(skip + (long) from.remaining());
+      ByteBuffer blocks = blocksFor(skip + (long) from.remaining(), FOR_WRITES.get());
       int size = blocks.remaining();
       int length = Math.min(from.remaining(), size - skip);
       blocks.put(0, tail, 0, skip);
@@ -85,8 +91,13 @@ final class BlockFile implements Disk.File {
     file.close();
   }
 
-  private static ByteBuffer blocksFor(long bytes) {
-    int size = (int) Math.min(CHUNK_BYTES, Math.ceilDiv(bytes, BLOCK_BYTES) * BLOCK_BYTES);
-    return CHUNK.get().clear().limit(size);
+  private static ThreadLocal<ByteBuffer> alignedBuffer(int bytes) {
+    return ThreadLocal.withInitial(
+        () -> ByteBuffer.allocateDirect(bytes + 2 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+  }
+
+  private static ByteBuffer blocksFor(long bytes, ByteBuffer buffer) {
+    long size = Math.min(buffer.capacity(), Math.ceilDiv(bytes, BLOCK_BYTES) * BLOCK_BYTES);
+    return buffer.clear().limit((int) size);
   }
 }

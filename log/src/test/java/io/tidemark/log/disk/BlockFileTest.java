@@ -17,7 +17,7 @@ class BlockFileTest {
   @Test
   void appendsOfAnySizeReadBackFromAnyOffset(@TempDir Path folder) {
     var random = new Random(1);
-    byte[] content = new byte[4 << 20];
+    byte[] content = new byte[32 << 20];
     random.nextBytes(content);
     var disk = new FileDisk(folder);
     int end = 77;
@@ -25,14 +25,14 @@ class BlockFileTest {
     try (Disk.File writer = disk.openUncached("file");
         Disk.File reader = disk.openUncached("file")) {
       while (end < content.length) {
-        int length = Math.min(content.length - end, random.nextInt(1 << random.nextInt(1, 21)));
+        int length = Math.min(content.length - end, random.nextInt(1 << random.nextInt(1, 24)));
         writer.write(end, ByteBuffer.wrap(content, end, length));
         if (random.nextInt(4) == 0) {
           // As after a full disk, when the same records are written again.
           writer.write(end, ByteBuffer.wrap(content, end, length));
         }
         end += length;
-        int from = random.nextInt(end);
+        int from = end - 1 - random.nextInt(Math.min(end, length + (1 << 20)));
         var read = ByteBuffer.allocate(end - from);
         reader.read(from, read);
         assertThat(Arrays.mismatch(read.array(), 0, end - from, content, from, end)).isEqualTo(-1);
@@ -45,17 +45,8 @@ class BlockFileTest {
 
   @Test
   void theFileIsGivenOnlyAlignedDirectBuffersBecauseJavaLeaksItsCopiesOfOthers() {
-    Disk.File simulated = new SimulatedDisk(new Random(1)).create("file");
     List<ByteBuffer> given = new ArrayList<>();
-    InvocationHandler noting =
-        (_, method, arguments) -> {
-          if (arguments != null && arguments[1] instanceof ByteBuffer buffer) {
-            given.add(buffer);
-          }
-          return method.invoke(simulated, arguments);
-        };
-    var type = new Class<?>[] {Disk.File.class};
-    var watched = (Disk.File) Proxy.newProxyInstance(getClass().getClassLoader(), type, noting);
+    Disk.File watched = noting(given);
 
     new BlockFile(watched).write(0, ByteBuffer.allocate(5_000));
     new BlockFile(watched).write(5_000, ByteBuffer.allocate(300_000));
@@ -65,5 +56,25 @@ class BlockFileTest {
         .isNotEmpty()
         .allMatch(ByteBuffer::isDirect)
         .allMatch(buffer -> buffer.alignmentOffset(0, BlockFile.BLOCK_BYTES) == 0);
+  }
+
+  @Test
+  void aBacklogOfMegabytesIsOneRequestToTheDisk() {
+    List<ByteBuffer> given = new ArrayList<>();
+    new BlockFile(noting(given)).write(0, ByteBuffer.allocate(4 << 20));
+    assertThat(given).hasSize(1);
+  }
+
+  private Disk.File noting(List<ByteBuffer> given) {
+    Disk.File simulated = new SimulatedDisk(new Random(1)).create("file");
+    InvocationHandler noting =
+        (_, method, arguments) -> {
+          if (arguments != null && arguments[1] instanceof ByteBuffer buffer) {
+            given.add(buffer);
+          }
+          return method.invoke(simulated, arguments);
+        };
+    var type = new Class<?>[] {Disk.File.class};
+    return (Disk.File) Proxy.newProxyInstance(getClass().getClassLoader(), type, noting);
   }
 }
