@@ -13,7 +13,11 @@ import java.time.Duration;
 public record LogOptions(
     int segmentBytes, long cacheBytes, Duration retention, long retentionBytes) {
   public static final LogOptions DEFAULT =
-      new LogOptions(64 << 20, 64 << 20, Duration.ofMinutes(10), 1L << 30);
+      new LogOptions(
+          64 << 20,
+          Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32),
+          Duration.ofMinutes(10),
+          1L << 30);
 
   private static final int MAX_SEGMENT_BYTES = 1 << 30;
 

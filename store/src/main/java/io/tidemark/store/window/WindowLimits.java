@@ -15,9 +15,12 @@ public record WindowLimits(long versions, long bytes, int generationWrites) {
     Check.that(generationWrites > 0, "a generation holds a write");
   }
 
-  /** Half a million versions, in a third of the heap and at most 1 GiB. */
+  /**
+   * Half a million versions, in a third of the heap and at most 1 GiB. A small heap gets smaller
+   * generations, as drained ones are kept on top.
+   */
   public static WindowLimits defaults() {
     long bytes = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3);
-    return new WindowLimits(500_000, bytes, 1 << 17);
+    return new WindowLimits(500_000, bytes, bytes < 512 << 20 ? 1 << 16 : 1 << 17);
   }
 }
