@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * watermark, and passes them to the drain thread as they commit. The window's limits bound it.
  */
 final class Backlog {
-  /** The engine overlaps its two stages only within a slice, so catching up needs long ones. */
+  /** The engine's upkeep runs between slices, so even catching up takes no longer ones. */
   private static final int SLICE_BYTES = 64 << 20;
 
   private static final int BATCH_OVERHEAD_BYTES = 100;

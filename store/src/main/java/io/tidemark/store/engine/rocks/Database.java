@@ -48,6 +48,7 @@ final class Database implements AutoCloseable {
   static {
     Platform.loadRocksDb();
     Platform.tuneAllocator();
+    Platform.startYieldingCompactions(Tuning.COMPACTION_THREADS);
   }
 
   private final Path folder;

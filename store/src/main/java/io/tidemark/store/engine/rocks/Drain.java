@@ -49,7 +49,7 @@ final class Drain implements AutoCloseable {
     // Early entries harm nobody: they are committed, and no view uses one newer than itself.
     hot.advance(piece.getLast().lastSeqno());
     changes.forEachGroup(piece, group -> gather(group, before, layer, undo));
-    return undo.finish(nowMillis, 0);
+    return undo.finish(nowMillis);
   }
 
   @Override

@@ -12,9 +12,12 @@ import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
@@ -27,6 +30,11 @@ final class Platform {
   private static final int M_TRIM_THRESHOLD = -1;
   private static final int M_TOP_PAD = -2;
   private static final int M_MMAP_THRESHOLD = -3;
+
+  /**
+   * Below the commit path, but no lower than executors, or a saturated node would never compact.
+   */
+  private static final int COMPACTION_NICENESS = 7;
 
   private static final long ROOMY_BYTES = 8L << 30;
 
@@ -59,6 +67,18 @@ final class Platform {
         call("mallopt", option, M_TRIM_THRESHOLD, 1 << 20);
         call("mallopt", option, M_MMAP_THRESHOLD, 256 << 10);
       }
+    }
+  }
+
+  /** Starts RocksDB's compaction threads, which inherit the priority of the thread that does so. */
+  static void startYieldingCompactions(int threads) {
+    try (ExecutorService starter = Workers.named("compaction-start-", 1)) {
+      Workers.await(
+          starter.submit(
+              () -> {
+                call("nice", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT), COMPACTION_NICENESS);
+                Env.getDefault().setBackgroundThreads(threads, Priority.LOW);
+              }));
     }
   }
 

@@ -24,6 +24,8 @@ import org.rocksdb.SstFileManager;
 
 /** RocksDB's settings, and how one memory budget is shared out. Owns the native option objects. */
 final class Tuning implements AutoCloseable {
+  static final int COMPACTION_THREADS = 3;
+
   private static final long MIB = 1 << 20;
 
   /**
@@ -79,7 +81,7 @@ final class Tuning implements AutoCloseable {
         // Without a write-ahead log, only this keeps the columns and the position in step.
         .setAtomicFlush(true)
         .setAllowConcurrentMemtableWrite(false)
-        .setMaxBackgroundJobs(4)
+        .setMaxBackgroundJobs(COMPACTION_THREADS + 1)
         .setUseDirectIoForFlushAndCompaction(directIo)
         .setAdviseRandomOnOpen(false)
         // Without direct I/O, files are written back as they grow rather than all at once.

@@ -70,8 +70,8 @@ final class UndoRunWriter {
   }
 
   /** Ends a young run, which has this one tier. */
-  UndoRun finish(long millis, long copiedDeletedSpaces) {
-    return finish(List.of(this), 0, millis, deletedSpaces | copiedDeletedSpaces);
+  UndoRun finish(long millis) {
+    return finish(List.of(this), 0, millis, deletedSpaces);
   }
 
   /** Ends the run that these writers hold the tiers of. */

@@ -1,7 +1,6 @@
 package io.tidemark.store.engine.rocks;
 
 import io.tidemark.store.data.Versioned;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One state of a key, linked to the next. Its value lies in an array that others share. */
@@ -26,13 +25,6 @@ final class Write {
 
   static Write of(Versioned value) {
     return new Write(value.term(), value.seqno(), value.value(), 0, value.value().length);
-  }
-
-  /** A copy of the value, or null for a delete. */
-  @Nullable Versioned asValue() {
-    return isDelete()
-        ? null
-        : new Versioned(term, seqno, Arrays.copyOfRange(array, offset, offset + length));
   }
 
   boolean isDelete() {
