@@ -2,6 +2,8 @@ package io.tidemark.store;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Index;
@@ -12,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * exists once it is written. Tables named {@code sys.*} belong to the server. Thread-safe.
  */
 public final class Catalog {
+  /** Each table's layout and index names, as it was first declared. */
+  public static final String DECLARATIONS = "sys.tables";
+
   private static final String SYSTEM_PREFIX = "sys.";
 
   private final Map<String, StoredTable> tables = new HashMap<>();
@@ -49,9 +56,27 @@ public final class Catalog {
     return catalog;
   }
 
-  /** From now on refuses all use of these tables, which other nodes declare otherwise. */
-  public void withhold(Set<String> names) {
-    withheld = Set.copyOf(names);
+  /**
+   * From now on refuses all use of the tables that the store records otherwise: one would look
+   * empty under another layout, and an index that came later would lack rows.
+   *
+   * @return the declarations that are not recorded yet, by table
+   */
+  public Map<String, String> checkDeclarations(Snapshot snapshot) {
+    Map<String, String> own = new TreeMap<>();
+    tables.forEach((name, stored) -> own.put(name, declaration(stored.table())));
+    Set<String> differing = new HashSet<>();
+    for (Row row : snapshot.scan(table(DECLARATIONS), KeyRange.ALL, Integer.MAX_VALUE)) {
+      if (!row.value().asUtf8().equals(own.remove(row.key().asUtf8()))) {
+        differing.add(row.key().asUtf8());
+      }
+    }
+    withheld = Set.copyOf(differing);
+    return own;
+  }
+
+  public Set<String> withheld() {
+    return withheld;
   }
 
   /** The table of this name, declared or plain. An invalid name is refused. */
@@ -62,7 +87,7 @@ public final class Catalog {
   public StoredTable stored(String name) {
     if (withheld.contains(name)) {
       throw TidemarkException.unavailable(
-          "this node's application jars lack table %s, or give it another layout or other indexes"
+          "the applications here lack table %s, or give it another layout or other indexes"
               .formatted(name));
     }
     StoredTable declared = tables.get(name);
@@ -108,6 +133,13 @@ public final class Catalog {
   /** The declared tables, by name. */
   public List<Table> tables() {
     return tables.keySet().stream().sorted().map(this::table).toList();
+  }
+
+  private static String declaration(Table table) {
+    return table.indexes().stream()
+        .map(index -> " " + index.name())
+        .sorted()
+        .collect(Collectors.joining("", table.layout().name(), ""));
   }
 
   private static boolean isSystem(String table) {

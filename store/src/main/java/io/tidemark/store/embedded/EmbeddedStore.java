@@ -30,6 +30,7 @@ import io.tidemark.store.window.WindowLimits;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -102,11 +103,22 @@ public final class EmbeddedStore implements AutoCloseable {
   private static EmbeddedStore start(Engine engine, Catalog catalog, TransactionOptions options) {
     try {
       EmbeddedStore store = new EmbeddedStore(engine, catalog, options);
+      store.recordDeclarations();
       store.commit(); // The new term is durable before it names anything, so no ID is ever reused.
       return store;
     } catch (RuntimeException e) {
       engine.close();
       throw e;
+    }
+  }
+
+  private void recordDeclarations() {
+    try (Snapshot head = snapshot()) {
+      Map<String, String> unrecorded = catalog.checkDeclarations(head);
+      var _ = catalog.tables(); // Throws for one that is withheld.
+      if (!unrecorded.isEmpty()) {
+        execute(Request.of(OWNER, Operation.ServerWrite.of(Catalog.DECLARATIONS, unrecorded)));
+      }
     }
   }
 

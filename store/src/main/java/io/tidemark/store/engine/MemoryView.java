@@ -117,7 +117,7 @@ final class MemoryView implements View {
 
   private final class Rows implements Cursor {
     private final Iterator<Map.Entry<byte[], Chain>> entries;
-    private byte @Nullable [] key;
+    private byte[] key = {};
     private @Nullable Versioned value;
 
     Rows(Iterator<Map.Entry<byte[], Chain>> entries) {
@@ -137,7 +137,7 @@ final class MemoryView implements View {
 
     @Override
     public byte[] key() {
-      return Objects.requireNonNull(key);
+      return key;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Transaction;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,17 @@ public sealed interface Operation {
    * Writes that the server itself asks for, which may touch any table. Never build one from a
    * client's own choice of table.
    */
-  record ServerWrite(List<Mutation> mutations) implements Operation {}
+  record ServerWrite(List<Mutation> mutations) implements Operation {
+    /** Puts rows of text. */
+    public static ServerWrite of(String table, Map<String, String> rows) {
+      return new ServerWrite(
+          rows.entrySet().stream()
+              .<Mutation>map(
+                  row ->
+                      new Mutation.Put(table, Bytes.utf8(row.getKey()), Bytes.utf8(row.getValue())))
+              .toList());
+    }
+  }
 
   /**
    * Code from the program that embeds the store. It runs as a procedure does, perhaps more than

@@ -12,6 +12,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Snapshot;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +39,21 @@ class EmbeddedStoreTest {
       assertThat(now.lookup(FRUIT, BY_COLOUR, RED, 10)).isEmpty();
       assertThat(now.lookup(FRUIT, BY_COLOUR, GREEN, 10)).hasSize(1);
       assertThat(then.lookup(FRUIT, BY_COLOUR, RED, 10)).containsExactly(new Row(APPLE, RED, red));
+    }
+  }
+
+  @Test
+  void aTableThatGainsAnIndexOrChangesItsLayoutIsRefused() {
+    Table bare = Table.of(FRUIT.name(), FRUIT.layout());
+    try (EmbeddedStore store = EmbeddedStore.open(folder, bare)) {
+      store.put(bare, APPLE, RED);
+    }
+    for (Table changed : List.of(FRUIT, Table.of(FRUIT.name(), Table.Layout.APPEND))) {
+      assertThatThrownBy(() -> EmbeddedStore.open(folder, changed))
+          .hasMessageContaining("another layout or other indexes");
+    }
+    try (EmbeddedStore store = EmbeddedStore.open(folder, bare)) {
+      assertThat(store.get(bare, APPLE)).isEqualTo(RED);
     }
   }
 
