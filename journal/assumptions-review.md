@@ -20,6 +20,12 @@ by reading. The tests were written with the fixes; sizes at 400 GB are arithmeti
 | Direct I/O was given heap buffers | Java 25 drops its cached staging buffer, unfreed, whenever that is unaligned | The log has aligned buffers of its own | `BlockFileTest` |
 | The client reported `TOO_LARGE` as a refusal even after an attempt of unknown outcome | A procedure's size can depend on state, so the first attempt may have paid | It is `UNKNOWN` | `WritesTest` |
 | A current read named only the client's newest write | After a change of leader it could lack an earlier write, before the client heard that this was Invalid | The read is retried until that status is known | `ReadsTest` |
+| A restarted follower served its own watermark | It could be below one that the node had shown before | It waits for the leader's | The simulator, in 9 of 3,000 seeds |
+| A key's history stopped at its first page, and a page cut by size had no `next` | Older changes were missing, with no sign | Pages are followed, and a cut one is full | `ClientIT` |
+| Replies inside a connection, and feeds, were not counted against their caller | 500 unread feeds held 650 MB of heap | Both count, and feeds wait | `SessionIT` |
+| Nothing checked that nodes had the same member list | Two lists can have two majorities | Data folders and peers refuse another list | `DataFolderTest`, `AdmissionTest` |
+| An index that was declared after its table held rows lacked those rows | Lookups missed them, with no sign | Index names are recorded, and the table is refused | `DifferentJarsIT`, `EmbeddedStoreTest` |
+| `bench --cluster` would open funded accounts in any ledger | Money from nothing, in a real one | It refuses a ledger with money of its own | `BenchIT` |
 
 Repairing at once on a bad read was the obvious fix, and a dangerous one: a client tries each node in
 turn, so one bad block that all of them share would have emptied them all. Hence the turns in `Repair`.
@@ -49,7 +55,7 @@ These were checked in our own code only:
 
 | What | Why |
 | --- | --- |
-| A node withholds a table up to 250 ms after it learns of it, and compares only layouts | Different procedures or read rules under the same layout are how an upgrade looks |
+| A node withholds a table up to 250 ms after it learns of it, and compares only layouts and index names | Different procedures or read rules are how an upgrade looks. A changed index extractor goes unnoticed |
 | A lagging node with no room beside its old state needs an operator | Deleting a healthy state unasked is worse |
 | Nothing reads cold data to look for damage | `tidemark compare` does, on request |
 | A payment is not indexed by request ID | One more key for every payment. A resend or `ledger.payments` finds it |
