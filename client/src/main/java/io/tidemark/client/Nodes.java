@@ -95,6 +95,7 @@ final class Nodes {
     electedNanos = term < 0 ? electedNanos : System.nanoTime();
     term = leadership.getTerm();
     leaderName = leadership.getLeader();
+    shunnedUntilNanos.clear(); // Without a leader, every node has been refusing.
     return true;
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.wire.v1.Request;
@@ -83,6 +84,18 @@ class ForwardersTest extends ClientFixture {
     spare.answer(again, "2.3", TxStatus.COMMITTED);
     assertThat(outcome.get().id()).isEqualTo(TxId.parse("2.3"));
     assertThat(usual.requests).isEmpty();
+  }
+
+  @Test
+  void refusalsDuringAnElectionAreNotHeldAgainstAFollowerAfterIt() throws Exception {
+    var outcome = client.writeAsync(put());
+    usual.refuse(usual.take(), TidemarkException.unavailable("no leader"));
+    spare.refuse(spare.take(), TidemarkException.unavailable("no leader"));
+    var _ = n1.take();
+    usual.announce(2, "n1");
+
+    usual.answer(usual.take(), "2.3", TxStatus.COMMITTED);
+    assertThat(outcome.get().id()).isEqualTo(TxId.parse("2.3"));
   }
 
   @Test
