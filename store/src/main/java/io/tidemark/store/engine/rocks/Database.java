@@ -78,7 +78,7 @@ final class Database implements AutoCloseable {
     for (Column column : Column.stored()) {
       ColumnFamilyOptions own = tuning.column(column);
       wanted.add(new ColumnFamilyDescriptor(column.storedName(), own));
-      fileOptions.put(column, tuning.file(options, own));
+      fileOptions.put(column, tuning.file(options, column));
     }
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {

@@ -51,6 +51,7 @@ final class Instance implements AutoCloseable {
     drain = new Drain(hot, frontiers);
     generations = new Generations(database, hot, frontiers, head.position());
     flusher = new Flusher(database, lastFlush, generations, this::head, clock, bufferBytes);
+    survey.start();
   }
 
   Database database() {
@@ -131,7 +132,6 @@ final class Instance implements AutoCloseable {
     reclaim();
     flusher.advance();
     blobGarbage.review();
-    survey.step();
   }
 
   EngineStats stats() {
@@ -147,6 +147,7 @@ final class Instance implements AutoCloseable {
     } catch (EngineException e) {
       // The next start is at the last flush, as after a crash.
     } finally {
+      survey.close();
       drain.close();
       flusher.close();
       database.close();

@@ -100,8 +100,16 @@ final class Tuning implements AutoCloseable {
         .setBytesPerSync(MIB);
   }
 
-  Options file(DBOptions database, ColumnFamilyOptions column) {
-    return own(new Options(database, column));
+  /**
+   * For the files that a flush writes. A read of a cold small key probes each of them in vain, and
+   * they are small enough for a filter in one piece, which is the cheaper to probe.
+   */
+  Options file(DBOptions database, Column column) {
+    ColumnFamilyOptions options = column(column);
+    if (column == Column.SMALL) {
+      options.setTableFormatConfig(filteredTable(4096).setPartitionFilters(false));
+    }
+    return own(new Options(database, options));
   }
 
   ColumnFamilyOptions column(Column column) {

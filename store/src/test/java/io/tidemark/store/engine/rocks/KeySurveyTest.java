@@ -2,8 +2,10 @@ package io.tidemark.store.engine.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.View;
 import java.nio.file.Path;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +34,27 @@ class KeySurveyTest {
           assertThat(after.get(key(deleted))).isNull();
         }
       }
+    }
+  }
+
+  @Test
+  void onlyTheLastSliceLetsTheCacheCallAKeyAbsentAndNeverAStoredOne(@TempDir Path folder) {
+    try (Rig rig = new Rig(folder, Rig.SMALLEST)) {
+      rig.commit(
+          writer -> IntStream.range(0, KEYS).forEach(i -> writer.insert(key(i), new byte[8])));
+    }
+    try (var database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
+        var hot = new HotCache(8 << 20, 1);
+        var survey = new KeySurvey(database.live(), hot)) {
+      IntPredicate absent = i -> hot.get(key(i), KeyHash.of(key(i)), 1) != null;
+      int slices = 1;
+      for (; survey.step(); slices++) {
+        assertThat(IntStream.range(0, 2 * KEYS).filter(absent).count()).isZero();
+      }
+
+      assertThat(slices).isGreaterThan(1);
+      assertThat(IntStream.range(0, KEYS).filter(absent).count()).isZero();
+      assertThat(IntStream.range(KEYS, 2 * KEYS).filter(absent).count()).isGreaterThan(KEYS / 2);
     }
   }
 
