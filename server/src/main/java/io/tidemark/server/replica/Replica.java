@@ -190,9 +190,9 @@ public final class Replica {
 
   private Standing currentStanding() {
     long leaseEndNanos = consensus.leaseUntilNanos();
-    // A restart forgets the watermark, and may lose an unsynced tail that was known to be
-    // committed.
+    // A restart forgets the watermark, and may lose an unsynced tail that it knew to be committed.
     // Serving waits until it is back at what a leader in office has announced, so it never falls.
+
     if (catchUpSeqno == Long.MAX_VALUE
         && !applier.suspended()
         && clock.getAsLong() < leaseEndNanos) {

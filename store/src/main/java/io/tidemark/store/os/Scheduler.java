@@ -17,8 +17,15 @@ public final class Scheduler {
           "syscall",
           FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
           Linker.Option.firstVariadicArg(1));
-  private static final boolean ARM = "aarch64".equals(System.getProperty("os.arch"));
-  private static final long SCHED_SETATTR = ARM ? 274 : 314;
+
+  /** Zero on a processor whose number for it is not known here. */
+  private static final long SCHED_SETATTR =
+      switch (System.getProperty("os.arch")) {
+        case "amd64" -> 314;
+        case "aarch64" -> 274;
+        default -> 0;
+      };
+
   private static final long SCHED_GETATTR = SCHED_SETATTR + 1;
   private static final long ATTRIBUTES_BYTES = 48;
   private static final long POLICY_OFFSET = 4;
@@ -35,7 +42,8 @@ public final class Scheduler {
   public static void takeShortTurns() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (call(SCHED_GETATTR, attributes, ATTRIBUTES_BYTES) == 0
+      if (SCHED_SETATTR != 0
+          && call(SCHED_GETATTR, attributes, ATTRIBUTES_BYTES) == 0
           && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
         attributes.set(JAVA_LONG, SLICE_OFFSET, SLICE_NANOS);
         var _ = call(SCHED_SETATTR, attributes, 0);
