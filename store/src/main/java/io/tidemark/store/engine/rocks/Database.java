@@ -203,7 +203,11 @@ final class Database implements AutoCloseable {
 
   /** Makes all writes durable. */
   void flush() {
-    try (FlushOptions options = new FlushOptions().setAllowWriteStall(true)) {
+    try (FlushOptions options = new FlushOptions().setAllowWriteStall(true);
+        WriteBatch nothing = new WriteBatch()) {
+      // After a full disk this fails until RocksDB has resumed. It resumes only when its threads
+      // are idle, and each flush asked of it meanwhile would keep one busy for a second.
+      run(db -> db.write(unlogged, nothing));
       run(db -> db.flush(options, List.copyOf(columns.values())));
     }
   }
