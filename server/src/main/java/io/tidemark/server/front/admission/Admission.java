@@ -22,7 +22,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private static final long BUSY_BYTES = MIB / 4;
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int NICENESS = 7;
+  private static final int READ_NICENESS = 7;
   private static final int AUDIT_NICENESS = 14;
 
   private final FairPool<Job> executors;
@@ -54,7 +54,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
             "executor",
             Math.clamp(4L * CORES, 8, 32),
             Math.clamp(CORES / 2, 1, 6),
-            NICENESS,
+            0,
             Duration.ofSeconds(1),
             jobs -> {
               long nowNanos = System.nanoTime();
@@ -66,7 +66,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
             "reader",
             Math.clamp(2L * CORES, 4, 16),
             Math.clamp(CORES / 4, 1, 4),
-            NICENESS,
+            READ_NICENESS,
             Duration.ofMillis(500),
             Admission::runAll);
     // Audits yield to settlement by having few threads, of low priority.

@@ -80,8 +80,7 @@ public final class FairPool<T> implements AutoCloseable {
    * Starts the threads.
    *
    * @param cores how many cores they may keep busy
-   * @param niceness how far the threads yield to the core thread, the links and the drain. Taking
-   *     in work at the cost of finishing it would only deepen a backlog
+   * @param niceness how far the threads yield to those that a write passes through
    * @param maxWait a lane whose oldest item has waited this long takes no more
    * @param work runs a batch
    */

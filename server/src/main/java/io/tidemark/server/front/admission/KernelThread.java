@@ -3,6 +3,7 @@ package io.tidemark.server.front.admission;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.tidemark.store.os.Libc;
+import io.tidemark.store.os.Scheduler;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
@@ -26,6 +27,9 @@ final class KernelThread {
   static KernelThread lowerCurrent(int niceness) {
     try {
       NICE.invokeExact(niceness);
+      if (niceness == 0) {
+        Scheduler.takeShortTurns();
+      }
       return new KernelThread((int) GETTID.invokeExact());
     } catch (Throwable e) {
       throw new IllegalStateException("cannot lower a thread's priority", e);
