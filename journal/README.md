@@ -26,6 +26,7 @@ has the present ones.
 | [Client failover](client-failover.md) | A session with every node, and a resend as soon as any names a new leader |
 | [Getting to 90,000 a second](market-close.md) | A backlog must not feed itself, and a busy cluster takes writes through its followers |
 | [Shipped runs](shipped-runs.md) | A procedure runs on the follower that forwards it, and the leader only validates |
+| [The slowest 1%](slowest-percent.md) | Each hop timed; what a lost packet, a slow relay and a stalled follower cost |
 | [What the simulator found](simulator-findings.md) | The bugs that seeded runs exposed, and their fixes |
 | [Planted bugs](planted-bugs.md) | Each rule is broken on purpose, to show that the simulator notices |
 | [The link emulator](link-emulator.md) | Regions on one machine are TCP proxies, and a cut is silence |

@@ -33,7 +33,8 @@ loss, and 14 ms more at 1%. Sending each entry twice to each central node was no
 is already 22 ms above the floor at 1% loss, against a goal of 40.
 
 A relay needs no health protocol. The consensus core already repeats what a follower lacks, and the
-transport takes a repeat as the sign to serve that follower directly for ten seconds.
+transport takes a repeat as the sign to serve that follower directly for a while. That proved too
+slow for the relay in the leader's own region; see [the slowest 1%](slowest-percent.md).
 
 **The number of streams is not settled by this table.** The emulator has no congestion window, so
 one stream does as well as four. Four rests on the earlier figure of 40 MB/s for one stream at 64 ms,
