@@ -106,6 +106,10 @@ class OperateIT {
     assertThat(shell.run("tidemark demo --dir c").output()).contains("a cluster that init made");
     assertThat(shell.run("tidemark cert issue --dir c ca").output()).contains("exists");
     Path config = folder.resolve("c/a-1/node.toml");
+    Files.writeString(folder.resolve("findmnt"), "#!/bin/sh\necho rw,noexec\n");
+    shell.ok("chmod +x findmnt");
+    assertThat(shell.run("env PATH=\"$PWD:$PATH\" tidemark start " + config).output())
+        .contains("Set TMPDIR");
     try (var other = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String taken = "127.0.0.1:" + other.getLocalPort();
       Files.writeString(config, Files.readString(config).replace("127.0.0.1:7400", taken));
