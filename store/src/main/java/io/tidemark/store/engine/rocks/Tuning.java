@@ -41,6 +41,7 @@ final class Tuning implements AutoCloseable {
   private final long largeValueCacheBytes;
   private final Cache blockCache;
   private final SstFileManager deletes = own(pacedDeletes());
+  private final Preloader preloader = own(new Preloader());
 
   Tuning(long memoryBytes) {
     writeBufferBytes = writeBufferBytes(memoryBytes);
@@ -75,6 +76,7 @@ final class Tuning implements AutoCloseable {
     settings.put("use_direct_io_for_compaction_reads", Boolean.toString(directIo));
     return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(settings)))
         .setSstFileManager(deletes)
+        .setListeners(List.of(preloader))
         .setAllowFAllocate(false)
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
