@@ -22,6 +22,7 @@ has the present ones.
 | [Fan-out](fan-out.md) | Two packed copies to the region that completes the majority, which relays to those beyond |
 | [Checkpoint transfer](checkpoint-transfer.md) | A lagging replica pulls the engine's files, while every member keeps the log after them |
 | [The client transport](front-transport.md) | gRPC and HTTPS on one port, with many requests to a message |
+| [Going wide](going-wide.md) | Less work on the paths of HTTPS, single gets and the feed, and no new paths |
 | [Admission](admission.md) | A lane for each identity, and a flooder is held back before it is refused |
 | [Client failover](client-failover.md) | A session with every node, and a resend as soon as any names a new leader |
 | [Getting to 90,000 a second](market-close.md) | A backlog must not feed itself, and a busy cluster takes writes through its followers |
