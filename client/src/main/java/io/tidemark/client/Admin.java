@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Status, which anyone may ask for, and the calls that need an admin's certificate. */
@@ -94,7 +95,8 @@ public final class Admin {
   }
 
   /**
-   * Streams a backup from a nearby node, and returns its version.
+   * Streams a backup from a nearby follower, or the leader if there is none, and returns its
+   * version.
    *
    * @param at null for the newest committed version
    */
@@ -105,7 +107,8 @@ public final class Admin {
     }
     var stream =
         ClientCalls.blockingV2ServerStreamingCall(
-            healthyChannel(dispatcher),
+            nearbyChannel(
+                dispatcher, node -> node.getHasLease() && !node.getRole().equals("leader")),
             TidemarkGrpc.getBackupMethod(),
             CallOptions.DEFAULT,
             request.build());
@@ -128,6 +131,10 @@ public final class Admin {
 
   /** The channel of a nearby node that has just answered. One that is cut off is tried last. */
   static Channel healthyChannel(Dispatcher dispatcher) {
+    return nearbyChannel(dispatcher, NodeStatus::getHasLease);
+  }
+
+  private static Channel nearbyChannel(Dispatcher dispatcher, Predicate<NodeStatus> preferred) {
     return dispatcher.call(
         new Query<>(
             Route.NEARBY,
@@ -137,8 +144,9 @@ public final class Admin {
 
               @Override
               public Channel apply(io.tidemark.wire.v1.Reply reply, Link from) {
-                if (!reply.getStatus().getHasLease() && passedOver.add(from)) {
-                  throw TidemarkException.unavailable(from.name() + " has lost the leader");
+                if (!preferred.test(reply.getStatus()) && passedOver.add(from)) {
+                  throw TidemarkException.unavailable(
+                      from.name() + " is passed over for another node");
                 }
                 return from.channel();
               }

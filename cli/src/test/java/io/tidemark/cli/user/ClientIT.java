@@ -35,6 +35,7 @@ import io.tidemark.ledger.Payment;
 import io.tidemark.ledger.Tables;
 import io.tidemark.ledger.Transfer;
 import io.tidemark.wire.v1.NodeStatus;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -78,6 +80,33 @@ class ClientIT {
     cluster.network().heal();
     cluster.start(cluster.file().names());
     cluster.nodes().awaitHealthy(cluster.file().names());
+  }
+
+  @Test
+  void aBackupSparesTheLeaderAlthoughThatIsNearest() throws Exception {
+    String leader = cluster.nodes().awaitLeader();
+    TidemarkClient admin = connect(ADMIN, cluster.file().node(leader).region());
+    // More than the connection buffers, so that the node still holds its pin at the first byte.
+    byte[] noise = new byte[256 << 10];
+    for (int i = 0; i < 128; i++) {
+      new Random(i).nextBytes(noise);
+      admin.write(Write.put("bulk", Bytes.utf8("k" + i), Bytes.copyOf(noise)));
+    }
+    List<String> pinned = new ArrayList<>();
+    var sink =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            if (size() == 0) {
+              cluster.nodes().statuses(cluster.file().names()).values().stream()
+                  .filter(status -> status.getPins() > 0)
+                  .forEach(status -> pinned.add(status.getRole()));
+              write(0);
+            }
+          }
+        };
+    admin.admin().backup(null, sink);
+    assertThat(pinned).containsExactly("follower");
   }
 
   @Test
