@@ -13,6 +13,8 @@ has the present ones.
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
 | [History](history.md) | Undo records in runs, rather than versioned keys or snapshots with replay |
 | [Engine layout](engine-layout.md) | Each kind of table gets its own layout in RocksDB |
+| [Sorted layers](sorted-layers.md) | Drained rows stay sorted in memory, and a flush merges them straight into table files |
+| [Stalls on one disk](disk-stalls.md) | The log writes its backlog in one request, and the engine paces its writes and deletes |
 | [Bytes shipped](bytes-shipped.md) | Absolute values under small keys, rather than whole records or patches |
 | [Lost races](lost-races.md) | The losers on one key run again together, with their keys reserved |
 | [The request floor](request-floor.md) | A resend is refused by what has been swept, not by the setting |

@@ -28,7 +28,9 @@ The leader uses 43% less CPU and sends a quarter of the bytes. The median excess
 because writes now go through followers under load. The median p99 lies inside the baseline's range, so
 no gain is shown there. Each commit missed the target of 50 ms in one run of three.
 
-## Stalls on one disk: not yet explained
+## Stalls on one disk
+
+This is what was known then; [their cause](disk-stalls.md) was found later.
 
 In the worst run nothing committed for 736 ms, and the backlog took 5.5 s to clear. Reads and the driver
 were on time. The baseline's three runs had nothing like it. The other runs of seven nodes at 40,000/s:

@@ -2,7 +2,8 @@
 
 Every replica stores about five distinct keys for each transaction of the reference mix, so the
 engine's CPU is paid seven times. All figures are single runs on a shared 32-core virtual machine with
-other load on it; differences under a fifth are noise.
+other load on it; differences under a fifth are noise. [Sorted layers](sorted-layers.md) later replaced
+the memtables and the drain's second thread.
 
 ## Levelled or separated values
 
