@@ -31,9 +31,7 @@ final class Platform {
   private static final int M_TOP_PAD = -2;
   private static final int M_MMAP_THRESHOLD = -3;
 
-  /**
-   * Below the commit path, but no lower than executors, or a saturated node would never compact.
-   */
+  /** Below the write path, but not so low that a saturated node would never compact. */
   private static final int COMPACTION_NICENESS = 7;
 
   private static final long ROOMY_BYTES = 8L << 30;
