@@ -4,7 +4,7 @@
 
 The simulator and the drills' checker were written beside the server, so they could share its wrong
 ideas. `verify/` was written from the requirements and the user documentation only, in another
-language, against HTTPS. No source of the server, the store or the other checker was read, and the
+language, against HTTPS and the Java client's public methods. No source of the server, the store or the other checker was read, and the
 page on testing was first opened after the checker had run.
 
 ## The promises
@@ -23,13 +23,19 @@ page on testing was first opened after the checker had run.
 | Requirements | A rollback leaves indexes right | `index` |
 | API | `at`, `after`, and paging on another node | `at-and-after`, `one-version` |
 | API | The feed and the history have no gap or repeat; errors are the listed ones | `feed`, `history`, `clear-errors` |
-| Ledger | Money is conserved, and nothing is overdrawn | `money-conserved` |
-| Not checked | Speed, gRPC, the Java client, backups, pins, retention, clock drift, payments between banks | |
+| Requirements | An audit's old version is neither wrong nor taken from under it | `old-versions`, `pins` |
+| Guarantees | One node never steps back, even across a restart | `never-back` |
+| Transactions | The caller cannot tell on which node a procedure ran | `racing-procedures`, `racing-duplicates` |
+| Transactions | Of two requests under one ID, the first stands | `reused-id` |
+| Client | It reads its own writes in both views, though a follower may answer ahead of its reads | `java-own-writes` |
+| Storage | A row has the same bytes on every node, in reads of any age, the history and the feed | `same-bytes` |
+| Ledger | Money is conserved, nothing is overdrawn, and positions match | `money-conserved` |
+| Not checked | Speed, unary gRPC, `transact`, backups, the expiry of request IDs and holds, clock drift, secrecy between members | |
 
 ## Method
 
-Sixteen clients on each node, each with its own connection, work on 24 keys, a bounded counter, four
-accounts and three holds. Four of them stay idle until a term ends or an ID turns Invalid, and then
+On each node, 21 HTTPS clients and five Java ones work on 24 keys, a bounded counter, five accounts of
+two banks and three holds. Four of them stay idle until a term ends or an ID turns Invalid, and then
 ask at once. On a frozen leader that question waits in the socket, which is the only way to have a
 request that *began* after the Invalid be the first thing that it sees.
 
@@ -44,7 +50,7 @@ and conserve money.
 
 ## Can it fail?
 
-- The self-tests plant at least one violation of each of the 27 promises in a correct record.
+- The self-tests plant at least one violation of each of the 35 promises in a correct record.
 - On a real cluster of three, all three data folders were put back to a copy made about five seconds
   of traffic earlier, which breaks the minority assumption. It reported 5,548 violations of 15 promises.
 
@@ -64,6 +70,35 @@ disks. From the second run on there were also damaged disks, rapid partitions an
 The thinnest evidence is for `told-of-rollback` (102 observations in all) and `speculative-reads`
 (862): a cut-off leader accepts writes for only 400 ms. Beside `bench steady` on one cluster, neither
 disturbed the other's books.
+
+## After procedures moved to followers
+
+Then followers began to run procedures and to answer ahead of their own reads, and the engine began to
+write its own files. The check as it stood would have missed most faults in those.
+
+| Gap | Added |
+| --- | --- |
+| Requests met on different nodes only by chance | One request, or three rivals for a hold, a revision, a new account or a request ID, sent to three nodes at once |
+| Few procedures read what they wrote | Amendments, partial captures, openings, and payments between banks, all in the replay |
+| Only the Java client asks to be answered ahead of reads | That client, knowing one node, two, or all, and shared between threads |
+| Every key was hot, so few reads reached a file | 2,500 quiet keys and accounts, values of up to 8 KB, and scans of them all at versions of any age |
+| A history could end early, and the feed was read only at its head | Histories must reach the oldest version kept, page by page, and feeds start anywhere |
+| No fault stopped a follower alone | `kill-followers`, `pause-followers` |
+
+The Java client is driven through a pipe by the same recorder, so there is one clock and one workload.
+The pipe delays each read, which could hide a follower's lag. To test that, the bridge was changed to
+pass an old `after`, which takes the place of the client's own. That broke `java-own-writes` in 3 of 810
+reads on a quiet cluster, and in 298 of 3,381 while followers were paused and cut off. Of those, 27 came
+from clients that knew one node, and so were answered ahead of its reads.
+
+| Commit | Seed | Faults | Load | Seconds | Requests | Of them Java | Terms | Invalid | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `87cec33` | 8101 | 11, with wiped, restored and damaged disks | 500/s | 300 | 138,227 | 32,147 | 23 | 118 | 0 |
+| `e9493c8` | 8102 | 14, with wipes and restarts of all; 20 s of history | 2,000/s | 240 | 134,703 | 33,539 | 19 | 64 | 0 |
+| `e9493c8` | 8103 | 8 kills, pauses and cuts | 30,000/s, ending early | 90 | 76,014 | 19,203 | 5 | 81 | 0 |
+| `e554f9a` | 8104 | 21 kills, pauses, cuts and hand-overs; 20 s of history | 2,000/s | 240 | 211,318 | 52,147 | 23 | 196 | 0 |
+
+`pins` was added before the fourth of these runs.
 
 ## Findings
 

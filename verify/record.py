@@ -65,6 +65,7 @@ class Op:
     - history: table, key, at?
     - tx: txid, wait?
     - feed: after; the reply is consecutive pages, joined
+    - pin: at, and pin_id to renew it
     - digest: at
     - node: nothing
     - fault: name, and `no_majority` or `lost_disk`: the nodes so afflicted from start to end

@@ -22,6 +22,7 @@ def check(facts: Facts, verdict: Verdict) -> None:
         [s for s in facts.of_kind["node"] if s.reply.get("confirmed")], "committed", verdict
     )
     _same_bytes(facts, verdict)
+    _pins(facts, verdict)
     for op in facts.of_kind["read"] + facts.of_kind["history"]:
         if "at" in op.ask and op.reply.get("error") == "TOO_OLD":
             holds = TxId.parse(op.ask["at"]).seqno < facts.horizon
@@ -39,6 +40,19 @@ def _never_back(ops: list[Op], field: str, verdict: Verdict) -> None:
                 verdict.expect(Promise.NEVER_BACK, peak <= version, f"it had {peak}", earlier, op)
             if not mine or version > mine[-1][0]:
                 mine.append((version, op))
+
+
+def _pins(facts: Facts, verdict: Verdict) -> None:
+    lives: dict[tuple[str, str], dict[object, list[Op]]] = defaultdict(lambda: defaultdict(list))
+    for op in facts.of_kind["pin"]:
+        if op.ok:
+            verdict.require(Promise.PINS, op.reply["at"] == op.ask["at"], "another version", op)
+            lives[op.node, op.ask["at"]][op.reply["pin_id"]].append(op)
+    for op in facts.of_kind["read"]:
+        for life in lives.get((op.node, op.ask.get("at", "")), {}).values():
+            if life[0].end < op.start and op.end < life[-1].start:
+                holds = op.reply.get("error") != "TOO_OLD"
+                verdict.expect(Promise.PINS, holds, "it was let go", life[0], op, life[-1])
 
 
 def _same_bytes(facts: Facts, verdict: Verdict) -> None:

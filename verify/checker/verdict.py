@@ -23,6 +23,7 @@ class Promise(Enum):
     LINEARIZABLE = "a linearizable read"
     ONE_VERSION = "a read compared with the replay"
     OLD_VERSIONS = "such a read at a version 10 s old or more, or of an earlier term"
+    PINS = "a read at a version that its node had pinned before and still had after"
     SAME_BYTES = "a row seen again, in a read, the history or the feed"
     SPECULATIVE_READS = "a read of a version that was later undone"
     AT_AND_AFTER = "a read at or after a named version"

@@ -13,6 +13,7 @@ from verify.recorder.workload import Workload
 
 FEED_JOIN_SECONDS = 0.2
 KEEP_WARM_SECONDS = 60
+PIN_SECONDS = 90
 RACERS = 3
 
 
@@ -24,6 +25,7 @@ class Client:
         self._here = Connection(context, node)
         self._other = Connection(context, random.choice(list(context.cluster.nodes)))
         self._racers = [Connection(context, n) for n in context.cluster.some_nodes(node, RACERS)]
+        self._pin: Op | None = None
         self._heard = 0
         self._warm_until = 0.0
         self._feed_position: str | None = None
@@ -97,6 +99,15 @@ class Client:
         page = self._here.read(ask | {"view": "committed", "at": at})
         while page.ok and page.reply.get("next"):
             page = random.choice([self._here, self._other]).read(next_page(page))
+
+    def audit(self) -> None:
+        """Holds a pin and reads at it. The renewal after each read shows that the pin lived."""
+        if not self._pin or not self._pin.ok or now() > self._pin.start + PIN_SECONDS:
+            self._pin = self._here.pin(str(self._knowledge.just_committed()))
+            return
+        self._here.read(self._workload.any_read() | {"view": "committed"} | self._pin.ask)
+        if not self._here.renew(self._pin).ok:
+            self._pin = None
 
     def poll(self) -> None:
         self._here.tx(self._knowledge.some_id(), wait=random.random() < 0.05)
@@ -188,6 +199,7 @@ KINDS: list[tuple[Callable[[Client], None], int]] = [
     (Client.read_committed, 2),
     (Client.read_version, 2),
     (Client.look_back, 3),
+    (Client.audit, 15),
     (Client.poll, 1),
     (Client.poll, 1),
     (Client.ambush_read, 1),

@@ -92,6 +92,13 @@ class Connection:
         ask = {"table": table, "key": key} | start
         return self._exchange("history", ask, "GET", f"history/{table}/{key}", start | {"limit": 5})
 
+    def pin(self, at: str) -> Op:
+        return self._exchange("pin", {"at": at}, "POST", "pins", {"at": at})
+
+    def renew(self, pin: Op) -> Op:
+        ask = pin.ask | {"pin_id": pin.reply["pin_id"]}
+        return self._exchange("pin", ask, "PUT", f"pins/{ask['pin_id']}", {})
+
     def tx(self, txid: TxId, wait: bool = False, final: bool = False) -> Op:
         ask = {"txid": str(txid), "wait": wait, "final": final}
         return self._exchange("tx", ask, "GET", f"tx/{txid}", {"wait": "final"} if wait else {})

@@ -54,7 +54,7 @@ class JavaUser:
         client.read(self._workload.any_read() | {"view": random.choice(["current", "committed"])})
 
     def look_back(self) -> None:
-        """Long scans come in several pages, of which the later ones are packed."""
+        """Long scans come in several pages, which the client joins."""
         ask = self._workload.long_scan() if random.random() < 0.1 else self._workload.any_read()
         self._anywhere.read(ask | {"view": "current", "at": str(self._knowledge.some_id())})
         self._anywhere.tx(self._knowledge.some_id())

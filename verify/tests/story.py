@@ -122,7 +122,10 @@ class Story(dict[str, Op]):
         commit = {"id": "copy", "op": "commit", "args": transaction}
         self.add("transaction", "write", "b", commit, done("2.9"))
         self.add("lagging read", "read", "a", get("committed"), value("first", "1.2", "1.5"))
+        pin = {"pin_id": 1, "at": "1.2"}
+        self.add("pin", "pin", "a", {"at": "1.2"}, pin)
         self.add("past read", "read", "a", get("current", at="1.2"), value("first", "1.2", "1.2"))
+        self.add("renewal", "pin", "a", pin, pin)
         latest = value("doomed", "2.8", "2.9")
         self.add("read after", "read", "a", get("current", after="2.8"), dict(latest))
         self.add("fresh read", "read", "a", get("linearizable"), dict(latest))

@@ -275,6 +275,11 @@ class CheckerTest(unittest.TestCase):
         self.answer("past read", {"error": "TOO_OLD"}, 410)
         self.assert_breaks(Promise.OLD_VERSIONS)
 
+    def test_a_pinned_version_is_reclaimed(self) -> None:
+        self.story["status"].reply["oldest_available"] = "2.9"
+        self.answer("past read", {"error": "TOO_OLD"}, 410)
+        self.assert_breaks(Promise.PINS)
+
     def test_a_record_has_other_bytes_on_another_node(self) -> None:
         self.story["holds"].reply["rows"][0]["value"] = encode("patched wrongly")
         self.assert_breaks(Promise.SAME_BYTES)
