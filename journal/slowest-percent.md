@@ -82,3 +82,59 @@ Since `428be9b` nodes choose for themselves. They take Reno, because an unprivil
 choose CUBIC on these kernels. Forcing it everywhere would have fitted these machines only: at an MTU of
 1,500 and 0.01% loss, four Reno streams carry about 15 MB/s over 48 ms, and 26 are needed. So a link
 whose packets are too small for its length keeps BBR. That case is reckoned, not measured.
+
+## A lost packet
+
+A loss holds up its TCP stream for a round trip. At a message each millisecond and 1% loss, the one
+stream from the west to the leader was held up about half of the time, and so was the one back.
+
+Since `917643e` forwarded messages take eight streams in turn, and acknowledgements four. While the
+receiver sees frequent hold-ups, each message goes on two streams; not always, because packets are
+what the leader is short of. Entries gain little from this, as they are used in order, which is why
+the reply had to stop waiting for them. UDP would avoid hold-ups altogether, but would need its own
+encryption and congestion control, and was not built.
+
+| `bench lossy`, one run each | Commit | Seed | Excess p50 / p99, ms | West's p99 |
+| --- | --- | --- | --- | --- |
+| Emulated, before | `915c92e` | | p99 117 | |
+| Emulated, several streams; load average 30 | `f65fd7f` | 501 | 25 / 75 | 99 |
+| Emulated, also the leader's word; load average 34, driver 7 ms late | `c69ca88` | 502 | 34 / 136 | 132 |
+| **Separate machines, real loss** | `7ee9548` | 515 | **11 / 34** | 44 |
+
+The third row shows only that the west is no longer worse than the rest. The emulator loses 1% of
+1,460-byte segments, and the machines 1% of packets that hold a whole message, so nearly every commit
+in the emulator waits for a resend. **An ordinary MTU will be nearer to the emulator's figure.**
+
+## A follower that stalls
+
+A client noticed only silence, after 250 ms or more. Resending each late write elsewhere would double
+the load whenever the *leader* is slow. So since `f65fd7f` a late follower only stops getting new
+writes. What it holds is sent again on evidence that the fault is its own: it misses a ping, or the
+other follower answers in the usual time.
+
+Catch-up ran as fast as the leader could read its log, and a repair brought ten seconds of direct
+copies. Both flooded the leader's links. `3725965` rations the first and shortens the second.
+
+One run at `7ee9548`, seed 514, 200,000 accounts, with processes frozen in turn. The mean wait is
+ordinarily 55 ms and the longest in a second 110 to 200.
+
+| Frozen | Mean wait in the worst second, ms | Longest wait, ms |
+| --- | --- | --- |
+| An eastern follower, 3 s | 64 | 304 |
+| A western one, 3 s | 66 | 344 |
+| A central one, 3 s | 67 | 454 |
+| The leader, 25 s | 1,101; the gap was 635 ms and the backlog gone after 6.8 s | 5,049 |
+| Its return and catch-up | 62 | 208; it had been 8,000 |
+
+The longest waits are more than the design should allow, and were not traced.
+
+Resends do not explain the 6.8 s: the new leader admitted 6.77 million writes for 6.70 million
+commits, and half of the difference is the workload's own duplicates. It committed about 5,000 a
+second for half a second and 80,000 for the next two, which looks like code that is not compiled yet.
+Reading the client had shown three faults that were mended before this run: writes stayed with a new
+leader that had forwarded them to the old one, went to followers that knew no leader, and avoided
+every follower for a second after an election, because all had refused during it.
+
+For 5 s after the backlog, waits were 45 ms longer, as they are when commits go by the west. The guess
+is that a follower which the majority needed was on its ration. Such a follower is now exempt; only
+the simulator has run that.

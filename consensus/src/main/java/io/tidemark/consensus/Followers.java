@@ -4,6 +4,7 @@ import static io.tidemark.consensus.Consensus.NEVER;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** A leader's view of the other members, and the one place where a majority is counted. */
@@ -29,6 +30,11 @@ final class Followers {
       }
     }
     throw new IllegalArgumentException(name + " is not a follower");
+  }
+
+  /** The round trip to the nearest majority that can be made of these followers. */
+  long majorityTrip(Predicate<Progress> among, long now) {
+    return -majority(0, f -> among.test(f) ? -f.contact().roundTrip(now) : NEVER);
   }
 
   /**

@@ -59,7 +59,22 @@ final class Replicator {
   private boolean isDue(Progress follower, long now) {
     return follower.pipeline().sent() >= committed
         || now - committedAt > member.timing().heartbeat()
-        || follower.ration().allows(writtenBytes, now);
+        || follower.ration().allows(writtenBytes, now)
+        || isMissed(follower, now);
+  }
+
+  /**
+   * Whether commits go the long way round for want of a follower that has only just fallen behind.
+   * One that was away for long has too much to catch up on to be given it all at once.
+   */
+  private boolean isMissed(Progress follower, long now) {
+    Timing timing = member.timing();
+    if (!follower.keepsUp(timing.commitStall(), now)) {
+      return false;
+    }
+    long near = followers.majorityTrip(_ -> true, now) + timing.ackSlack();
+    return follower.contact().roundTrip(now) < near
+        && followers.majorityTrip(other -> other.pipeline().sent() >= committed, now) > near;
   }
 
   private void noteSent(Progress follower, List<Entry> entries, long now) {

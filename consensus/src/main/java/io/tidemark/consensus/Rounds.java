@@ -84,7 +84,7 @@ final class Rounds {
     onAnnounced(now);
     member.standing().promise(now); // The leader is one of its own majority.
     count();
-    long commitTrip = -followers.majority(0, follower -> -follower.contact().roundTrip(now));
+    long commitTrip = followers.majorityTrip(_ -> true, now);
     for (Progress follower : followers.all()) {
       var heartbeat =
           new Heartbeat(

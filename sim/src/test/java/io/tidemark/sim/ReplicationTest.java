@@ -243,13 +243,23 @@ class ReplicationTest {
 
   @Test
   void aFollowerThatCommitsDoNotNeedCatchesUpAtABoundedRate() {
+    assertThat(catchUp("west-1")).isGreaterThan(ofSeconds(2));
+  }
+
+  @Test
+  void aFollowerThatCommitsMissCatchesUpAtOnce() {
+    assertThat(catchUp("central-1")).isLessThan(ofSeconds(1));
+  }
+
+  /** How long a follower takes over three seconds' ration of entries, while commits go on. */
+  private static Duration catchUp(String name) {
     var s = new Scenario(3);
-    Machine west = s.machine("west-1");
+    Machine behind = s.machine(name);
     Node leader = s.leader().running();
     long perSecond = s.cluster.profile().inFlightBytes();
-    s.cluster.setTap((_, to, message) -> !(to.equals(west) && message instanceof Message.Bulk));
+    s.cluster.setTap((_, to, message) -> !(to.equals(behind) && message instanceof Message.Bulk));
     while (leader.replica().report().counters().logBytes() < 3 * perSecond) {
-      s.clients.write(leader, Stream.generate(s.clients::newMove).limit(100).toList());
+      s.clients.write(leader, Stream.generate(s.clients::newMove).limit(500).toList());
       s.run(ofMillis(20));
     }
     s.cluster.setTap((_, _, _) -> true);
@@ -259,17 +269,17 @@ class ReplicationTest {
           s.write(s.leader());
           s.run(ofMillis(20));
         };
-    long held = west.running().standing().applied().seqno();
-    while (west.running().standing().applied().seqno() < held + backlog / 10) {
+    long held = behind.running().standing().applied().seqno();
+    while (behind.running().standing().applied().seqno() < held + backlog / 10) {
       trickle.run();
     }
 
     int steps = 0;
-    for (; west.running().standing().applied().seqno() < backlog; steps++) {
+    for (; behind.running().standing().applied().seqno() < backlog; steps++) {
       trickle.run();
       assertThat(steps).isLessThan(1000);
     }
-    assertThat(ofMillis(20L * steps)).isGreaterThan(ofSeconds(2));
+    return ofMillis(20L * steps);
   }
 
   @Test
