@@ -36,6 +36,7 @@ has the present ones.
 | [The history checker](history-checker.md) | Replay the Committed IDs in order, rather than search for an order |
 | [An independent check](independent-check.md) | A second checker, written from the promises alone and in another language |
 | [What the drills found](drill-findings.md) | Faults between the components, and their fixes |
+| [The first hour](first-hour.md) | The manual was followed on separate machines; commands that could quietly do harm now refuse |
 | [The benchmark's method](benchmark-method.md) | Every run checks each balance against what its replies imply |
 | [The baseline](baseline.md) | Later commits are measured in turn with one tagged commit, and every run is kept |
 | [Assumptions, reread](assumptions-review.md) | What the libraries really promise, and the defaults and caveats that hid faults |
