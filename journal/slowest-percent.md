@@ -126,7 +126,9 @@ ordinarily 55 ms and the longest in a second 110 to 200.
 | The leader, 25 s | 1,101; the gap was 635 ms and the backlog gone after 6.8 s | 5,049 |
 | Its return and catch-up | 62 | 208; it had been 8,000 |
 
-The longest waits are more than the design should allow, and were not traced.
+The longest waits are more than the design should allow, and were not traced. They match the old
+250 ms detection, which a client fell back on if it had already moved writes in the last second. It
+may now do so twice in a row, which has not been measured.
 
 Resends do not explain the 6.8 s: the new leader admitted 6.77 million writes for 6.70 million
 commits, and half of the difference is the workload's own duplicates. It committed about 5,000 a

@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher implements Link.Listener {
   private static final long TICK_MILLIS = 50;
 
-  /** Writes are taken from a stalled follower at most this often, so resends cannot snowball. */
+  /**
+   * Writes are taken from a stalled follower this often in the long run, so resends cannot
+   * snowball. Two rescues may come together, since the first may have been needless.
+   */
   private static final long RESCUE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** With this many writes unanswered on a link, the client's own backlog explains any wait. */
@@ -220,7 +223,8 @@ final class Dispatcher implements Link.Listener {
   private boolean beginRescue(Link link) {
     boolean may = mayRescueFrom(link);
     if (may) {
-      rescueAtNanos = System.nanoTime() + RESCUE_GAP_NANOS;
+      long nowNanos = System.nanoTime();
+      rescueAtNanos = nowNanos + Math.max(0, rescueAtNanos - nowNanos + RESCUE_GAP_NANOS);
     }
     return may;
   }
