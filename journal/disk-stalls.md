@@ -56,3 +56,7 @@ To show it, a preloaded library added 25 ms to every direct write, after the war
 | **Up to 4 MiB, and a sync after each** (7b23659) | 936950217 | 40,100 | 35 | 71 |
 
 A slow disk now costs its own latency and no more.
+
+One later run of the seven nodes, at a239c15 on a machine with other work (seed 886392115), had a commit
+gap of 11 ms and an excess p99 of 21 ms. As only a third of runs stalled, one run proves little; the
+trial with added delay is the evidence.
