@@ -54,6 +54,10 @@ record Profile(
     return new Profile(voters, distance, tickNanos, inFlightBytes, options, window);
   }
 
+  Profile withWindow(WindowLimits limits) {
+    return new Profile(voters, distance, tickNanos, inFlightBytes, log, limits);
+  }
+
   List<String> names() {
     return NAMES.subList(0, voters).stream().sorted().toList();
   }

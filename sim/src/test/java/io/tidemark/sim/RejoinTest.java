@@ -12,6 +12,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogOptions;
 import io.tidemark.server.replica.View;
+import io.tidemark.store.window.WindowLimits;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -213,6 +214,26 @@ class RejoinTest {
     s.healAndSettle();
 
     assertThat(attempt.status()).isEqualTo(TxStatus.COMMITTED);
+  }
+
+  @Test
+  void aFollowerThatCannotApplySaysThatItIsNotWritable() {
+    var s = new Scenario(Profile.reference(3).withWindow(new WindowLimits(20, 1 << 30, 4)), 1);
+    Machine stuck = s.machine("west-1");
+    assertThat(stuck.running().replica().report().writable()).isTrue();
+
+    stuck.stallDisk(true);
+    for (int i = 0; i < 30; i++) {
+      s.commit(s.leader());
+      s.run(ofMillis(100));
+    }
+    var report = stuck.running().replica().report();
+    assertThat(report.hasLease()).isTrue();
+    assertThat(report.writable()).isFalse();
+    assertThat(report.limitedBy()).contains("the window is full");
+
+    stuck.stallDisk(false);
+    s.await("room in its window", () -> stuck.running().replica().report().writable());
   }
 
   @Test
