@@ -114,6 +114,8 @@ other follower answers in the usual time.
 
 Catch-up ran as fast as the leader could read its log, and a repair brought ten seconds of direct
 copies. Both flooded the leader's links. `3725965` rations the first and shortens the second.
+The ration was the rate of writes plus 32 MiB/s in the run below. That made catch-up needlessly slow
+at lower rates, so it is now at least 96 MiB/s, which at 90,000/s is a seventh more.
 
 One run at `7ee9548`, seed 514, 200,000 accounts, with processes frozen in turn. The mean wait is
 ordinarily 55 ms and the longest in a second 110 to 200.

@@ -1,32 +1,39 @@
 package io.tidemark.consensus;
 
 /**
- * How much of the committed log one follower may be sent. It earns every byte that is newly
- * written, and a fixed rate on top, so it always gains on the leader and never floods its links.
+ * How much of the committed log one follower may be sent. It earns every byte that is newly written
+ * and a margin on top, so it always gains on the leader and never floods its links. A leader that
+ * writes little has more to spare, so there is also a least rate.
  */
 final class Ration {
-  private final double bytesPerNano;
+  private static final int LEAST_RATE_IN_MARGINS = 3;
+
+  private final double marginPerNano;
   private final double maxBytes;
-  private double bytes;
+  private double bytesAtMargin;
+  private double bytesAtLeastRate;
   private long writtenBytes;
   private long earnedAt;
 
   Ration(Settings settings, Timing timing, long now) {
-    bytesPerNano = (double) settings.inFlightBytes() / timing.patience();
+    marginPerNano = (double) settings.inFlightBytes() / timing.patience();
     maxBytes = settings.messageBytes();
     earnedAt = now;
   }
 
   /** Whether a message may go now, given the bytes written in this term so far. */
   boolean allows(long written, long now) {
-    bytes = Math.min(maxBytes, bytes + (written - writtenBytes) + (now - earnedAt) * bytesPerNano);
+    double margin = (now - earnedAt) * marginPerNano;
+    bytesAtMargin = Math.min(maxBytes, bytesAtMargin + (written - writtenBytes) + margin);
+    bytesAtLeastRate = Math.min(maxBytes, bytesAtLeastRate + LEAST_RATE_IN_MARGINS * margin);
     writtenBytes = written;
     earnedAt = now;
-    return bytes > 0;
+    return bytesAtMargin > 0 || bytesAtLeastRate > 0;
   }
 
   /** Debts are capped, since messages also go unrationed. */
   void spend(long weight) {
-    bytes = Math.max(bytes, 0) - weight;
+    bytesAtMargin = Math.max(bytesAtMargin, 0) - weight;
+    bytesAtLeastRate = Math.max(bytesAtLeastRate, 0) - weight;
   }
 }

@@ -256,7 +256,7 @@ class ReplicationTest {
     var s = new Scenario(3);
     Machine behind = s.machine(name);
     Node leader = s.leader().running();
-    long perSecond = s.cluster.profile().inFlightBytes();
+    long perSecond = 3L * s.cluster.profile().inFlightBytes();
     s.cluster.setTap((_, to, message) -> !(to.equals(behind) && message instanceof Message.Bulk));
     while (leader.replica().report().counters().logBytes() < 3 * perSecond) {
       s.clients.write(leader, Stream.generate(s.clients::newMove).limit(500).toList());
