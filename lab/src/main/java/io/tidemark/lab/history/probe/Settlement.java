@@ -21,7 +21,8 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -38,7 +39,11 @@ final class Settlement {
   private final History history;
   private final List<Line> lines;
   private final Nodes admin;
-  private final AtomicBoolean hopeless = new AtomicBoolean();
+
+  /**
+   * The nodes that have been waited for in vain. That is a violation, and they are asked no more.
+   */
+  private final Set<Line> silent = ConcurrentHashMap.newKeySet();
 
   Settlement(History history, List<Line> lines, Nodes admin) {
     this.history = history;
@@ -54,8 +59,10 @@ final class Settlement {
     inParallel(inDoubt(events), this::finish);
     inParallel(
         lines, line -> List.of(Event.Scope.values()).forEach(scope -> readLast(line, scope)));
-    readLast(lines.getFirst(), Event.Scope.REGISTERS)
-        .ifPresent(read -> inParallel(lines, line -> digest(line.node(), read.asOf())));
+    answering().stream()
+        .findFirst()
+        .flatMap(line -> readLast(line, Event.Scope.REGISTERS))
+        .ifPresent(read -> inParallel(answering(), line -> digest(line.node(), read.asOf())));
   }
 
   /** A term's IDs are Committed up to a point and Invalid beyond, so a binary search covers all. */
@@ -90,12 +97,20 @@ final class Settlement {
     return requests;
   }
 
+  /** Any node will do, and the model needs every outcome, or all later reads would look wrong. */
   private void finish(Request request) {
-    Line line = lines.get(Math.floorMod(request.name().hashCode(), lines.size()));
-    insist(
-        line,
-        "request " + request.name(),
-        () -> Optional.of(line.write(request, true)).filter(Settlement::isLastWord));
+    for (List<Line> left = answering(); !left.isEmpty(); left = answering()) {
+      Line line = left.get(Math.floorMod(request.name().hashCode(), left.size()));
+      Supplier<Optional<Event.Attempt>> attempt =
+          () -> Optional.of(line.write(request, true)).filter(Settlement::isLastWord);
+      if (insist(line, "request " + request.name(), attempt).isPresent()) {
+        return;
+      }
+    }
+  }
+
+  private List<Line> answering() {
+    return lines.stream().filter(line -> !silent.contains(line)).toList();
   }
 
   private static boolean isLastWord(Event.Attempt attempt) {
@@ -124,13 +139,15 @@ final class Settlement {
     }
   }
 
-  /** Asks until there is an answer. After one wait in vain the verdict is in, so no more follow. */
+  /** Asks until there is an answer, or the node counts as silent. */
   private <T> Optional<T> insist(Line line, String what, Supplier<Optional<T>> question) {
     long start = history.now();
     try {
-      return hopeless.get() ? Optional.empty() : Optional.of(Await.value(what, PATIENCE, question));
+      return silent.contains(line)
+          ? Optional.empty()
+          : Optional.of(Await.value(what, PATIENCE, question));
     } catch (Await.Timeout e) {
-      hopeless.set(true);
+      silent.add(line);
       history.add(new Event.Unanswered(history.since(line.node(), start), what));
       return Optional.empty();
     }
