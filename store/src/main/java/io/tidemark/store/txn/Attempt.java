@@ -1,6 +1,8 @@
 package io.tidemark.store.txn;
 
 import io.tidemark.store.window.Span;
+import io.tidemark.store.window.StoredKey;
+import java.util.List;
 import java.util.Set;
 
 /** One attempt at a request, through however many runs it takes. */
@@ -20,6 +22,9 @@ final class Attempt<T> {
 
   /** Whole tables that it reserves, because reserving the keys that it read was not enough. */
   Set<Span> tables = Set.of();
+
+  /** What it asked to have reserved when it last lost. */
+  List<StoredKey> keysRead = List.of();
 
   Attempt(Preparer preparer, Request request, T token, long arrivalMillis) {
     this.preparer = preparer;

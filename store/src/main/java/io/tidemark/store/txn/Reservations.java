@@ -74,13 +74,13 @@ final class Reservations<T> {
   void lost(Prepared<T> prepared, @Nullable StoredKey contested) {
     Reservation<T> holder = contested == null ? null : holderOf(contested);
     if (holder != null && admits(holder, prepared)) {
-      enrol(holder, prepared);
+      enrol(holder, prepared, contested);
     } else if (holder != null && holder.ticket < prepared.attempt.ticket) {
       park(holder, prepared);
     } else {
       Reservation<T> own = new Reservation<>();
       forming.add(own);
-      enrol(own, prepared);
+      enrol(own, prepared, contested);
     }
   }
 
@@ -153,20 +153,25 @@ final class Reservations<T> {
     }
   }
 
-  private void enrol(Reservation<T> reservation, Prepared<T> prepared) {
+  private void enrol(
+      Reservation<T> reservation, Prepared<T> prepared, @Nullable StoredKey contested) {
     Attempt<T> attempt = prepared.attempt;
     drawTicket(attempt);
     reservation.members.add(attempt);
     reservation.ticket = Math.min(reservation.ticket, attempt.ticket);
     reservation.runNanos += prepared.runNanos;
-    for (Access access : prepared.accesses) {
-      Reservation<T> holder = byKey.get(access.key);
-      if (access.isRead() && (holder == null || holder.ticket > reservation.ticket)) {
-        byKey.put(access.key, reservation);
-        reservation.keys.add(access.key);
+    // A key that it had read before was lost to an older ticket or a lapse: tables would not help.
+    boolean surprised = contested != null && !attempt.keysRead.contains(contested);
+    attempt.keysRead =
+        prepared.accesses.stream().filter(Access::isRead).map(read -> read.key).toList();
+    for (StoredKey key : attempt.keysRead) {
+      Reservation<T> holder = byKey.get(key);
+      if (holder == null || holder.ticket > reservation.ticket) {
+        byKey.put(key, reservation);
+        reservation.keys.add(key);
       }
     }
-    if (attempt.defeats >= DEFEATS_BEFORE_TABLES) {
+    if (surprised && attempt.defeats >= DEFEATS_BEFORE_TABLES) {
       attempt.tables = tablesRead(prepared);
     }
     if (!prepared.ranges.isEmpty() || !attempt.tables.isEmpty()) {

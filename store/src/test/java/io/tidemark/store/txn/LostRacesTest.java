@@ -123,6 +123,24 @@ class LostRacesTest {
   }
 
   @Test
+  void losingOneKeyAgainAndAgainReservesNoOthers() {
+    Reply loser = loseARace(LostRacesTest::increment);
+    for (int defeat = 0; defeat < 5; defeat++) {
+      Rerun<Reply> rerun = leader.reruns.removeFirst();
+      rerun.run();
+      add(HOT);
+      leader.nanos += Reservations.LAPSE_NANOS + 1;
+      leader.sequencer.flush(leader.nanos);
+      leader.sequencer.resume(rerun);
+      leader.sequencer.flush(leader.nanos);
+      assertThat(loser.outcome).isNull();
+      assertThat(add(COLD).outcome).isInstanceOf(Outcome.Applied.class);
+    }
+    leader.finishReruns();
+    assertThat(leader.get(TABLE, HOT).asLong()).isEqualTo(7);
+  }
+
+  @Test
   void aWriteThatHasLeftTheWindowIsStillSeen() {
     Prepared<Reply> slow = prepare(LostRacesTest::increment);
     add(HOT);
