@@ -64,6 +64,8 @@ final class Overload extends Scenario {
         .summary()
         .put("rate", rate)
         .put("rss_before_mb", round.figures(flood - 1).path("rss_mb").asLong())
+        .put("others_wait_p99_before_ms", othersWaitP99(round, flood - 1))
+        .put("others_wait_p99_ms", othersWaitP99(round, flood))
         .put("others_excess_p99_before_ms", othersP99(round, flood - 1))
         .put("others_excess_p99_ms", othersP99(round, flood))
         .put("others_excess_p99_2s_after_ms", othersP99(round, flood + 2))
@@ -79,6 +81,10 @@ final class Overload extends Scenario {
         .then(during, measured())
         .then(around, GRACE)
         .then(around, calm);
+  }
+
+  private static double othersWaitP99(Round round, int phase) {
+    return round.tally().phases().get(phase).waitsOf(bank -> bank != FLOODER).millisAt(99);
   }
 
   private static double othersP99(Round round, int phase) {

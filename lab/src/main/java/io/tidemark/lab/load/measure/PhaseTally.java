@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param bystanderExcess their excess
  * @param wideWaits the waits of the nettings over all banks
  * @param bankExcess the excess of each bank
+ * @param bankWaits the waits of each bank
  * @param lateness from each write's scheduled time until the driver gave it to the client
  * @param reads from each read's scheduled time until its answer
  */
@@ -26,6 +27,7 @@ public record PhaseTally(
     Waits bystanderExcess,
     Waits wideWaits,
     List<Waits> bankExcess,
+    List<Waits> bankWaits,
     Waits lateness,
     Waits reads) {
 
@@ -38,6 +40,7 @@ public record PhaseTally(
         Waits.fine(),
         Waits.coarse(),
         Stream.generate(Waits::coarse).limit(banks).toList(),
+        Stream.generate(Waits::coarse).limit(banks).toList(),
         Waits.coarse(),
         Waits.coarse());
   }
@@ -48,6 +51,7 @@ public record PhaseTally(
     waits.record(waitNanos);
     excess.record(excessNanos);
     bankExcess.get(bank).record(excessNanos);
+    bankWaits.get(bank).record(waitNanos);
     if (hot) {
       hotExcess.record(excessNanos);
     } else {
@@ -67,6 +71,7 @@ public record PhaseTally(
     reads.add(other.reads);
     for (int bank = 0; bank < bankExcess.size(); bank++) {
       bankExcess.get(bank).add(other.bankExcess.get(bank));
+      bankWaits.get(bank).add(other.bankWaits.get(bank));
     }
   }
 
@@ -79,8 +84,16 @@ public record PhaseTally(
 
   /** The excess of some banks together. */
   public Waits excessOf(IntPredicate banks) {
+    return merge(bankExcess, banks);
+  }
+
+  public Waits waitsOf(IntPredicate banks) {
+    return merge(bankWaits, banks);
+  }
+
+  private static Waits merge(List<Waits> byBank, IntPredicate banks) {
     var merged = Waits.coarse();
-    IntStream.range(0, bankExcess.size()).filter(banks).forEach(b -> merged.add(bankExcess.get(b)));
+    IntStream.range(0, byBank.size()).filter(banks).forEach(b -> merged.add(byBank.get(b)));
     return merged;
   }
 }
