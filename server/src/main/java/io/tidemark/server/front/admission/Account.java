@@ -30,6 +30,6 @@ public record Account(
 
   /** If this identity has plenty of writes waiting, says so and runs {@code resume} in its turn. */
   public boolean holds(Runnable resume) {
-    return executors.holds(resume) || credit.holds(resume);
+    return executors.holds(resume);
   }
 }

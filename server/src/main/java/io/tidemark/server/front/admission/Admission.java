@@ -86,10 +86,12 @@ public final class Admission implements MeterBinder, AutoCloseable {
 
   private Account newAccount() {
     Throttle.Share underWay = throttle.newShare();
+    var credit = new Credit();
     return new Account(
-        executors.newLane(() -> Math.min(underWay.room(), roomAtLeader.getAsInt())),
+        executors.newLane(
+            () -> Math.min(Math.min(underWay.room(), credit.room()), roomAtLeader.getAsInt())),
         underWay,
-        new Credit(),
+        credit,
         readers.newLane(),
         auditors.newLane(),
         writeBytes.newShare(),

@@ -1,42 +1,29 @@
 package io.tidemark.server.front.admission;
 
-import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One identity's writes that this node has forwarded and the leader has not answered. The leader
- * cannot stop reading a link that all identities share, so a flood is held back here instead.
+ * cannot stop reading a link that all identities share, so a flood waits in its lane here instead,
+ * and goes on one write for each answer.
  */
 public final class Credit {
   /** Enough for 60,000 writes a second over a round trip of 64 ms. */
   static final int WRITES = 4096;
 
-  /** Senders resume one for this many answers, so that they do not all refill the link at once. */
-  private static final int ANSWERS_PER_SENDER = 32;
-
-  private final ArrayDeque<Runnable> heldSenders = new ArrayDeque<>();
-  private int unanswered;
-  private int answers;
+  private final AtomicInteger unanswered = new AtomicInteger();
 
   Credit() {}
 
-  public synchronized void sent() {
-    unanswered++;
+  public void sent() {
+    unanswered.incrementAndGet();
   }
 
-  public synchronized void answered() {
-    unanswered--;
-    if (unanswered == 0) {
-      heldSenders.forEach(Runnable::run);
-      heldSenders.clear();
-    } else if (unanswered < WRITES
-        && !heldSenders.isEmpty()
-        && ++answers % ANSWERS_PER_SENDER == 0) {
-      heldSenders.removeFirst().run();
-    }
+  public void answered() {
+    unanswered.decrementAndGet();
   }
 
-  /** If the credit is used up, or others wait for it, says so and runs {@code resume} in turn. */
-  synchronized boolean holds(Runnable resume) {
-    return (unanswered >= WRITES || !heldSenders.isEmpty()) && heldSenders.add(resume);
+  int room() {
+    return WRITES - unanswered.get();
   }
 }

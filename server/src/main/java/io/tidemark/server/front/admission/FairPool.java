@@ -36,6 +36,10 @@ public final class FairPool<T> implements AutoCloseable {
   private static final int PLENTY_ITEMS = 2048;
 
   private static final long PLENTY_NANOS = 100_000_000;
+
+  /** Somewhat less than one message of a sender with a backlog brings. */
+  private static final int ITEMS_PER_SENDER = 256;
+
   private static final int WATCHES_BEFORE_SLEEP = 25;
 
   private final Consumer<List<T>> work;
@@ -139,6 +143,7 @@ public final class FairPool<T> implements AutoCloseable {
     private volatile boolean behind;
     private int threads;
     private int slowTurns;
+    private int takenSinceResume;
     private long itemNanos = TURN_NANOS;
 
     private Lane(IntSupplier room) {
@@ -165,14 +170,16 @@ public final class FairPool<T> implements AutoCloseable {
       }
     }
 
-    /** Senders resume one at a turn, so that they do not all refill the lane at once. */
-    private void afterTurn(long nowNanos) {
+    /** Senders resume as fast as the lane drains, so that they do not all refill it at once. */
+    private void afterTurn(int taken, long nowNanos) {
+      takenSinceResume += taken;
       Waiting<T> oldest = items.peekFirst();
       if (oldest == null) {
         behind = false;
         heldSenders.forEach(Runnable::run);
         heldSenders.clear();
-      } else if (!hasPlenty(oldest, nowNanos)) {
+      } else if (takenSinceResume >= ITEMS_PER_SENDER && !hasPlenty(oldest, nowNanos)) {
+        takenSinceResume = 0;
         Runnable next = heldSenders.pollFirst();
         behind = next != null;
         if (next != null) {
@@ -301,7 +308,7 @@ public final class FairPool<T> implements AutoCloseable {
         running++;
         turns++;
         if (lane.behind) {
-          lane.afterTurn(System.nanoTime());
+          lane.afterTurn(batch.size(), System.nanoTime());
         }
       }
       if (!lane.items.isEmpty()) {

@@ -3,7 +3,6 @@ package io.tidemark.server.front.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,18 +47,13 @@ class SharesTest {
   }
 
   @Test
-  void sendersWaitForForwardedWritesToBeAnsweredAndNoneIsForgotten() {
+  void anIdentityThatHasUsedItsCreditMayForwardOneWriteForEachAnswer() {
     var credit = new Credit();
-    var resumed = new AtomicInteger();
-    assertThat(credit.holds(resumed::incrementAndGet)).isFalse();
     IntStream.range(0, Credit.WRITES).forEach(_ -> credit.sent());
-    IntStream.range(0, 1000)
-        .forEach(_ -> assertThat(credit.holds(resumed::incrementAndGet)).isTrue());
+    assertThat(credit.room()).isZero();
 
     IntStream.range(0, 100).forEach(_ -> credit.answered());
-    assertThat(resumed).hasValueBetween(1, 10);
-    IntStream.range(100, Credit.WRITES).forEach(_ -> credit.answered());
-    assertThat(resumed).hasValue(1000);
+    assertThat(credit.room()).isEqualTo(100);
   }
 
   @Test
