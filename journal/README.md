@@ -15,6 +15,7 @@ has the present ones.
 | [Engine layout](engine-layout.md) | Each kind of table gets its own layout in RocksDB |
 | [Sorted layers](sorted-layers.md) | Drained rows stay sorted in memory, and a flush merges them straight into table files |
 | [Stalls on one disk](disk-stalls.md) | The log writes its backlog in one request, and the engine paces its writes and deletes |
+| [Cold data](cold-data.md) | A node sizes itself from the memory that it is allowed, page cache included |
 | [Bytes shipped](bytes-shipped.md) | Absolute values under small keys, rather than whole records or patches |
 | [Lost races](lost-races.md) | The losers on one key run again together, with their keys reserved |
 | [The request floor](request-floor.md) | A resend is refused by what has been swept, not by the setting |

@@ -68,3 +68,12 @@ A wide transaction that *reads* busy keys holds up their writers for as long as 
 which is the bystanders' p99 above. The ledger's netting uses adds, and reserves nothing. A rerun
 that takes over 250 ms loses its reservation, so a procedure that slow cannot finish on keys that
 keep changing, and is refused. The other choice was to let it stop everyone else.
+
+## Two busy keys
+
+`bench kv` on five machines fell from 37,000 to 3,000 a second, with the core thread doing nothing but
+validate waiters. A transaction that had lost three times reserved whole tables, on the theory that it
+read something new each time. But one that reads two busy keys loses to *older* transactions just as
+often, and each such reservation parked every other writer. Tables are now reserved only after a loss
+on a key that the run before did not read (e5b0c66). The same load then commits 20,200 a second, with
+the core thread a third busy.

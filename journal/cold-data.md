@@ -1,0 +1,70 @@
+# Cold data: a node sizes itself from the memory that it is allowed
+
+**Problem.** `cold` had never run under a limit that counts the page cache. A node could not even
+start under one: its heap was a fixed 3 GiB, and its engine took 4 GiB more. The test disks hold about
+20 GB, so a ratio of 12 leaves a node 2 GiB for everything.
+
+Now the heap is a third of what the control group allows, and `budget.memory` is a ceiling (af48533).
+Under 2 GiB that gives a heap of 686 MiB and an engine of 425. The rest of this page is what broke then.
+All figures are single runs.
+
+## The allocator
+
+The node held twice the engine's budget beside it. RocksDB's cached blocks are allocated by whichever
+of 48 threads reads them, each of glibc's arenas grows to its own peak, and the engine had told glibc
+never to give anything back.
+
+| One node, 686 + 425 MiB | Peak resident, MiB | Cost |
+| --- | --- | --- |
+| *No limit, 15,000/s, 1.5 million accounts* | | |
+| As it was | 1,833 | |
+| Four arenas | 1,521 | 7% more CPU |
+| Freed memory handed back (5078ab9) | 1,409 | 3% more CPU |
+| *Under 2 GiB, 40,000/s, 10 to 19.5 million accounts* | | |
+| Freed memory handed back | 1,878 | 488 MB lay free inside 68 arenas, and the page cache had 180 |
+| And `malloc_trim` every second | 1,702 | Each trim took 170 to 210 ms, under the arenas' locks. Dropped |
+| **And four arenas** (ff2d9c9) | 1,622 | 4% of the executors' time at the arenas' locks |
+
+Both apply only below 8 GiB. The number of arenas cannot be set once the JVM has started its threads,
+so the launcher sets it. My first guess, that the huge pages were the waste, was wrong: without them
+the node held 2,020 MiB against 2,049.
+
+## A miss in the hot cache
+
+Balances take about 10 bytes each on disk, so the page cache holds most of them, and a miss costs CPU
+more than it costs disk: 1,100 to 1,600 reads a second at 40,000 transactions.
+
+- After a restart, the survey that lets the cache prove keys absent took 400 s for 19.5 million keys,
+  on the drain's thread. Until then every absent key was searched for in every file. It now has its
+  own thread and takes seconds.
+- Probing the partitioned filters of the newest files was 39% of a get. Those files now have their
+  filter in one piece.
+
+Together (cf43d1e) they took RocksDB's gets from 51 to about 31 µs a transaction. That did not make one
+node enough at a ratio of 12: alone, it committed 37,500 a second before and 37,200 after. Followers
+that run procedures share these reads, and that is what holds the rate in a cluster.
+
+## The end of a compaction
+
+One node at a ratio of 6 had cores to spare and an excess p99 of 284 ms. Its stall began in the second
+in which a compaction of balances ended. Compactions write past the page cache, so from that moment
+every miss went to the disk. Now each such file is read once before it is put to use (e3232cf).
+The next run, with short messages and one such compaction, had 18 ms.
+
+## Result
+
+Five machines, three in east and two in central, with 19.5 million accounts: 24.2 GiB of details.
+`bench cold --accounts 19500000 --no-digest --drivers east,central`. The central driver shared a
+machine with a node. No run had an election or a wrong answer.
+
+| Limit | Data; files, to memory | Seed, commit | Rate | Committed/s | Excess p50, ms | p99 | Peak resident, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 GiB | 6.05; 4.0 | 7111, e3232cf | 40,000 for 90 s | 39,999 | 11 | 22 | 3,246 |
+| 2 GiB | 12.1; 8.6 | 7112, 79690e0 | 40,000 for 60 s | 40,010 | 11 | 20 | 1,597 |
+| 2 GiB | 12.1; 10.1 | 7114, 79690e0 | 60,000 for 60 s | 59,943 | 13 | **7,897** | 1,849 |
+| 2 GiB | 12.1; 9.2 | 7113, 79690e0 | 90,000 for 45 s | **62,502** | 1,705 | **52,232** | 1,807 |
+
+90,000 a second held for about 15 s, until compactions of balances, payments and request IDs ran at once.
+The followers then had no cores left, and the collector took one of them and still stalled allocations
+thousands of times. At 60,000 the backlog was on central's banks. The goal needs a larger heap than
+such a limit leaves, and so larger disks than these.
