@@ -36,7 +36,7 @@ more than it costs disk: 1,100 to 1,600 reads a second at 40,000 transactions.
 
 - After a restart, the survey that lets the cache prove keys absent took 400 s for 19.5 million keys,
   on the drain's thread. Until then every absent key was searched for in every file. It now has its
-  own thread and takes seconds.
+  own thread, which rests 25 ms after each 50,000.
 - Probing the partitioned filters of the newest files was 39% of a get. Those files now have their
   filter in one piece.
 
@@ -66,5 +66,5 @@ machine with a node. No run had an election or a wrong answer.
 
 90,000 a second held for about 15 s, until compactions of balances, payments and request IDs ran at once.
 The followers then had no cores left, and the collector took one of them and still stalled allocations
-thousands of times. At 60,000 the backlog was on central's banks. The goal needs a larger heap than
-such a limit leaves, and so larger disks than these.
+thousands of times. At 60,000 the backlog was on central's banks. A ratio of 12 with a
+larger heap would need larger disks than these, and was not tried.
