@@ -11,7 +11,9 @@ has the present ones.
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
+| [Waiting clients](waiting-clients.md) | Each event loop keeps its own, so a rollback wakes a few threads rather than 70,000 clients |
 | [History](history.md) | Undo records in runs, rather than versioned keys or snapshots with replay |
+| [Long scans](long-scans.md) | Large packed pages, read one ahead, from only the undo records that are old enough |
 | [Engine layout](engine-layout.md) | Each kind of table gets its own layout in RocksDB |
 | [Sorted layers](sorted-layers.md) | Drained rows stay sorted in memory, and a flush merges them straight into table files |
 | [Stalls on one disk](disk-stalls.md) | The log writes its backlog in one request, and the engine paces its writes and deletes |

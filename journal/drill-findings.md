@@ -31,7 +31,7 @@ restarted.
 The 250 ms limit is met and the 10 ms goal is not. A restarted leader has no waiters, and needs 5 ms,
 so nearly all of the rest is telling 72,000 writes that they are Invalid, in code that has never run
 before. These six runs were stopped by a time limit while checking, so they have no verdict; a run at
-12,000/s just afterwards was clean.
+12,000/s just afterwards was clean. [Waiting clients](waiting-clients.md) takes it from there.
 
 ## In the drills themselves
 

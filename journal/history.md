@@ -46,10 +46,13 @@ History takes about 70 bytes for a plain transfer before compression: 3.8 GB for
 - Dropping a run's files is durable at once, but the record of the oldest version only at the next flush.
   A crash in between would have served wrong rows, so files follow the *flushed* record.
 
-## Limits
+## Scans of old versions
 
-A scan reads all later undo records of its table, so it slows with the version's age. At 16 million
-transactions back, which is nearly seven minutes at 40,000 a second, `bench size` scanned 505,000 keys/s
-in pages and took 170 µs for a get (35f18df, load average 40). A get goes back from write to write
-through the runs, and forward from the version by turns. Sorting each run's records by the age of the
-value they hold would let a scan skip most of them; that is the next step if old scans must reach a million.
+At first a scan read all later undo records of its table, so it slowed with the version's age: 505,000
+keys/s at 16 million transactions back (35f18df). Nearly all of those records replace a value that is
+itself newer than the version. So each run now has four tiers, by how long the replaced value had stood,
+and a reader passes over those that are too young (50da8e0). [Long scans](long-scans.md) has the figures.
+
+It has a price. A get goes back from write to write through the runs, and forward from the version by
+turns, and may now read a block in each tier. At 15 million transactions back it takes 590 to 760 µs,
+where it took 185.
