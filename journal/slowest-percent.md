@@ -94,16 +94,18 @@ what the leader is short of. Entries gain little from this, as they are used in 
 the reply had to stop waiting for them. UDP would avoid hold-ups altogether, but would need its own
 encryption and congestion control, and was not built.
 
-| `bench lossy`, one run each | Commit | Seed | Excess p50 / p99, ms | West's p99 |
+| `bench lossy`, one run each | Commit | Seed | Excess p50 / p99, ms | Western banks' mean p99 |
 | --- | --- | --- | --- | --- |
 | Emulated, before | `915c92e` | | p99 117 | |
 | Emulated, several streams; load average 30 | `f65fd7f` | 501 | 25 / 75 | 99 |
 | Emulated, also the leader's word; load average 34, driver 7 ms late | `c69ca88` | 502 | 34 / 136 | 132 |
+| Emulated, load average 69, driver 64 ms late | `990b931` | 503 | 351 / 2,413 | 833 |
+| **Emulated, little other load** | `bd7be43` | 504 | **16 / 32** | 64 |
 | **Separate machines, real loss** | `7ee9548` | 515 | **11 / 34** | 44 |
 
-The third row shows only that the west is no longer worse than the rest. The emulator loses 1% of
-1,460-byte segments, and the machines 1% of packets that hold a whole message, so nearly every commit
-in the emulator waits for a resend. **An ordinary MTU will be nearer to the emulator's figure.**
+The rows with a late driver measure a busy machine. Neither good row is an ordinary network. The
+emulator loses 1% of 1,460-byte segments but never shrinks a window. The machines do shrink windows,
+but lose 1% of packets that hold a whole message. **Real loss at an MTU of 1,500 was not run.**
 
 ## A follower that stalls
 
