@@ -56,6 +56,8 @@ max_connections = 600
 max_wal_senders = 20
 shared_buffers = ${PG_BUFFERS:-8GB}
 max_wal_size = ${PG_MAX_WAL:-8GB}
+# Standbys are copied side by side, and one's checkpoint must not recycle the log that another needs.
+wal_keep_size = 1GB
 wal_buffers = 64MB
 wal_init_zero = off
 wal_writer_delay = 1ms
