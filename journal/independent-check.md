@@ -97,6 +97,8 @@ from clients that knew one node, and so were answered ahead of its reads.
 | `e9493c8` | 8102 | 14, with wipes and restarts of all; 20 s of history | 2,000/s | 240 | 134,703 | 33,539 | 19 | 64 | 0 |
 | `e9493c8` | 8103 | 8 kills, pauses and cuts | 30,000/s, ending early | 90 | 76,014 | 19,203 | 5 | 81 | 0 |
 | `e554f9a` | 8104 | 21 kills, pauses, cuts and hand-overs; 20 s of history | 2,000/s | 240 | 211,318 | 52,147 | 23 | 196 | 0 |
+| `4bb809d` | 8105 | 14, of 14 kinds | 1,000/s | 330 | 147,700 | 34,431 | 19 | 105 | 0 |
+| `c99e097` | 8106 | 3: all nodes, the leader and followers killed | 40,000/s | 90 | 42,625 | 10,107 | 6 | 0 | 0 |
 
 `pins` was added before the fourth of these runs.
 
