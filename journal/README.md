@@ -41,5 +41,6 @@ has the present ones.
 | [What the drills found](drill-findings.md) | Faults between the components, and their fixes |
 | [The first hour](first-hour.md) | The manual was followed on separate machines; commands that could quietly do harm now refuse |
 | [The benchmark's method](benchmark-method.md) | Every run checks each balance against what its replies imply |
+| [Long runs](long-runs.md) | Thirty minutes of load, and PostgreSQL through its checkpoints |
 | [The baseline](baseline.md) | Later commits are measured in turn with one tagged commit, and every run is kept |
 | [Assumptions, reread](assumptions-review.md) | What the libraries really promise, and the defaults and caveats that hid faults |

@@ -1,0 +1,48 @@
+# Long runs: a step must outlast the system's slowest chore
+
+**Problem.** No run had been longer than about two minutes, and PostgreSQL's steps were 22 s. Neither
+showed trimming, large compactions or a checkpoint. All figures are single runs on 8-core virtual
+machines, with a million accounts, and every run here checked its balances.
+
+## Thirty minutes
+
+Seven machines with the reference links, at 79690e0, seed 7301: `bench audit --seconds 1200 --accounts
+1000000 --message-bytes 20 --long-messages 0 --no-digest`, with `memory` at 8 GiB and `log_disk` at 1 GiB. That is
+ten minutes of `steady` at 40,000 a second, and twenty more with three auditors. The messages were cut
+from 310 bytes on average to 20, because 72 million whole ones and room to merge them do not fit in 23 GB.
+
+| Minutes | Excess p99, ms | p99.9 | Largest node, MiB resident | Store on disk, MiB |
+| --- | --- | --- | --- | --- |
+| 0 to 2 | 15.2 | 23 | 8,390 | 1,553 |
+| 8 to 10 | 15.2 | 23 | 8,794 | 4,440 |
+| 10 to 12, audits begin | 17.7 | 28 | 8,847 | 5,071 |
+| 18 to 20 | 15.0 | 20 | 9,184 | 7,919 |
+| 28 to 30 | 17.7 | 28 | 9,488 | 11,435 |
+
+No two minutes were worse than 17.7 ms, commits never paused for more than 5 ms during the audits, and
+the log stayed at 1,090 MiB. Memory was **not** flat: it rose by 13%, and was still under heap plus
+budget (11 GiB) at the end. Caches that are still filling would explain that, but this run cannot prove it.
+The auditors' pins kept history to the end, so its expiry was not part of the steady state.
+
+## PostgreSQL through its checkpoints
+
+The 22 s steps had PostgreSQL hold 40,000 a second at 50 ms. With steps that include a checkpoint, its
+asynchronous mode held no rate tried under 100 ms. Its synchronous mode holds more than the 3,000 that
+had been tried.
+
+| Mode | Servers, seed | Rate | Seconds | Checkpoints begun | Excess p50, ms | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Asynchronous | 7, 7201 | 20,000 | 120 | 0 | 13 | 31 |
+| | | 30,000 | 120 | 1 | 24 | 413 |
+| | | 40,000 | 120 | 0, with one under way | 45 | 1,065 |
+| | | 50,000: 43,981 committed | 120 | 2 | 8,618 | 17,580 |
+| | 5, 7206 | 20,000 | 290 | 1 | 4.8 | 315 |
+| Synchronous | 7, 7202 | 2,000 | 55 | 0 | 7.0 | 45 |
+| | | 3,000 | 55 | 0 | 7.6 | 56 |
+| | | 3,500 | 55 | 1 | 7.9 | 84 |
+| | 5, 7205 | 4,000 | 155 | 0 | 3.6 | 60 |
+| | | 4,500 | 155 | 1 | 4.0 | 121 |
+
+The five servers were other machines, three in east and two in central, with the same floor of 20 ms.
+An earlier run on them had 69, 90 and 128 ms at 4,000, 4,500 and 5,000, but its check could not finish:
+one standby had never started, because a neighbour's copy had recycled its first log segment.
