@@ -68,6 +68,44 @@ identity's sessions once 4,096 of its forwarded writes await an ID (d893bc9). At
 traffic, a flood to 250,000/s for 10 s and three voters, one run on a busy machine (load 40 to 80)
 committed 122,000/s and refused nothing. The others' excess p99 was 23 ms before, 48 during and 31 after.
 
+That let a flood through in bursts, as its sessions resumed almost together. Now the credit gates the
+identity's lane, and one session resumes for each 256 writes taken (a5b2ff9). With seven nodes held to
+three cores each, 30,000/s of ordinary traffic and a flood to 160,000/s, three runs of each in turn:
+
+| | Committed/s | Others' excess p99, ms |
+| --- | --- | --- |
+| Before (8bdb66d) | 69,000; 95,600; 77,500 | 179; 99; 123 |
+| After | 75,300; 92,100; 104,300 | 151; 82; 86 |
+
+The ranges overlap, and the host withheld more time from the first row. It stayed because it is also less code.
+
+## On seven machines
+
+`bench overload --rate 280000 --accounts 300000 --no-digest` at 8f21404, on 8-core machines whose
+capacity had just been measured as 140,000/s in steps of 8 s. The flood is plain transfers, which cost
+less than the reference mix. No run had a violation, a refusal or an election, and memory grew by under 1%.
+
+| Seed | Flood, s | Committed/s | Others' wait p99: before, during | Their excess p99: before, during, 2 s after |
+| --- | --- | --- | --- | --- |
+| 8103 | 15 | 146,700 | 97, 122 | 17, **99**, 16 |
+| 8106 | 30 | 167,200 | 96, 127 | 15, **100**, 13 |
+| 8107 | 12 | 172,800 | 95, 128 | 13, **98**, 15 |
+
+So the wait stays within twice its usual p99, and the excess does not. The worst of it is the driver's.
+In the last run two processes shared the east banks. Of the 21 largest banks, those in the flooder's
+process had an excess p99 of 350 to 383 ms, and that driver ran up to 504 ms late. The other east banks
+had 48 to 64 ms, and central and west 28 to 32. Those figures are the cluster's, and are still over twice
+the usual. The throttle aims to keep the leader full; holding the flooder lower was not tried.
+
+## Status polls
+
+Polls on a session are cheap, and one in a call of its own is not. Four members made 28,000 calls a
+second, and with 58,000 polls on sessions they raised the leader's cost from about 55 to 75 µs for each
+write at 40,000/s (3da313e, three voters on one machine). Such calls are now paced at 500 a second for
+each identity (e14170f). On the seven machines (8f21404, seeds 8101 and 8105), 2,500 calls and 84,000
+session polls a second left the writes' excess p99 at 15 ms at 40,000/s. At 90,000/s they raised it from
+23 to 37 ms, and the wait's p99 by 8%.
+
 ## Conflicts
 
 Refusing a repeat offender's next attempt would starve it: by the time it is let in, its reads are

@@ -36,6 +36,10 @@ c5e4479's 1,233,000 and 1,200,000, and its profile put most of the difference in
 table files. Sorted layers came in between, and so did keeping scans out of the block cache; their
 shares were not separated. Nor was the gain from flat chunks and reading ahead.
 
+On seven machines, through 20 minutes of audits at 40,000/s (79690e0, seed 7301, versions up to 30 minutes
+old), 922 scans averaged 367,000 keys/s: 276,000 on the leader, 448,000 on a follower beside the auditor,
+and 423,000 on one 64 ms away. **The goal is missed,** but distance no longer decides the speed.
+
 Walking the current rows is now over half of a scan's time. Two threads for one scan would go faster,
 and were not built: audits are meant to yield, and the leader has no core to spare for them.
 
@@ -46,3 +50,6 @@ a 200 s audit at 1.14 times its start. That was the engine's caches filling towa
 with blocks that nobody would read again. Long scans now bypass the block cache (0dea80e), and a removed
 file's blocks leave it (eab4ab1). Side by side, after two million transactions, the second change held
 the cache at 61 MB against 92, though the processes were still the same size.
+
+In the run on seven machines, with an 8 GiB engine, memory went from 8,794 to 9,488 MB over the 20 minutes
+of audits: 1.08 times. It rose about as fast in the ten minutes before them, and had not levelled off.
