@@ -131,6 +131,19 @@ violation, and neither did the load's own check of the books, where it finished.
 | `a1385fd` | 30,000/s | Power cuts on two nodes and then on all seven; east cut off | 73,107 | 6 | 11 |
 | `cb09ee4` | 90,000/s | The leader cut off; a follower killed; east cut off | 44,685 | 4 | 23 |
 | `854d76d` | 90,000/s | The leader frozen for 25 s; east cut off | 59,459 | 4 | 19 |
+| `8f21404` | 90,000/s | The leader frozen for 6 s; east cut off for 7 s; a central follower killed; the leader killed | 105,944 | 6 | 30 |
+| `8f21404` | 90,000/s | Power cuts on the leader and a follower, then on all seven | 70,543 | 4 | 0 |
 
-The checker judges "no majority" and "lost disk" only under faults of its own, so these runs did not
-exercise those two.
+The last two runs had the wider check, with 25,741 and 17,724 calls through the Java client. All seven
+digests agreed, over 26.0 and 17.3 million keys. Their load was `bench steady --rate 90000`: 115 s on
+300,000 accounts with seed 8201, and 75 s on 200,000 with seed 8202. It committed 11.4 and 7.4 million
+writes and left none unsettled. The power cuts also wiped the witnesses, and that run kept only 2 GiB of
+log and 1 GiB of history to fit its disk.
+
+The faults cost time. Killing the leader 8 s after a follower, which was still catching up, made some
+writes wait 16.6 s. After the power cut on all seven, nothing committed for 9.7 s and the longest wait
+was 34 s.
+
+The checker judges "no majority" and "lost disk" only under faults that the record lists. The times
+of the cut were added to the record of seed 8201 afterwards, which tested "no majority" on 316 writes. No
+run on separate machines exercised "lost disk".
