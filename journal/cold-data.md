@@ -64,6 +64,9 @@ machine with a node. No run had an election or a wrong answer.
 | 2 GiB | 12.1; 10.1 | 7114, 79690e0 | 60,000 for 60 s | 59,943 | 13 | **7,897** | 1,849 |
 | 2 GiB | 12.1; 9.2 | 7113, 79690e0 | 90,000 for 45 s | **62,502** | 1,705 | **52,232** | 1,807 |
 
+Those runs checked the books but did not compare the replicas. One at 8f21404 did (seed 7115): 10 million
+accounts under 2 GiB, a ratio of 6.2, held 40,000 a second for 120 s at 18 ms, and all five digests agreed.
+
 90,000 a second held for about 15 s, until compactions of balances, payments and request IDs ran at once.
 The followers then had no cores left, and the collector took one of them and still stalled allocations
 thousands of times. At 60,000 the backlog was on central's banks. A ratio of 12 with a
