@@ -142,6 +142,9 @@ final class Storage {
     } catch (TrimmedException | DamagedLogException | IllegalArgumentException notOnDisk) {
       return; // As when the source has only just installed one itself. The node asks again.
     }
+    if (!position.id().equals(source.engine().position())) {
+      return; // Its disk still has the log from before that. A real source refuses likewise.
+    }
     List<Batch> state = source.engine().durableBatches();
     fetching = true;
     node.later(world.millis(10, 600), () -> node.execute(() -> install(state, position)));
