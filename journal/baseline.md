@@ -52,3 +52,10 @@ on the rate of flushes and compactions.
 
 The run at 2b3a63b had the probe too. No sync took over 30 ms during its load, and its reads and driver
 were late as well, so that miss looks like withheld CPU and not like these stalls.
+
+## Again, at 204fe05
+
+The same command, in turn, on the same kind of machine. The seeds were 16175, 22944 and 19680 for the
+baseline, and 18585, 22173 and 24739 for 204fe05; [performance](../docs/performance.md#one-machine) has the
+figures. This time two of the baseline's three runs paused for a quarter of a second, and none of the
+others paused at all. The baseline's third run still had the lowest waits of the six.

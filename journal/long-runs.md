@@ -46,3 +46,11 @@ had been tried.
 The five servers were other machines, three in east and two in central, with the same floor of 20 ms.
 An earlier run on them had 69, 90 and 128 ms at 4,000, 4,500 and 5,000, but its check could not finish:
 one standby had never started, because a neighbour's copy had recycled its first log segment.
+
+## Is the rise in memory a leak?
+
+The store alone, with a budget of 1,024 MiB, ran 94 million transfers in 12 minutes (`bench size --accounts
+1000000 --rate 130000`, short messages, 8f21404). Its memory outside the heap rose from 1,283 to 1,830 MiB,
+and by only 19 MiB in the last two minutes. Twice near the end, the allocator had 833 and 948 MB in use, inside
+2.1 GB of arenas whose size had stopped changing. So the live data stays within the budget, and the rest is freed
+memory that the allocator keeps. Nodes with under 8 GiB [hand it back](cold-data.md), for some CPU.

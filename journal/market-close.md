@@ -109,16 +109,27 @@ since still had waits of 8 s during such a catch-up, so either the leader's cost
 something else remains. More generally, each follower's stalls are now some banks' stalls. That is
 the first suspect for the `market-close` run whose p99 was 1.3 s while commits never paused.
 
-## What is left
+## What came next
 
-At 90,000/s the leader's process takes about 4.7 cores and its tunnel 1.2. The core thread is about
-70% busy, nearly all of it in cache misses on what executors made on other cores. Ideas that were
-not built:
+At that point the leader's process took about 4.7 cores at 90,000/s, and its tunnel 1.2.
 
-- **Prepare on the follower that forwards.** It has the state and idle cores, and the sequencer
-  validates anyway. That would take the executors, the leader's largest cost, off the leader.
-- **Rehearsal.** A new leader runs its whole write path for the first time, interpreted, into a
-  backlog. Followers could prepare and discard a sample of what they forward.
-- **Packing the forward lane** with LZ4, as the bulk lane is.
-- **Staggering flushes.** Replicas apply the same bytes, so they flush at the same moment. That is the
-  suspected cause of the stalls when seven nodes share one disk ([baseline](baseline.md)).
+| Step | Rate | Excess p50 / p99, ms | Leader, µs |
+| --- | --- | --- | --- |
+| [Followers run the procedures](shipped-runs.md) (`db80feb`); the kernel's defaults from here on | 90,000 | 21 / 52 | 40 |
+| [Sorted layers](sorted-layers.md) in place of memtables (`90934e4`), 300,000 accounts | 125,000 | 27 / 131 | 27 |
+| The same, a million accounts | 140,000 | Collapsed to about 75,000/s | |
+| An entry is packed once (`e8c02e5`), 300,000 accounts | 145,000 | 148,000/s, working off a backlog from the warm-up | 33 |
+| [The slowest 1%](slowest-percent.md) (`8f21404`) | 90,000 | 15 / 37 | 33 |
+
+**The collapse** was a fifth backlog that fed itself. Followers at the same place in the log share one
+message. Once they fell out of step, each got its own, and each of those cost another LZ4 pass on the
+leader's one sending thread: 69% of that thread's samples. An entry now packs itself once, on whichever thread
+first needs it, and the log stores those same bytes, which also halves it. Packing on the core thread would
+have been simpler, but would have added about 1.3 µs to the 5 that bound the whole cluster.
+
+Two guesses made here were wrong. The stalls on one disk were [not simultaneous flushes](disk-stalls.md), and
+bare TCP showed [no dips from BBR's probing](slowest-percent.md#congestion-control).
+
+Not built: **rehearsal**. A new leader commits about 5,000 a second for half a second and 80,000 for two more,
+which looks like compiling. Followers could feed a sample of their runs to a scratch sequencer. But any branch that
+the sample misses throws the compiled code away, so the gain is uncertain.

@@ -32,6 +32,8 @@ failed one seed in a million.
 
 - Batches carried the real wall clock, so log hashes differed between two runs of a seed.
 - It took a checkpoint from a node whose own install was not yet on disk, and treated the refusal as a crash.
+- It let a source give its new state with a position from its old log (seed 166255), which left the
+  receiver stuck. A real source refuses that, and so does the receiver. Fixed in `d7b9243`.
 - It demanded a status for the first entry of a term that never committed. No client can have seen such
   an ID, and "not issued" is a right answer, so the check now exempts exactly those.
 
@@ -42,7 +44,13 @@ failed one seed in a million.
 | `160de64` | 1 to 1,000,000 | 2, both of `PROGRESS`: numbers 7 and 8. Both seeds pass since the fixes |
 | `2e37989` | 1 to 100,000 | 1, of `PROGRESS`: the rest of number 7 |
 | `a289b4d` | 1 to 1,000,000 | None |
+| `8f21404`, with shipped runs | 1 to 300,000 | 2, both of `PROGRESS`: 166255 above, and 6608 |
 
-A million seeds take about an hour of CPU. Half have 3 voters, a third 5 and a sixth 7. The last run held
+**Seed 6608 still fails.** A leader whose links only trickle keeps office for its full 20 s, and gathers 400
+entries. That seed allows 500 bytes in flight, so its successor needs more than 10 s to ship them. The first
+commit comes 36 s after the healing, and the limit is 30. No answer is wrong. The 20 s could be shorter, but
+then a leader would give way under a burst that it could have worked off.
+
+A million seeds take about an hour of CPU. Half have 3 voters, a third 5 and a sixth 7. The run at `a289b4d` held
 3.0 million elections, 370,000 rollbacks, 707,000 checkpoint installs, 31.1 million Committed
 writes and 1.3 million Invalid ones.

@@ -2,6 +2,7 @@ package io.tidemark.server.transfer;
 
 import static io.tidemark.server.peer.TestNetwork.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.log.LogPosition;
@@ -161,6 +162,16 @@ class TransfersTest {
     assertThat(behind.machine.digest()).isEqualTo(giver.digest());
     assertThat(fullChunks).hasValueGreaterThan(6);
     assertThat(peers.traffic(Lane.TRANSFER).sentBytes()).isBetween(8_500_000L, 11_000_000L);
+  }
+
+  @Test
+  void noCheckpointIsTakenWhileTheLogOnDiskIsOfAnotherTerm(@TempDir Path folder) {
+    Machine state = machine("e1").commit(3, 2);
+    Machine oldLog = machine("w1").commit(2, 2);
+
+    assertThatThrownBy(() -> Checkpoint.take(folder, state.engine, oldLog.log.reader()))
+        .hasMessage("the log has 2.2 where the state has 3.2");
+    assertThat(folder).isEmptyDirectory();
   }
 
   @Test
