@@ -120,6 +120,7 @@ At that point the leader's process took about 4.7 cores at 90,000/s, and its tun
 | The same, a million accounts | 140,000 | Collapsed to about 75,000/s | |
 | An entry is packed once (`e8c02e5`), 300,000 accounts | 145,000 | 148,000/s, working off a backlog from the warm-up | 33 |
 | [The slowest 1%](slowest-percent.md) (`8f21404`) | 90,000 | 15 / 37 | 33 |
+| The same; seeds 803 and 806 | 125,000 | 32 / 99; 28 / 85 | 32; 31 |
 
 **The collapse** was a fifth backlog that fed itself. Followers at the same place in the log share one
 message. Once they fell out of step, each got its own, and each of those cost another LZ4 pass on the
