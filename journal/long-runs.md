@@ -54,3 +54,15 @@ The store alone, with a budget of 1,024 MiB, ran 94 million transfers in 12 minu
 and by only 19 MiB in the last two minutes. Twice near the end, the allocator had 833 and 948 MB in use, inside
 2.1 GB of arenas whose size had stopped changing. So the live data stays within the budget, and the rest is freed
 memory that the allocator keeps. Nodes with under 8 GiB [hand it back](cold-data.md), for some CPU.
+
+## Bulk, whole values and the number of voters
+
+These ran on the five machines, where the majority is inside the east, with one driver.
+
+| Scenario | Commit, seed | Result |
+| --- | --- | --- |
+| `bulk`, 500,000 accounts | 990b931, 7401 | 360,446/s. The leader's core thread was about 80% busy, and one follower took most writes |
+| | e5b0c66, 7405 | 431,245/s. Why it was higher is not known |
+| `kv`, offered 25,000/s | e5b0c66, 7404 | Held, at an excess p99 of 73 ms |
+| `kv`, offered 40,000/s | e5b0c66, 7403 | 20,197/s: less than it holds, so its backlog still [costs it work](lost-races.md) |
+| `steady` at 20,000/s: 3, 5 and 15 voters | 8f21404; 7503, 7505, 7515 | Excess p99 of 11.1, 12.3 and 17.5 ms. The 15 shared the five machines |

@@ -57,3 +57,11 @@ accounts, 90,000 a second. One run each; the second was `bench steady --seconds 
 
 The leader's executors fell to 0.4% of its profile. It also answers an older worry: a new leader no
 longer compiles the procedures, or warms its cache of balances, while it works off a backlog.
+
+## The executors' priority
+
+Executors ran at nice 7, so that a leader would not take in more than it could drain. On followers that
+put them behind every compiler thread, on the path of each write. Four runs of seven nodes on one machine
+at `023abab` had waits of 4 to 12 s while warming up, on a host that also withheld CPU. Since `56cd35b` they
+have normal priority, and three such runs at `204fe05` had a p99 of at most 0.4 s then. The change was
+not measured alone.
