@@ -6,7 +6,7 @@
 
   <groupId>io.tidemark</groupId>
   <artifactId>tidemark-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Tidemark</name>
   <description>A replicated, speculative, multi-version state store for settlement ledgers</description>
@@ -20,9 +20,13 @@
     <module>ledger</module>
     <module>client</module>
     <module>server</module>
-    <module>sim</module>
-    <module>lab</module>
+    <module>admin</module>
     <module>cli</module>
+    <module>testing/sim</module>
+    <module>testing/example-bank</module>
+    <module>testing/lab</module>
+    <module>testing/system</module>
+    <module>testing/aeron-peer</module>
     <module>ycsb</module>
     <module>examples</module>
   </modules>
@@ -30,6 +34,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
     <argLine>-Djqwik.reporting.onlyFailures=true -Djqwik.database=target/jqwik-database --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
@@ -117,6 +122,11 @@
       </dependency>
       <dependency>
         <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
         <artifactId>tidemark-sim</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -156,11 +166,6 @@
         <version>4.0.7</version>
       </dependency>
       <dependency>
-        <groupId>it.unimi.dsi</groupId>
-        <artifactId>fastutil-core</artifactId>
-        <version>8.5.18</version>
-      </dependency>
-      <dependency>
         <groupId>com.github.ben-manes.caffeine</groupId>
         <artifactId>caffeine</artifactId>
         <version>3.3.1</version>
@@ -169,6 +174,12 @@
         <groupId>com.google.guava</groupId>
         <artifactId>guava</artifactId>
         <version>33.8.0-jre</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-9</version>
+        <classifier>cloud</classifier>
       </dependency>
       <dependency>
         <groupId>at.yawk.lz4</groupId>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>tidemark-cli</artifactId>
@@ -20,7 +20,17 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-ledger</artifactId>
+    </dependency>
+    <!-- Shipped for demo, bench and drill. The command is compiled without it, and runs without it. -->
+    <dependency>
+      <groupId>io.tidemark</groupId>
       <artifactId>tidemark-lab</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -40,18 +50,6 @@
       <artifactId>progressbar</artifactId>
       <version>0.10.2</version>
     </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.awaitility</groupId>
-      <artifactId>awaitility</artifactId>
-      <version>4.4.0</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
@@ -66,6 +64,44 @@
           </archive>
         </configuration>
       </plugin>
+      <!-- The reference for those who write against Tidemark. It goes only into the archive. -->
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <version>3.12.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>javadoc-no-fork</goal>
+            </goals>
+            <configuration>
+              <skip>${skipArchive}</skip>
+              <sourcepath>../api/src/main/java;../client/src/main/java;../store/src/main/java</sourcepath>
+              <sourceFileIncludes>
+                <include>io/tidemark/api/**/*.java</include>
+                <include>io/tidemark/client/*.java</include>
+                <include>io/tidemark/store/embedded/*.java</include>
+                <include>io/tidemark/store/Snapshot.java</include>
+                <include>io/tidemark/store/engine/EngineOptions.java</include>
+                <include>io/tidemark/store/txn/Mutation.java</include>
+                <include>io/tidemark/store/txn/Operation.java</include>
+                <include>io/tidemark/store/txn/Outcome.java</include>
+                <include>io/tidemark/store/txn/Request.java</include>
+                <include>io/tidemark/store/txn/Result.java</include>
+              </sourceFileIncludes>
+              <doctitle>Tidemark ${project.version}</doctitle>
+              <windowtitle>Tidemark</windowtitle>
+              <bottom>The manual is in docs/.</bottom>
+              <doclint>none</doclint>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <notimestamp>true</notimestamp>
+              <use>false</use>
+              <quiet>true</quiet>
+              <additionalOptions>--no-fonts</additionalOptions>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <configuration>
@@ -73,6 +109,24 @@
           <attach>false</attach>
         </configuration>
         <executions>
+          <!-- Three large jars, less what a node never loads: RocksDB's libraries for other systems,
+               Byte Buddy's second copy of each class, and Armeria's web pages and post-quantum tables. -->
+          <execution>
+            <id>trimmed</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>trimmed-libraries</finalName>
+              <archive>
+                <manifestEntries>
+                  <Multi-Release>true</Multi-Release>
+                </manifestEntries>
+              </archive>
+              <descriptors>src/assembly/trimmed.xml</descriptors>
+            </configuration>
+          </execution>
           <!-- target/tidemark/, which bin/tidemark runs. -->
           <execution>
             <id>distribution</id>

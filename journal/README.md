@@ -9,38 +9,75 @@ has the present ones.
 | [Status and visibility](status-and-visibility.md) | Only a leader under its lease says Pending, and only a node with a lease shows uncommitted writes |
 | [Our own consensus core](own-consensus-core.md) | Raft without a library, because leases and rejoining need its insides |
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
+| [The log decides who counts](members-in-the-log.md) | Members are a log entry with generations, and what that does to the roll call |
+| [Lost disks](lost-disks.md) | A cluster whose disks are mostly lost waits, and is founded only once |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
 | [Waiting clients](waiting-clients.md) | Each event loop keeps its own, so a rollback wakes a few threads rather than 70,000 clients |
 | [History](history.md) | Undo records in runs, rather than versioned keys or snapshots with replay |
 | [Long scans](long-scans.md) | Large packed pages, read one ahead, from only the undo records that are old enough |
 | [Engine layout](engine-layout.md) | Each kind of table gets its own layout in RocksDB |
+| [Replaced values](replaced-values.md) | An undo run that outgrows memory goes straight to files |
+| [Deleted rows](deleted-rows.md) | Scans jump the gaps that they have crossed, and the engine makes the compactions that RocksDB would not |
+| [The engine's shortcuts](engine-shortcuts.md) | Each was measured by itself; merges use offset-value codes, and files carry checksums |
 | [Sorted layers](sorted-layers.md) | Drained rows stay sorted in memory, and a flush merges them straight into table files |
 | [Stalls on one disk](disk-stalls.md) | The log writes its backlog in one request, and the engine paces its writes and deletes |
 | [Cold data](cold-data.md) | A node sizes itself from the memory that it is allowed, page cache included |
 | [Bytes shipped](bytes-shipped.md) | Absolute values under small keys, rather than whole records or patches |
 | [Lost races](lost-races.md) | The losers on one key run again together, with their keys reserved |
+| [The retry storm](retry-storm.md) | Losers wait in a line for each key, and a round looks only at the fronts of the lines |
+| [A storm and its neighbours](crowded-leader.md) | The leader says how busy it is, and identities whose writes it must run wait at their own nodes |
+| [Rewrites and varied traffic](rewrites.md) | A rewritten value is shipped once; spare executors start only while runs sleep |
+| [Calls that kill](calls-that-kill.md) | A node names a greedy call to its peers before it can die of it, and an application cannot exit |
+| [Ordered access](ordered-access.md) | Index entries sort by index key, tuples are printable, and the window sorts again after a drain |
+| [A team's trial](team-trial.md) | What an application and its audit found with only the release, and why a queue's head is kept between drains |
+| [Exports and drops](export-and-drop.md) | Both are made of ordinary reads and transactions |
+| [Versions of applications](application-versions.md) | The active jar is a row in the log, and indexes are checked or built by ordinary transactions before it changes |
 | [The request floor](request-floor.md) | A resend is refused by what has been swept, not by the setting |
+| [Request IDs](request-ids.md) | Only an ID that carries its own date is forgotten, below a committed horizon and by a majority's time |
+| [The canonical form](batch-format.md) | Each transaction carries an envelope, and replicas derive its request row from that |
+| [The record](periods.md) | Appended rows lie in segments that are never merged, and retire in whole files, leaving a hash and totals |
 | [The cost of a transaction](executor-cost.md) | Absent keys are proved absent in memory, and the sequencer prefetches |
+| [What every replica spends](replica-cost.md) | The store's roofline; chains by hash, a sort by differing bits, and what gained nothing |
 | [The ledger's keys](ledger-layout.md) | A transfer is four adds and a put, and reads nothing |
+| [The operator's day](operators-day.md) | Credit, freezes and cycles add no read to a transfer |
+| [Lapsing holds, statements and `top`](holds-statements-top.md) | A sweep, balances counted back from the present, and counts in the status |
+| [A whole day](whole-day.md) | A trial from the release alone: a default needed the admin, and statements could lack entries |
 | [The log and its syncs](log-and-sync.md) | Records are never overwritten, and segments bypass the page cache |
 | [Fan-out](fan-out.md) | Two packed copies to the region that completes the majority, which relays to those beyond |
 | [Checkpoint transfer](checkpoint-transfer.md) | A lagging replica pulls the engine's files, while every member keeps the log after them |
+| [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
+| [What a restore keeps](restore.md) | Old IDs keep their status, later ones are lost, and whole-state work takes no long pin |
 | [The client transport](front-transport.md) | gRPC and HTTPS on one port, with many requests to a message |
 | [Going wide](going-wide.md) | Less work on the paths of HTTPS, single gets and the feed, and no new paths |
+| [One write path](one-write-path.md) | Every node proposes whole batches under credit from the leader, inside the simulator |
 | [Admission](admission.md) | A lane for each identity, and a flooder is held back before it is refused |
+| [A start](start-up.md) | Ahead-of-time caches, made on each machine at first use |
+| [A change of leader](failover.md) | Followers rehearse the leader's code, and clients keep their backlog off a saturated node |
 | [Client failover](client-failover.md) | A session with every node, and a resend as soon as any names a new leader |
+| [The client's backlog](client-backlog.md) | Writes wait in order for credit, and a late attempt stays open beside its resend |
+| [Rights, feeds and rude clients](front-bounds.md) | Rights are read with the data, a feed is never silent, and a body is charged as it arrives |
 | [Getting to 90,000 a second](market-close.md) | A backlog must not feed itself, and a busy cluster takes writes through its followers |
 | [Shipped runs](shipped-runs.md) | A procedure runs on the follower that forwards it, and the leader only validates |
+| [Routes](routes.md) | The leader sends one copy, to each neighbour in turn, and what is overdue goes again by another path |
+| [Packing](packing.md) | Zstandard in place of LZ4, and why the leader sends no second copy |
+| [Long links](long-links.md) | A message takes the stream whose TCP window has room, most streams use Reno, and neighbours fill each other's gaps |
+| [Peer links](peer-links.md) | Peers agree on a version, a copy of a node is shut out, and streams carry both directions |
 | [The slowest 1%](slowest-percent.md) | Each hop timed; what a lost packet, a slow relay and a stalled follower cost |
 | [What the simulator found](simulator-findings.md) | The bugs that seeded runs exposed, and their fixes |
 | [Planted bugs](planted-bugs.md) | Each rule is broken on purpose, to show that the simulator notices |
 | [The link emulator](link-emulator.md) | Regions on one machine are TCP proxies, and a cut is silence |
 | [The history checker](history-checker.md) | Replay the Committed IDs in order, rather than search for an order |
 | [An independent check](independent-check.md) | A second checker, written from the promises alone and in another language |
+| [Tests that do not fail by chance](steady-tests.md) | Test clusters have a long lease, and a run that missed its case plays on |
 | [What the drills found](drill-findings.md) | Faults between the components, and their fixes |
 | [The first hour](first-hour.md) | The manual was followed on separate machines; commands that could quietly do harm now refuse |
 | [The benchmark's method](benchmark-method.md) | Every run checks each balance against what its replies imply |
 | [Long runs](long-runs.md) | Thirty minutes of load, and PostgreSQL through its checkpoints |
 | [The baseline](baseline.md) | Later commits are measured in turn with one tagged commit, and every run is kept |
 | [Assumptions, reread](assumptions-review.md) | What the libraries really promise, and the defaults and caveats that hid faults |
+| [The module layout](module-layout.md) | The command is compiled without the testing tools, and the release stays under 80 MB |
+| [Varied traffic](varied-traffic.md) | Runs check payment rows, and draw their traffic from the seed |
+| [Where a write's time goes](followers-at-peak.md) | The followers beside the leader are the limit at market close, and what relieves them |
+| [Timing the rebuild](timing-the-rebuild.md) | Each change was timed in turn with release 0.1.0, and what that found |
+| [The figures of release 0.1.0](figures-of-the-first-release.md) | The runs that it published |

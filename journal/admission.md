@@ -1,5 +1,9 @@
 # Admission
 
+**Decided:** a lane for each identity, a throttle, holding sessions back, and then refusing.
+**Still holds:** the lanes, the shares of memory, and the pacing of polls and conflicts.
+**Superseded by:** [one write path](one-write-path.md), for the throttle and the holding back.
+
 **Problem.** One bank floods the leader to twice its capacity. Commits must stay near capacity, the
 other banks must keep their wait, and memory must stay bounded.
 

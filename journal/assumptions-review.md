@@ -1,5 +1,9 @@
 # Assumptions, reread
 
+**Decided:** the code is read against each library's own documents, and a caveat that describes a loss is a fault.
+**Still holds:** yes. The mends stand, and their tests remain.
+**Superseded by:** [request IDs](request-ids.md), for how those expire.
+
 The node, replica, peer, transfer, log, client, ledger and engine code was read through once more,
 beside each caveat in the docs and the libraries' documentation or source. The faults below were found
 by reading. The tests were written with the fixes; sizes at 400 GB are arithmetic.
@@ -61,3 +65,30 @@ These were checked in our own code only:
 | A payment is not indexed by request ID | One more key for every payment. A resend or `ledger.payments` finds it |
 | Clients do not learn of a node's revoked certificate | A replaced machine that still runs can serve its old committed reads, which name their version |
 
+## A second reading, for 0.2.0
+
+It covered the calls that are new since 0.1.0, and was brief.
+
+| Fault | Known from | Fix | Test |
+| --- | --- | --- | --- |
+| Uploads had no digest, so a bucket with Object Lock would refuse them all | S3's `PutObject` and its users' reports; not tried on AWS | `Content-MD5` | `S3StoreTest` |
+| Where `tcp_allowed_congestion_control` lacks Reno, an unprivileged node under BBR could neither listen nor dial | Linux's `tcp_cong.c`, and Netty's `AbstractBootstrap`, which closes the socket; not reproduced | The list is read first | `CongestionTest`, of the choice only |
+| The commands' start cache held machine code, which Java 25 runs on any processor | Reports of `SIGILL`, such as adoptium-support 1507. A trial cache held 322 adapters, and none under ZGC, which nodes use | `-XX:-AOTAdapterCaching` | `StartCachesIT` |
+
+| Assumption that held | Checked against |
+| --- | --- |
+| A listing goes on past short and empty pages, a cut download is retried, and a missing bucket is no missing object | The SDK, in `S3StoreTest` |
+| The layouts of `rusage` and `sched_attr`, the call numbers on x86-64 and AArch64, and TCP's states | Linux's headers |
+| Unpacking is bounded by the array that it is given, and the unpacked library is deleted once loaded | zstd-jni's Java source |
+| `deleteFilesInRanges` passes over level 0, and paced deletes never cut a file that a checkpoint links to | RocksDB's source, of older versions |
+
+Left as it is:
+
+- Assumed roles, web identities (as on EKS) and SSO need SDK modules that are not shipped. The manual says so.
+- No write is conditional. A chunk's name fixes its entries, and the receipt is checked against the reader's log.
+  A bucket with versioning keeps every old receipt and all that the retention deletes, until a lifecycle rule removes them.
+- A request gets one minute, so a link must carry 8 MiB in that time for each of up to twelve at once.
+- An `endpoint=` is not checked until its first use.
+
+Not reached: the source of Armeria, gRPC and HTTP/2's limits (only our settings were read), RocksDB's
+ingestion and snapshots (only our calls), zstd's C code, Netty's copy of `tcp_info`, and the SDK's HTTP client.

@@ -1,5 +1,9 @@
 # The baseline
 
+**Decided:** a change is measured in turn with an earlier commit on the same machine, and every run is kept.
+**Still holds:** the method. The figures are older than release 0.1.0.
+**Superseded by:** release 0.1.0, as the commit to compare with.
+
 The tag `baseline` is 9ae95fb, the first commit at which the main job and its benchmark ran from start
 to finish. It was run in turn with 15358bf on a 32-core AMD EPYC virtual machine that ran nothing else:
 seven nodes, the link emulator and the driver, on one disk, with loopback MTU 65,536 and BBR.
@@ -56,6 +60,6 @@ were late as well, so that miss looks like withheld CPU and not like these stall
 ## Again, at 204fe05
 
 The same command, in turn, on the same kind of machine. The seeds were 16175, 22944 and 19680 for the
-baseline, and 18585, 22173 and 24739 for 204fe05; [performance](../docs/performance.md#one-machine) has the
+baseline, and 18585, 22173 and 24739 for 204fe05; [performance](figures-of-the-first-release.md#one-machine) has the
 figures. This time two of the baseline's three runs paused for a quarter of a second, and none of the
 others paused at all. The baseline's third run still had the lowest waits of the six.

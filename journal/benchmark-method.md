@@ -1,5 +1,9 @@
 # How the benchmark measures and checks
 
+**Decided:** the load is open loop, and every run checks each balance against what its replies imply.
+**Still holds:** yes.
+**Superseded by:** [varied traffic](varied-traffic.md), which adds the check of payment rows.
+
 `docs/benchmarks.md` is the manual. This is why it works as it does. The figures are single runs on one
 32-core VM that was busy with builds, so they show faults of the method, not the speed of the store.
 

@@ -1,5 +1,9 @@
 # Bytes shipped: small keys, absolute values
 
+**Decided:** a balance lies under a small key of its own, and the log carries its new value.
+**Still holds:** yes.
+**Superseded by:** [the canonical form](batch-format.md), for the layout of a batch.
+
 One connection carries about 40 MB/s at 64 ms, which is 450 bytes a transaction at 90,000 a second.
 Two whole account records are six times that.
 

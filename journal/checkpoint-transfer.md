@@ -1,5 +1,9 @@
 # Checkpoint transfer and restore
 
+**Decided:** a lagging replica pulls the engine's files, while every member keeps the log after them.
+**Still holds:** for catching up.
+**Superseded by:** [what a restore keeps](restore.md), for restores.
+
 **Problem.** A replica whose missing entries have been trimmed needs the whole state, which is 400 GB
 at the design size, while 40,000 transactions a second go on arriving. The known failure is a loop:
 by the time the copy is done, the log after it has been trimmed too.
@@ -41,3 +45,20 @@ it, finishes the job by resetting the log.
 The largest transfer tested is tens of megabytes (`StateTransferIT`). At the limit of 128 MiB/s,
 400 GB would take about 50 minutes, and at 40,000 transactions a second and 576 B each, every member
 would hold about 70 GB of log meanwhile. Both figures are arithmetic, not measurements.
+
+## Second round: making a copy hard to lose
+
+At 400 GB a copy takes most of an hour, and reading the code found four ways to lose it. None was measured at that size.
+
+| Way | Change |
+| --- | --- |
+| A pause of a minute dropped the checkpoint, and the next had another ID, so the copy began from nothing | Files are kept by name, size and checksum. Cold files outlive many checkpoints, so a new one shares most of them |
+| The holds ended at the install, and only the leader then kept the backlog | The receiver goes on holding until it has caught up. It renews only when it has moved, so a stuck replica cannot fill the others' disks |
+| The log was trimmed under a copy, which then finished uselessly | Consensus already tells the fetcher each new base of the leader's log. It had ignored that during a copy |
+| A flipped bit in a filter passed the check, and the old state was deleted | Whole-file checksums from when each file was written, checked in transit. That also ends the second pass over the copy |
+
+Fetching from several sources at once was rejected: replicas flush at random points, so their files never match. The fixed 128 MiB/s is now
+320 while the source commits, and nothing otherwise, which is the case after a restore. Eight chunks in flight had capped a 64 ms link at 131 MB/s by arithmetic.
+
+**Pins across an install.** Asking the source to keep the pinned history fails, since the node was cut off and the source has reclaimed it. Delaying the
+install would let one auditor keep a voter out. So the old state stays open, as links, until its pins end. The disk already had room for both.

@@ -1,5 +1,9 @@
 # The client: finding the leader, resending and pacing
 
+**Decided:** the client keeps a session with every node, and resends when any names a new leader.
+**Still holds:** the sessions, and pinging only while an answer is owed.
+**Superseded by:** [the client's backlog](client-backlog.md), for the resend, the spacing and the window.
+
 A bank's wait runs through a change of leader, so whatever the client adds to the election counts against recovery. Its messages also decide much of the leader's CPU.
 
 ## Learning of a new leader

@@ -1,5 +1,9 @@
 # Cold data: a node sizes itself from the memory that it is allowed
 
+**Decided:** the heap and the engine follow the control group's limit, and a node with under 4 GiB uses G1.
+**Still holds:** yes.
+**Superseded by:** [a replica's cost](replica-cost.md#the-allocator), for keeping freed memory on large nodes.
+
 **Problem.** `cold` had never run under a limit that counts the page cache. A node could not even
 start under one: its heap was a fixed 3 GiB, and its engine took 4 GiB more. The test disks hold about
 20 GB, so a ratio of 12 leaves a node 2 GiB for everything.
@@ -71,3 +75,32 @@ accounts under 2 GiB, a ratio of 6.2, held 40,000 a second for 120 s at 18 ms, a
 The followers then had no cores left, and the collector took one of them and still stalled allocations
 thousands of times. At 60,000 the backlog was on central's banks. A ratio of 12 with a
 larger heap would need larger disks than these, and was not tried.
+
+## Rewrites of cold data
+
+Release 0.1.0 was seen to fall behind for good under `--rewrites 12 --skew 0.9` on nodes of 2 GiB, with waits of over 13 s.
+With the rebuilt write path (about `4ac3a12e`), seven such nodes with 6 million accounts held 40,000 a second for 40 s. The excess
+p99 was 173 ms and the longest wait 438. That is a ratio of only 3.7, since loading more took too long.
+
+**The cause in 0.1.0 was never established.** A control run on 4 million accounts kept up for its first 20 s, and was
+then cut off by its own time limit. One suspect is that every replica must read each value that is replaced, which
+took a third of a core here; `PriorsTest` keeps those reads side by side. The other is the collector.
+
+## The collector in a small heap
+
+At 60,000 a second in a heap of 686 MiB, ZGC ran without rest on the leader and the busiest followers. One follower
+that had fallen behind filled its window to the limit of 229 MiB. It then held 590 MB, and stalled allocations began nearly 300
+collections. A small heap's window now takes a fifth, which was not measured by itself.
+
+Seven nodes of 2 GiB, 2 million accounts, 60,000 a second for 25 s, with that window. Its generations were half the size that was kept.
+
+| | Excess p50, ms | p99 | The collector on the busiest follower | Leader, µs |
+| --- | --- | --- | --- | --- |
+| ZGC | 40 | 205 | 93% of a core | 44 |
+| **G1** | 27 | 86 | 16% | 39 |
+
+These are single runs, and in the first one follower had lost half of its processor time to other tenants, so the waits
+overstate the gain. On lightly loaded followers both collectors took about 12%. G1 paused for 5 to 11 ms on average and
+176 at most, with one full collection of 103 ms on one node, against a lease of 400. It probably cannot use the start's class cache, which is made
+with ZGC. In a heap of 3 GiB it [gains nothing](replica-cost.md#what-was-not), so larger nodes keep ZGC.
+The data was only 1.2 times memory: 60,000 a second at a ratio of 12 has not been shown.

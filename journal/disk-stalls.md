@@ -1,5 +1,9 @@
 # Stalls on one disk
 
+**Decided:** the log writes its backlog in one request, and the engine paces its writes and deletes.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 **Problem.** With seven nodes on one disk at 40,000 a second, about a third of runs stalled for 0.5 to
 2 s ([baseline](baseline.md)). None did on tmpfs, or before direct I/O. The guess was that all replicas
 flush together and hold up each other's syncs.

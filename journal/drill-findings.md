@@ -1,5 +1,9 @@
 # What the drills found
 
+**Decided:** drills run on real processes and judge what clients saw, because faults lie between the components.
+**Still holds:** the mends do, where their code still exists.
+**Superseded by:** [one write path](one-write-path.md), for those in forwarding.
+
 All runs were on one 32-core VM that other work kept at a load average of 20 to 100, except where a
 quiet one is named. The simulator had already run over the protocol, and no drill has yet seen a
 wrong answer about data or a transaction from the real server. What they found lay between the components.

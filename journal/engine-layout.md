@@ -1,5 +1,9 @@
 # Engine layout: one choice for each kind of table
 
+**Decided:** small values in levels, large ones separated, appended rows in tiers.
+**Still holds:** for those three layouts.
+**Superseded by:** [deleted rows](deleted-rows.md), for when space is given back and tiers are merged.
+
 Every replica stores about five distinct keys for each transaction of the reference mix, so the
 engine's CPU is paid seven times. All figures are single runs on a shared 32-core virtual machine with
 other load on it; differences under a fifth are noise. [Sorted layers](sorted-layers.md) later replaced

@@ -1,5 +1,9 @@
 # Fan-out, and packing on the wire
 
+**Decided:** entries are packed once, and the region that completes the majority gets two copies.
+**Still holds:** those two points. The leader no longer sends three copies, and the transport no longer chooses relays.
+**Superseded by:** [routes](routes.md); and [packing](packing.md), on LZ4.
+
 **Problem.** The reference traffic makes 576 B of log for each transaction. Sent to six followers,
 that is 310 MB/s at 90,000 a second and 860 MB/s at 250,000. The test machines send about 450 MB/s
 in all, at a high cost in CPU, and one TCP stream carries about 40 MB/s at 64 ms.

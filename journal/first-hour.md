@@ -1,5 +1,9 @@
 # The first hour
 
+**Decided:** a command that could quietly do harm refuses, unless it is forced.
+**Still holds:** yes.
+**Superseded by:** [the log decides who counts](members-in-the-log.md), for replacing a machine.
+
 **Problem.** Installing and operating had tests, but nobody had followed the manual from the archive,
 and the systemd unit had never run. So we did, with the mistakes that users make, and fixed what got
 in the way. The pattern in what we found: a command that succeeds while doing the wrong thing is

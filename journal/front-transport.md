@@ -1,5 +1,9 @@
 # The client transport
 
+**Decided:** gRPC and HTTPS on one port, with many requests to a message.
+**Still holds:** yes, but for the beat.
+**Superseded by:** [one write path](one-write-path.md), for the beat.
+
 **Problem.** gRPC and HTTPS must share one port and one implementation, and the leader must take
 90,000 writes a second from hundreds of connections. The feasibility runs said that batching matters
 more than the library: 31 µs a request un-batched on grpc-java and Armeria alike, 26 on bare Netty.

@@ -1,5 +1,9 @@
 # Going wide
 
+**Decided:** HTTPS, single gets and the feed are made faster by less work on their paths, and not by new paths.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 **Problem.** `bench wide` showed three gaps: HTTPS read many large values five to six times slower than
 gRPC, single gets were slow for what they do, and the feed of large values was slow on both interfaces.
 

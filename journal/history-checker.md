@@ -1,5 +1,9 @@
 # Judging a run by what its clients saw
 
+**Decided:** a run is judged by replaying the Committed IDs in order, with no search for an order.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 ## The problem
 
 The simulator checks the protocol, but not the threads, sockets and interfaces around it. A second

@@ -1,5 +1,9 @@
 # History: undo records in runs
 
+**Decided:** old versions are kept as undo records, in runs.
+**Still holds:** yes.
+**Superseded by:** [replaced values](replaced-values.md), for runs that outgrow memory.
+
 Auditors read any version of the last minutes, on any node. Whatever keeps those versions is paid
 for by all seven replicas on every transaction, whether or not anybody reads them.
 

@@ -1,5 +1,9 @@
 # A check written from the promises alone
 
+**Decided:** a second checker is written from the promises alone, in another language.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 ## The problem
 
 The simulator and the drills' checker were written beside the server, so they could share its wrong
@@ -30,7 +34,7 @@ page on testing was first opened after the checker had run.
 | Client | It reads its own writes in both views, though a follower may answer ahead of its reads | `java-own-writes` |
 | Storage | A row has the same bytes on every node, in reads of any age, the history and the feed | `same-bytes` |
 | Ledger | Money is conserved, nothing is overdrawn, and positions match | `money-conserved` |
-| Not checked | Speed, unary gRPC, `transact`, backups, the expiry of request IDs and holds, clock drift, secrecy between members | |
+| Not checked | Speed, changes of members, clock drift, retirement of periods | |
 
 ## Method
 
@@ -147,3 +151,64 @@ was 34 s.
 The checker judges "no majority" and "lost disk" only under faults that the record lists. The times
 of the cut were added to the record of seed 8201 afterwards, which tested "no majority" on 316 writes. No
 run on separate machines exercised "lost disk".
+
+## Extending it to request IDs, cursors and lost majorities
+
+The replay needs the ID of every Committed write, and learns that of an unanswered one by sending it
+again. That cannot work for a write with no request ID, or with one that has expired. Taking the IDs
+from the feed was rejected, as the feed is one of the things being judged. Each such write instead
+adds 1 to a counter of its own, and the counters are read at the end. UUIDs dated up to 20 s short of
+the retention expire during the run, so late resends need no change of settings.
+
+Three runs on five nodes, at 2,000 to 3,000 writes a second on a loaded machine, made 507,000 requests
+over 80 terms and broke no promise that the checker judges. What they found lay beside it:
+
+- A node whose `identity` file was damaged would not start. That ended two earlier runs before they
+  could settle, and a record that has not settled shows thousands of false violations. The recorder now
+  counts one violation, wipes the node and goes on.
+- In all three runs a follower that returned from a short cut or pause caught up at 40 versions a second,
+  for up to 42 s. No answer was wrong, so nothing flagged it: it showed as a long gap between two faults.
+  It was still there after commit eb9661c9, at 2f093e1c. Each rationed repeat had counted as progress, so the leader never
+  started over. With `e772a0ba` none of six paused followers lagged, against three of six before. The checker still has no promise about the speed of catching up.
+
+Two guesses were wrong. The resend of a call that only read, and whose result is over 1 KiB, rightly
+gets a second ID, and the feed lists that one without the request ID. And an inquiry can be declined,
+if it is cancelled, which the recorder did not expect.
+
+On seven separate machines at 90,000 a second, the leader was frozen, the east was cut off, one clock was set two
+days ahead, and all seven lost power. At `726c1838` there was no violation in 79,632 requests, but the load could not
+finish, because of [a client that hung](timing-the-rebuild.md#what-only-real-machines-found). At `ddb17ac6` there was none in 19,640 requests, and
+the load's 10.4 million writes matched the books and seven equal digests. That run never exercised `told-of-rollback`,
+and neither run exercised `no-majority`, `lost-disk` or `lost-majority`, which the local runs do.
+
+## The check of 0.2.0
+
+Plain gRPC calls were added: a bare generated stub in the bridge, whose replies are put into the shape of HTTPS, so that the same
+promises judge them. Requests are resent across the three interfaces.
+
+Four runs at `9f53f23e`, on seven machines beside `bench steady` on 200,000 accounts. The times of the cuts, kills and wipes were
+added to the records afterwards, so that `no-majority`, `lost-disk` and `lost-majority` were judged.
+
+| Offered | Faults | Requests | Of them Java, gRPC | Invalid | Load's commits | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 90,000/s | The leader frozen, then killed; the leader's clock two days ahead; a disk wiped; four nodes killed; four started empty, and their disks put back | 44,006 | 5,851, 5,021 | 0 | 14.3 million | 0 |
+| 90,000/s | The leader cut off; east cut off; all regions apart; one disk held to 5 MiB/s for 12 s | 32,824 | 4,883, 3,731 | 15 | 11.4 million | 0 |
+| 90,000/s | The leader's disk full for 12 s; all seven frozen at one instant, and their power cut | 29,121 | 5,566, 3,044 | 0 | 12.3 million | 0 |
+| 60,000/s | The archive frozen for 25 s; the leader cut off; all seven destroyed, and restored from the archive to an ID | 28,783 | 4,372, 2,536 | 1 | Not counted | 0, with two reads left out |
+
+The load's books balanced in the first three. So did an audit after the restore. Seven digests agreed after the first, third and fourth, over 36, 31 and
+10 million keys. Between them, the runs exercised every promise of the checker.
+
+- The east's driver ran beside the recorder, on a machine that lost over half of its time to its host. It cleared backlogs
+  slowly, and in the first run fell ever further behind, while the other two drivers recovered. That run averaged 57,000 commits a second,
+  and the next two 88,000 and 75,000. So these runs say nothing of the speed of recovery, or of guarantee 11.
+- The fourth record first showed 443 violations. The archive lagged, so the old cluster was destroyed 4 s *after* the recorder began to wait for
+  the new one, and two of its polls were taken for the new cluster's answers. Without those two reads there are none. Destroy it before the wait.
+- The frozen archive delayed no commit, and `status` named it. The restore took 47 s, and 40 s later all seven nodes served.
+- The wiped node took 155 s to rejoin, under load and through two losses of the majority. Its log says nothing of the copy meanwhile.
+- The evidence is thinnest for `told-of-rollback` and `speculative-reads`, which only a cut reaches.
+- Never exercised: old or damaged disks, changes of members, retirement of periods, `recover`, a cluster that its archive is ahead of, and clock drift.
+
+A cluster of three was upgraded from 0.1.0 under 4,000 writes a second by the changelog's steps. The old Java client's load ran through
+the stop and balanced its books. Old request IDs, revocations and history held, and the old example's jar and its five tests worked.
+The old *command* cannot take a backup from new nodes, nor read new payment rows in `scan` and `ledger audit --full`, so it must be upgraded too.

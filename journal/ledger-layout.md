@@ -1,5 +1,9 @@
 # The ledger's keys
 
+**Decided:** A transfer is four bounded adds and one new row, and reads nothing.
+**Still holds:** Yes, but for the time in a payment's key, which was not commit order.
+**Superseded by:** In part, [the operator's day](operators-day.md).
+
 Four writes in five are payments. Each key that one writes goes to seven disks, and each key that it reads is a possible disk read and a possible lost race. The layout (7157538) therefore aims at a transfer that reads nothing. The alternatives below were counted, not built.
 
 A transfer between banks is four adds (two available amounts, two positions), one payment row and the store's row for the request ID. The reference traffic, whose messages average 310 B, replicates 539 B a transaction before compression (`bench steady` at 9ae95fb).

@@ -1,5 +1,9 @@
 # Emulating regions without root
 
+**Decided:** on one machine, the links between regions are TCP proxies, and a cut is silence.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 ## The problem
 
 Every headline figure is a wait beyond the network's floor, and every promise is about what happens

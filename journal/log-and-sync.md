@@ -1,5 +1,9 @@
 # The log and its syncs
 
+**Decided:** a record of the log is never overwritten, and segments bypass the page cache.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 **Problem.** The log is the only write-ahead log, a sync of it lies on every commit's path, and its
 tail is rewritten after elections. It has to be right after a power cut at any instruction.
 

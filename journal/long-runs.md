@@ -1,5 +1,9 @@
 # Long runs: a step must outlast the system's slowest chore
 
+**Decided:** a measured step must outlast the system's slowest chore.
+**Still holds:** the rule. The figures are older than release 0.1.0.
+**Superseded by:** [the record](periods.md), for what a long run does to the disk.
+
 **Problem.** No run had been longer than about two minutes, and PostgreSQL's steps were 22 s. Neither
 showed trimming, large compactions or a checkpoint. All figures are single runs on 8-core virtual
 machines, with a million accounts, and every run here checked its balances.

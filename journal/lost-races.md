@@ -1,5 +1,9 @@
 # Lost races: run the losers again together, on an executor
 
+**Decided:** losers run again in a row on an executor, with what they read reserved.
+**Still holds:** that, and validating point reads by value.
+**Superseded by:** [the retry storm](retry-storm.md), for who waits where and is woken when.
+
 **Problem.** Optimistic transactions on a hot key mostly lose, and retrying them makes it worse.
 Procedures must never report a conflict or starve, and the thread that orders them also sends
 heartbeats, so it cannot be lent to user code.

@@ -1,10 +1,14 @@
 # Getting to 90,000 a second on separate machines
 
+**Decided:** a backlog must not feed itself, and a busy cluster takes writes through its followers.
+**Still holds:** both, now at every rate.
+**Superseded by:** [one write path](one-write-path.md), for the busy mode.
+
 Seven 8-core virtual machines with the reference links, and one driver machine in each region. Each
 row below is a single `bench steady` run of 20 to 30 s on 200,000 to 1,000,000 accounts, so only large
 differences mean anything. The machines were not equal: two of them lost 10 to 13% of their busy time
 to the hypervisor, the best under 2%. Their traffic passes through a single-threaded tunnel that
-runs on their own cores. `docs/performance.md` has the final figures.
+runs on their own cores. [Another page](figures-of-the-first-release.md) has the final figures.
 
 | Step | Rate | Excess p50 / p99, ms | Leader, µs a transaction |
 | --- | --- | --- | --- |

@@ -1,5 +1,9 @@
 # Our own consensus core
 
+**Decided:** Raft is written here without a library, because leases and rejoining need its insides.
+**Still holds:** yes.
+**Superseded by:** [the log decides who counts](members-in-the-log.md), for the fixed set of voters.
+
 ## The problem
 
 The leader applies a transaction before replicating it, and must undo it exactly. Three things that

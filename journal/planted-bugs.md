@@ -1,5 +1,9 @@
 # Planted bugs
 
+**Decided:** each rule is broken on purpose, to show that the simulator notices.
+**Still holds:** yes. The patches are now in `testing/sim/planted`, and the seeds have been renumbered.
+**Superseded by:** nothing. [One write path](one-write-path.md) and [members in the log](members-in-the-log.md) add more.
+
 A check that never fails proves nothing. Each patch in `sim/planted/` breaks one rule. `sim/plant-bugs`
 applies it to a scratch copy of the sources, so no switch is in the shipped code, and runs seeds from 1
 until 20 have failed or 30,000 have run. The same seeds pass without a patch. Figures are from `a43aa98`
@@ -41,6 +45,36 @@ none of 30,000 runs without it ended in a wrong answer; `Leases` now compares ea
 the leader's lease in true time. The falling watermark was a [real fault](status-and-visibility.md#a-watermark-that-fell).
 The rarest four need more seeds than CI's 1,500; of
 those, `roll-call-once` also fails a scenario in `RejoinTest`.
+
+## Changes of members
+
+Seeds from 1 until three had failed, at `e257f3c`; `roll-call-of-latest-list` after the next plot was added.
+Any change to the simulator shifts the seeds. Without a patch, seeds 1 to 60,000 pass there, a third of them
+with members changing.
+
+| Patch | The bug | First seed | Caught by |
+| --- | --- | --- | --- |
+| `members-from-flushed-state` | A restart forgets changes that are only in the log: 0.1.0's fault | 24 | `SYNCED_BY_MAJORITY`, `PROGRESS` |
+| `replaced-machine-votes` | A vote counts by name | 1808 | `COMMITTED_FOR_GOOD`, `LEASE_OUTLIVES_TERM`, `UNIQUE_IDS` |
+| `replaced-machine-acknowledges` | So does an acknowledgement | 24 | `SYNCED_BY_MAJORITY`, `PROGRESS` |
+| `non-voter-counts` | A non-voter counts toward commits | 29 | `SYNCED_BY_MAJORITY` |
+| `overlapping-changes` | A change begins before the last is committed | 932 | `LEASE_OUTLIVES_TERM`, `STATUS_MOVES_FORWARD` |
+| `change-before-own-commit` | Or before the leader has committed in its term | 940 | `COMMITTED_FOR_GOOD` |
+| `lease-of-old-voters` | Or while its lease rests on earlier voters | 932 | `LEASE_OUTLIVES_TERM`, `STATUS_MOVES_FORWARD` |
+| `members-outlive-truncation` | A truncated list stays | 167 | `PROGRESS` |
+| `checkpoint-without-members` | A checkpoint lacks the lists | 675 | `COMMITTED_FOR_GOOD`, `PROGRESS` |
+| `roll-call-of-own-list` | A roll call goes by the caller's disk | 2084 | `COMMITTED_FOR_GOOD`, `PROGRESS` |
+| `roll-call-of-latest-list` | It leaves out a voter whose removal may be undone | 150 | `UNIQUE_IDS` |
+| `promote-without-staging` | A voter that no roll call would have asked | 667 | `COMMITTED_FOR_GOOD` |
+
+With random changes alone, `promote-without-staging` survived 6,000 seeds and `roll-call-of-latest-list`
+12,000. `MemberPlots` aims at them, and at the two rules on when a change may begin. A thirteenth, one vote
+for both machines of a name, was dropped unrun: the old machine can never win, so it should do no harm.
+
+Seeds without a patch found two real hangs. A log cut at damage, with nothing appended, showed that damage at
+every start, so its disk counted as lost again. And an empty node whose configuration was stale asked nobody
+who was left. They also found a wrong check: a removal that was queued before the healing could begin after it,
+and the healed nodes were then no majority.
 
 ## What the first round taught
 

@@ -1,5 +1,9 @@
 # Every start may be an old disk
 
+**Decided:** a node is confirmed before it votes, by its witness, a boot entry or a roll call of all.
+**Still holds:** yes, but the roll call now follows changes of members, and counts lost disks.
+**Superseded by:** in those two points, [members in the log](members-in-the-log.md) and [lost disks](lost-disks.md).
+
 ## The problem
 
 Raft assumes that a disk keeps what was synced. A restored or replaced one does not, and cannot tell.

@@ -1,5 +1,9 @@
 # The request floor
 
+**Decided:** a resend is refused by what has been swept, not by the setting.
+**Still holds:** only for the IDs that release 0.1.0 forgot.
+**Superseded by:** [request-ids.md](request-ids.md).
+
 **Problem.** A resend whose ID was not found ran as new if its first attempt lay within
 `request_retention`. That trusted the setting to describe the disk. After the setting was raised, or a
 checkpoint or backup came from a node with a shorter one, an ID that was already gone could pay twice.

@@ -1,5 +1,9 @@
 # Procedures run on the follower that forwards them
 
+**Decided:** a follower runs a call, and the leader validates the run.
+**Still holds:** yes.
+**Superseded by:** [one write path](one-write-path.md), for how runs travel, where a backlog waits, and duplicates.
+
 ## The problem
 
 An 8-core leader spent 53 µs on a transaction, and held 90,000 a second only with a tuned kernel and

@@ -1,5 +1,9 @@
 # What the simulator found
 
+**Decided:** the shipped core runs from a seed, and each bug that a seed shows is mended with a scenario of its own.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 It runs the real consensus core, log, window, sequencer and status code; `docs/consensus.md` says
 how. A seed replays only on the code that it was run on, so the fixes' commits are named instead.
 
@@ -46,10 +50,16 @@ failed one seed in a million.
 | `a289b4d` | 1 to 1,000,000 | None |
 | `8f21404`, with shipped runs | 1 to 300,000 | 2, both of `PROGRESS`: 166255 above, and 6608 |
 
-**Seed 6608 still fails.** A leader whose links only trickle keeps office for its full 20 s, and gathers 400
-entries. That seed allows 500 bytes in flight, so its successor needs more than 10 s to ship them. The first
-commit comes 36 s after the healing, and the limit is 30. No answer is wrong. The 20 s could be shorter, but
-then a leader would give way under a burst that it could have worked off.
+**Seed 6608 failed until 0.2.0.** A leader whose links only trickle kept office for its full 20 s, and gathered 400
+entries. That seed allows 500 bytes in flight, so its successor needed more than 10 s to ship them, and was deposed
+for committing nothing. The first commit came 36 s after the healing, and the limit is 30. A shorter 20 s would make a
+leader give way under a burst that it could have worked off. Instead a leader stops issuing IDs once an entry has waited
+5 s, and a successor's progress through an inherited backlog counts. On 0.1.0's simulator with only these two changes,
+the backlog is 103 entries and the first commit comes after 26 s. `ElectionTest` keeps both halves of the story.
+
+**Seed 2213253 at `f2d1688`, before a rebase,** left a follower a gap of about 100 entries that had left the leader's memory. Each
+timeout mended one read's worth, every 385 ms, and that trickle kept the start-over from firing. At real sizes that is about 1.3 MB/s.
+Reads now follow each other for as long as the follower reports later entries.
 
 A million seeds take about an hour of CPU. Half have 3 voters, a third 5 and a sixth 7. The run at `a289b4d` held
 3.0 million elections, 370,000 rollbacks, 707,000 checkpoint installs, 31.1 million Committed

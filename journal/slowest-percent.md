@@ -1,5 +1,9 @@
 # The slowest 1% of writes
 
+**Decided:** short turns for the write path, several streams for small messages, Reno on short links, and a watch on the near relay.
+**Still holds:** the first two.
+**Superseded by:** [routes](routes.md), for relays and congestion control.
+
 **Problem.** At 90,000 a second the median write waited 22 ms beyond the floor and the slowest 1% at
 least 82, and nobody knew where. Unless a row says otherwise, figures are from seven 8-core virtual
 machines with the reference links, an MTU of 60,000 and the kernel's defaults, under `bench steady

@@ -1,5 +1,9 @@
 # Status and visibility, beside CCF's
 
+**Decided:** only a leader under its lease says Pending, and only a node with a lease shows uncommitted writes.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 ## The problem
 
 A status must never go back, and Invalid writes must never be visible again anywhere.

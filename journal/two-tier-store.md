@@ -1,5 +1,9 @@
 # A memory window over an engine that holds only committed state
 
+**Decided:** uncommitted state stays in memory, so a rollback never touches the engine.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 **Problem.** A write must be readable at once, and undone exactly if its leader is deposed: 60,000
 versions in well under a second, under readers, on a store of 400 GB.
 

@@ -1,5 +1,9 @@
 # Waiting clients stay on their event loops
 
+**Decided:** each event loop keeps its own waiting writes.
+**Still holds:** that the core thread does nothing for each of them.
+**Superseded by:** [one write path](one-write-path.md): the proposer keeps them.
+
 **Problem.** The store undoes 60,000 versions in about a millisecond, yet `drill rollback` took 69 and
 146 ms with the old leader alive, and 16 ms with it dead. The difference was its waiting clients: the
 core thread visited each, and posted its answer to the event loop of its connection.

@@ -1,5 +1,9 @@
 # The window: version chains in append-only generations
 
+**Decided:** the window keeps version chains in append-only generations, and not an immutable tree.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 **Problem.** Every write on every replica goes through the window: six for each transfer, over half
 a million a second at the burst. It must serve snapshots without locks, tell the sequencer what was
 written since a version, scan in key order, and undo 60,000 versions in milliseconds.

@@ -7,11 +7,16 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>tidemark-ledger</artifactId>
   <description>Accounts, transfers, holds and netting</description>
+
+  <properties>
+    <!-- Members' programs use this module, and many run on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
 
   <dependencies>
     <dependency>

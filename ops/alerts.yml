@@ -76,6 +76,22 @@ groups:
           summary: "{{ $labels.instance }} is refusing requests as overloaded."
           runbook: docs/runbooks.md#overload
 
+      - alert: TidemarkArchiveFailing
+        expr: tidemark_archive_problem == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} finds the archive down, slow or damaged."
+          runbook: docs/runbooks.md#archive
+
+      - alert: TidemarkArchiveStopsWrites
+        expr: tidemark_archive_ahead == 1 or tidemark_archive_disk_left_seconds < 4 * 3600
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive is ahead of {{ $labels.instance }}, or its outage fills that disk within hours."
+          runbook: docs/runbooks.md#archive
+
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

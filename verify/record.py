@@ -19,10 +19,12 @@ HELD = "l.hd"
 HOLDS = "l.ho"
 PAYMENTS = "l.pa"
 POSITIONS = "l.po"
+TALLIES = "verify-tallies"
 MODELLED = (PLAIN, ACCOUNTS, AVAILABLE, HELD, HOLDS)
 CURRENCY = "VFY"
 NO_REPLY = 0
 JAVA = "java"
+UNARY = "unary"
 ANY_NODE = "any"
 
 # The errors that a well-formed, permitted request can get.
@@ -32,12 +34,15 @@ ERRORS = {
     "ROLLED_BACK": 409,
     "TOO_OLD": 410,
     "REQUEST_ID_REUSED": 422,
+    "REQUEST_EXPIRED": 422,
     "OVERLOADED": 429,
     "UNAVAILABLE": 503,
     "UNKNOWN": 504,
 }
 # The refusals of a resend which show that no attempt of it has taken effect.
 CONCLUSIVE = ("CONFLICT", "REQUEST_ID_REUSED")
+# The kinds of exchange whose reply names the transaction that a request became.
+TRANSACTIONS = ("write", "cancel", "lookup", "tally", "payments")
 
 
 class TxId(NamedTuple):
@@ -59,20 +64,35 @@ class Op:
 
     By `kind`, `ask` holds:
 
-    - write: id, op, args, wait, and request_id if it borrows the ID of another write
+    - write: id, which names it, op, args, wait, request_id?, and caller if it is the member
+    - lookup, cancel: request_id
+    - tally: as a write, and form; id is the key of the counter that it adds 1 to
+    - tallies: as a read, of those counters at the end
+    - payments: as a write, and past, the ID of the last payment before its cursor
+    - setup: as a write, which the member never sees
+    - day: as a write, of the operator or else `by_bank`; day_query: as a query, by that bank
     - read: via, either keys [[table, key]] or range [table, from, to], view, at?, after?, limit?,
-      payee for an index read, and books if the keys are all that money moves between
+      payee for an index read, books if the keys are all that money moves between, and backup if
+      they were found in one
+    - query: query, args, view, and past if it goes on from a cursor
+    - prying: as a query, by a bank that may not ask it
+    - waiting, lapsed: as a query, of the holds that were left to lapse and of how they ended
+    - traffic: caller; the reply has the names of the `identities` whose counts it was shown
     - history: table, key, at?
     - tx: txid, wait?
-    - feed: after; the reply is consecutive pages, joined
+    - feed: after, and whole if it names no tables; the reply is consecutive pages, joined
     - pin: at, and pin_id to renew it
     - digest: at
     - node: nothing
-    - fault: name, and `no_majority` or `lost_disk`: the nodes so afflicted from start to end
+    - restore: to, the ID; it lasts from the old cluster's end until the new one answers
+    - fate: txid, an ID of the old cluster, whose status the new one is asked
+    - fault: name, and `no_majority`, `lost_disk`, `lost_majority` or `would_not_start`: the nodes
+      so afflicted from start to end
 
     `final` is set on what is asked after the writes have stopped and all faults have ended.
     `java` is set on a call of the Java client, which may make many attempts. Then `connection`
     numbers the client, and `node` is `any` unless it knows only one.
+    `unary` is set on a plain gRPC call.
     """
 
     kind: str
@@ -114,10 +134,14 @@ class Op:
 
 
 class RecordWriter:
-    """Appends to a record from any thread. `elapsed` is the present time on the record's clock."""
+    """Appends to a record from any thread. `elapsed` is the present time on the record's clock.
+
+    Whoever needs the exchanges again sets `copy` to a list.
+    """
 
     def __init__(self, path: Path, nodes: list[str], elapsed: float = 0) -> None:
         self._lock = threading.Lock()
+        self.copy: list[Op] | None = None
         self._file = gzip.open(path, "wt", compresslevel=1)  # noqa: SIM115
         header = {"format": FORMAT, "nodes": nodes, "unix_time_at_zero": time.time() - elapsed}
         self._file.write(json.dumps(header) + "\n")
@@ -126,6 +150,8 @@ class RecordWriter:
         line = op.to_line() + "\n"
         with self._lock:
             self._file.write(line)
+            if self.copy is not None:
+                self.copy.append(op)
 
     def close(self) -> None:
         with self._lock:
@@ -142,7 +168,7 @@ def load(path: Path) -> tuple[list[str], list[Op]]:
 
 
 def request_id(write: Json) -> str:
-    return write.get("request_id", write["id"])
+    return write["request_id"] if "request_id" in write else write["id"]
 
 
 def bank_of(name: str) -> str:

@@ -7,11 +7,16 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>tidemark-wire</artifactId>
   <description>The gRPC contract</description>
+
+  <properties>
+    <!-- Members' programs use this module, and many run on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -39,6 +44,9 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <!-- The class of a message that was removed would otherwise stay, and break the build. -->
+          <incrementalCompilation>false</incrementalCompilation>
+          <cleanOutputDirectories>true</cleanOutputDirectories>
           <failOnMissingSources>false</failOnMissingSources>
           <binaryMavenPlugins>
             <binaryMavenPlugin>

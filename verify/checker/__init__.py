@@ -4,7 +4,19 @@
 ID order. Neither trusts a read, the feed or the history: those are compared with the replay.
 """
 
-from verify.checker import faults, past, reads, status, streams, writes
+from verify.checker import (
+    day,
+    faults,
+    past,
+    queries,
+    reads,
+    requests,
+    restore,
+    status,
+    streams,
+    tallies,
+    writes,
+)
 from verify.checker.facts import Facts
 from verify.checker.model import Model
 from verify.checker.verdict import Verdict
@@ -12,13 +24,18 @@ from verify.record import Op
 
 
 def judge(nodes: list[str], ops: list[Op]) -> Verdict:
-    facts = Facts(ops)
+    facts = Facts(restore.surviving(ops))
     verdict = Verdict(facts.overview())
     model = Model(facts.committed_writes())
     status.check(facts, verdict)
     writes.check(facts, model, verdict)
+    requests.check(facts, model, verdict)
+    tallies.check(facts, verdict)
     reads.check(facts, model, verdict)
     streams.check(facts, model, verdict)
+    queries.check(facts, model, verdict)
+    day.check(facts, verdict)
     past.check(facts, verdict)
     faults.check(nodes, facts, verdict)
+    restore.check(ops, verdict)
     return verdict

@@ -18,5 +18,7 @@ class Effect:
     declines: set[str] = field(default_factory=set)
     result: Json = field(default_factory=dict)
     stale: list[str] = field(default_factory=list)
+    entries: list[tuple[str, int]] = field(default_factory=list)  # Accounts and amounts.
     paying_bank: str = ""
+    paid_bank: str = ""
     index_key: str = ""

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from verify.record import Json, Op, TxId
+from verify.record import TRANSACTIONS, UNARY, Json, Op, TxId
 
 PENDING, COMMITTED, INVALID = "Pending", "Committed", "Invalid"
 
@@ -32,7 +32,7 @@ def reports(op: Op) -> Iterator[tuple[TxId, str]]:
 
 def shown(op: Op) -> TxId | None:
     """The ID that a write was given, or the version that a read saw."""
-    if op.kind == "write":
+    if op.kind in TRANSACTIONS:
         return None if op.refused else op.id_in_reply("txid")
     return op.id_in_reply("as_of")
 
@@ -43,6 +43,7 @@ class Facts:
         self.of_kind: dict[str, list[Op]] = defaultdict(list)
         self.attempts: dict[str, list[Op]] = defaultdict(list)
         self.issued: dict[TxId, Op] = {}
+        self.cancellations: set[TxId] = set()
         self.first: dict[str, dict[TxId, Op]] = {COMMITTED: {}, INVALID: {}}
         self._newest: list[tuple[float, TxId, Op]] = []
         self._last_committed: dict[int, TxId] = {}
@@ -59,6 +60,8 @@ class Facts:
             self.attempts[op.ask["id"]].append(op)
         if version := shown(op):
             self.issued.setdefault(version, op)
+            if op.reply.get("cancelled"):
+                self.cancellations.add(version)
         for txid, status in reports(op):
             if status in self.first:
                 self.first[status].setdefault(txid, op)
@@ -96,7 +99,9 @@ class Facts:
         return self.fate(version) != COMMITTED or self.fate(txid) != INVALID
 
     def ids_of(self, request: str, fate: str) -> set[TxId]:
-        return {i for op in self.attempts[request] if (i := shown(op)) and self.fate(i) == fate}
+        """The IDs under which it ran, and so not that of its cancellation."""
+        ids = {i for op in self.attempts[request] if (i := shown(op)) and self.fate(i) == fate}
+        return ids - self.cancellations
 
     def committed_writes(self) -> dict[TxId, Json]:
         return {
@@ -111,6 +116,7 @@ class Facts:
         return {
             "requests": len(self.ops) - len(self.of_kind["fault"]),
             "java_calls": sum(op.java for op in self.ops),
+            "unary_calls": sum(UNARY in op.ask for op in self.ops),
             "terms": len({txid.term for txid in self.issued}),
             "committed": fates[COMMITTED],
             "invalid": fates[INVALID],

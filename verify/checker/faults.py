@@ -1,4 +1,4 @@
-"""Promises about whole nodes. Two of them can be judged only if the record lists its faults."""
+"""Promises about whole nodes. Three of them can be judged only if the record lists its faults."""
 
 from verify.checker.facts import COMMITTED, Facts, shown
 from verify.checker.verdict import Promise, Verdict
@@ -11,6 +11,9 @@ def check(nodes: list[str], facts: Facts, verdict: Verdict) -> None:
     for fault in facts.of_kind["fault"]:
         _no_majority(fault, facts, verdict)
         _lost_disk(fault, facts, verdict)
+        _lost_majority(fault, facts, verdict)
+        started = "would_not_start" not in fault.ask
+        verdict.require(Promise.LOST_DISK, started, "it needs an operator to start", fault)
     answered = {op.node for op in facts.of_kind["read"] if op.ok and op.ask.get("final")}
     for node in nodes:
         verdict.require(Promise.REPLICAS_AGREE, node in answered, f"{node} gave no last read")
@@ -28,6 +31,13 @@ def _no_majority(fault: Op, facts: Facts, verdict: Verdict) -> None:
             firsts = [facts.first[COMMITTED].get(txid) for op in sent if (txid := shown(op))]
             early = [op for op in firsts if op and op.end < fault.end]
             verdict.expect(Promise.NO_MAJORITY, not early, "it was Committed", fault, *early)
+
+
+def _lost_majority(fault: Op, facts: Facts, verdict: Verdict) -> None:
+    for op in facts.of_kind["read"] if fault.ask.get("lost_majority") else ():
+        during = fault.start < op.start and op.end < fault.end
+        if during and op.ask["view"] == "linearizable" and "at" not in op.ask:
+            verdict.expect(Promise.LOST_MAJORITY, not shown(op), "it did not wait", fault, op)
 
 
 def _lost_disk(fault: Op, facts: Facts, verdict: Verdict) -> None:

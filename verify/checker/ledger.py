@@ -27,6 +27,7 @@ class Hold:
 class Books:
     accounts: dict[str, Account] = field(default_factory=dict)
     holds: dict[str, Hold] = field(default_factory=dict)
+    hold_names: set[str] = field(default_factory=set)  # Those of closed holds stay taken.
 
     def call(self, procedure: str, arguments: Json) -> Effect:
         call = _Call(self)
@@ -34,6 +35,7 @@ class Books:
         if not call.effect.declines:
             self.accounts |= call.accounts
             self.holds = call.holds
+            self.hold_names.update(call.holds)
         return call.effect
 
 
@@ -71,14 +73,18 @@ class _Call:
         self._move(arguments["from"], -arguments["amount"])
         self._move(arguments["to"], arguments["amount"])
         self.effect.paying_bank = bank_of(arguments["from"])
+        self.effect.paid_bank = bank_of(arguments["to"])
+        amount = arguments["amount"]
+        self.effect.entries = [(arguments["from"], -amount), (arguments["to"], amount)]
 
     def net(self, arguments: Json) -> None:
         for leg in arguments["legs"]:
             self._move(leg["account"], leg["amount"])
+            self.effect.entries.append((leg["account"], leg["amount"]))
 
     def hold(self, arguments: Json) -> None:
         name, hold = arguments["hold"], Hold(*(arguments[a] for a in ("from", "to", "amount")))
-        self._decline_if(name in self.holds, "hold_exists")
+        self._decline_if(name in self._books.hold_names, "hold_exists")
         self._move(hold.payer, -hold.amount)
         self._move(hold.payee, 0)  # A hold rewrites the payee's row, unchanged.
         self._leave(name, replace(hold, amount=0), hold.amount)
@@ -94,6 +100,8 @@ class _Call:
                 rest = 0
             self._leave(arguments["hold"], hold, rest)
             self.effect.paying_bank = bank_of(hold.payer)
+            self.effect.paid_bank = bank_of(hold.payee)
+            self.effect.entries = [(hold.payer, -paid), (hold.payee, paid)]
 
     def release(self, arguments: Json) -> None:
         if hold := self._hold(arguments["hold"]):

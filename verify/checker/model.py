@@ -34,6 +34,7 @@ def comparable(table: str, value: str | None) -> str | None:
 
 class Model:
     def __init__(self, writes: dict[TxId, Json]) -> None:
+        self.writes = writes
         self.rows: dict[Key, list[Row]] = defaultdict(list)
         self.effects: dict[TxId, Effect] = {}
         self.books = Books()

@@ -15,6 +15,7 @@ from verify.record import (
     PAYMENTS,
     PLAIN,
     POSITIONS,
+    TRANSACTIONS,
     Op,
     TxId,
     bank_of,
@@ -44,6 +45,7 @@ def check(facts: Facts, model: Model, verdict: Verdict) -> None:
             _speculative(op, as_of, facts, model, undone_puts, verdict)
     _own_writes(facts, verdict)
     _own_commits(facts, verdict)
+    _own_rollbacks(facts, verdict)
 
 
 def _view(op: Op, as_of: TxId, facts: Facts, verdict: Verdict) -> None:
@@ -53,7 +55,8 @@ def _view(op: Op, as_of: TxId, facts: Facts, verdict: Verdict) -> None:
     newest = facts.newest_committed(op.start)
     if op.ask["view"] == "linearizable" and "at" not in op.ask and newest:
         holds = facts.may_include(as_of, newest[0])
-        verdict.expect(Promise.LINEARIZABLE, holds, f"it misses {newest[0]}", newest[1], op)
+        promise = Promise.BACKUP if op.ask.get("backup") else Promise.LINEARIZABLE
+        verdict.expect(promise, holds, f"it misses {newest[0]}", newest[1], op)
     if "at" in op.ask:
         verdict.expect(Promise.AT_AND_AFTER, str(as_of) == op.ask["at"], "another version", op)
     if "after" in op.ask:
@@ -188,6 +191,21 @@ def _includes_all(
         judge(promise, holds, f"it misses {txid}, and does not say so", write, op)
         if not holds or not (undone or txid == newest):
             del writes[txid]
+
+
+def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
+    """A read that names no version fails only for a write of its own connection, and only once."""
+    untold: dict[int, set[TxId | None]] = defaultdict(set)
+    for op in facts.ops:
+        if op.java or {"at", "after"} & op.ask.keys():
+            continue
+        if op.kind in TRANSACTIONS:
+            untold[op.connection].add(shown(op))
+        elif op.kind == "read" and op.reply.get("error") == "ROLLED_BACK":
+            txid = op.id_in_reply("txid")
+            holds = txid in untold[op.connection]
+            verdict.require(Promise.TOLD_OF_ROLLBACK, holds, "it is owed no such news", op)
+            untold[op.connection].discard(txid)
 
 
 def _own_commits(facts: Facts, verdict: Verdict) -> None:

@@ -5,7 +5,7 @@ from itertools import pairwise
 from verify.checker.facts import COMMITTED, INVALID, PENDING, Facts, reports, shown
 from verify.checker.rows import rows_of
 from verify.checker.verdict import Promise, Verdict
-from verify.record import ERRORS, NO_REPLY, Op, TxId
+from verify.record import ERRORS, NO_REPLY, TRANSACTIONS, Op, TxId
 
 
 def check(facts: Facts, verdict: Verdict) -> None:
@@ -15,6 +15,9 @@ def check(facts: Facts, verdict: Verdict) -> None:
         _forward(op, facts, verdict)
         if op.http not in (200, NO_REPLY):
             known = ERRORS.get(op.reply.get("error", "")) == op.http
+            if op.reply.get("error") == "REQUEST_EXPIRED":
+                known &= op.ask.get("form") in ("expiring", "expired")
+            known |= op.kind == "prying" and op.http == 403
             verdict.expect(Promise.CLEAR_ERRORS, known, "an error that it should not get", op)
     for op in facts.of_kind["tx"]:
         issue = facts.issued.get(TxId.parse(op.ask["txid"]))
@@ -34,7 +37,7 @@ def _forward(op: Op, facts: Facts, verdict: Verdict) -> None:
             if first is None:
                 continue
             what = f"{txid} was {final}, then {status}"
-            if first.end < op.start and op.kind in ("tx", "write"):
+            if first.end < op.start and op.kind in ("tx", *TRANSACTIONS):
                 verdict.expect(Promise.STATUS_FORWARD, status == final, what, first, op)
             if final == COMMITTED:
                 newest = facts.newest_committed(op.start)

@@ -1,6 +1,7 @@
 """The promises, and for each the count of observations that tested it and of those that failed."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from enum import Enum
 
 from verify.record import Json, Op
@@ -38,13 +39,33 @@ class Promise(Enum):
     ONCE = "a request sent more than once"
     RACING_DUPLICATES = "a request in flight on two nodes at once"
     REUSED_ID = "a request ID that two different requests carried"
+    LOOK_UP = "a look-up of a request, or a cancellation that came after it had run"
+    CANCEL = "a request that was both sent and cancelled"
+    LATE_RESEND = "a request sent again as its ID expires, or first sent long after that"
+    NO_REQUEST_ID = "a write without a request ID, counted at the end"
+    JAVA_HANDLE = "a write submitted once by the Java client, counted at the end"
+    JAVA_TRANSACT = "a transaction of the Java client, counted at the end"
     DECLINE_STANDS = "a duplicate of a Committed decline"
     RETRY_AFTER_INVALID = "a request answered again after it was Invalid"
     FINALITY = "an ID or an unknown write, by the end of the run"
     LOST_DISK = "a read on a node in the minute after it lost its disk"
+    LOST_MAJORITY = "a linearizable read while a majority had empty disks"
+    BACKUP = "the version of a backup"
+    RESTORED_IDS = "the status, after a restore, of an ID up to the restored point"
+    LOST_IDS = "the status of a later one"
+    ARCHIVED_FEED = "a stretch of the feed from before the restored point"
     MONEY_CONSERVED = "a read of all the hot accounts and both positions"
     INDEX = "an index read compared with the replay"
     FEED = "a stretch of the feed compared with the replay"
+    FEED_OUTCOMES = "a transaction's caller, request ID and outcome in the feed"
+    PAYMENTS_CURSOR = "a page of `ledger.payments`, followed by cursor"
+    STATEMENT = "a page of an account's statement, followed by cursor"
+    ENDED_HOLDS = "a page of how holds ended, followed by cursor"
+    NETTING_TRIAL = "a netting that was tried"
+    OPERATORS_DAY = "a funding, credit, freeze or batch, or a payment or balance that they affect"
+    CYCLES = "a closed cycle's position or statement"
+    HOLDS_LAPSE = "a hold that was left to lapse"
+    MEMBERS_APART = "a query about another bank, or a member's view of the traffic"
     HISTORY = "a key's history compared with the replay"
     CLEAR_ERRORS = "an error reply"
 
@@ -53,11 +74,19 @@ class Promise(Enum):
         return self.name.lower().replace("_", "-")
 
 
+OF_A_RESTORE = (Promise.RESTORED_IDS, Promise.LOST_IDS, Promise.ARCHIVED_FEED)
+
+
 class Verdict:
     def __init__(self, overview: Json) -> None:
         self._overview = overview
+        self._due = set(Promise) - set(OF_A_RESTORE)
         self.exercised: Counter[Promise] = Counter()
         self.violations: dict[Promise, list[tuple[str, tuple[Op, ...]]]] = defaultdict(list)
+
+    def demand_restore(self) -> None:
+        """Only a run in which the cluster was restored has to exercise those promises."""
+        self._due.update(OF_A_RESTORE)
 
     def expect(self, promise: Promise, holds: bool, otherwise: str, *evidence: Op) -> None:
         self.exercised[promise] += 1
@@ -71,11 +100,14 @@ class Verdict:
     def broken(self) -> set[Promise]:
         return set(self.violations)
 
+    def not_exercised(self) -> list[str]:
+        return [p.label for p in Promise if p in self._due and not self.exercised[p]]
+
     def summary(self) -> Json:
         return self._overview | {
             "violations": sum(map(len, self.violations.values())),
             "broken": [promise.label for promise in self.violations],
-            "not_exercised": [promise.label for promise in Promise if not self.exercised[promise]],
+            "not_exercised": self.not_exercised(),
         }
 
     def report(self) -> str:
@@ -89,3 +121,16 @@ class Verdict:
             tested, broken = self.exercised[promise], len(self.violations.get(promise, []))
             lines.append(f"{promise.label:20} {tested:8} {broken:7}  {promise.value}")
         return "\n".join(lines)
+
+
+def exit_code(rounds: Iterable[Verdict], excused: list[str]) -> int:
+    """A promise that was never tested has not been shown to hold, so that fails too. Some are
+    reached only when a request meets a fault, so rounds are taken until one has tested each."""
+    untested = {promise.label for promise in Promise} - set(excused)
+    for verdict in rounds:
+        if verdict.broken():
+            return 1
+        untested &= set(verdict.not_exercised())
+        if not untested:
+            return 0
+    return 3

@@ -1,5 +1,6 @@
 """Promises about writes, their results and their duplicates."""
 
+import json
 from collections import Counter, defaultdict
 from itertools import pairwise
 
@@ -8,7 +9,22 @@ from verify.checker.facts import COMMITTED, INVALID, Facts, shown
 from verify.checker.model import Model
 from verify.checker.rows import rows_of
 from verify.checker.verdict import Promise, Verdict
-from verify.record import ANY_NODE, CONCLUSIVE, PAYMENTS, Op, TxId, bank_of, decode, request_id
+from verify.record import (
+    ANY_NODE,
+    CONCLUSIVE,
+    PAYMENTS,
+    Json,
+    Op,
+    TxId,
+    bank_of,
+    decode,
+    request_id,
+)
+
+# A longer result of a call that only read is not kept. The limit is 1 KiB, of fields that the
+# replay does not all know.
+KEPT_RESULT_BYTES = 900
+LONG_READS = ("ledger.account", "ledger.holds")
 
 
 def check(facts: Facts, model: Model, verdict: Verdict) -> None:
@@ -17,6 +33,8 @@ def check(facts: Facts, model: Model, verdict: Verdict) -> None:
         if txid := shown(op):
             owner = owners.setdefault(txid, op)
             holds = owner.ask["id"] == op.ask["id"]
+            if txid in facts.cancellations or facts.fate(txid) == INVALID:
+                holds = request_id(owner.ask) == request_id(op.ask)
             judge = verdict.expect if owner is op else verdict.require
             judge(Promise.UNIQUE_IDS, holds, f"{txid} names two requests", owner, op)
     visible = {row.value for op in facts.of_kind["read"] for row in rows_of(op).values()}
@@ -27,11 +45,13 @@ def check(facts: Facts, model: Model, verdict: Verdict) -> None:
         for txid in committed:
             promise = Promise.RACING_PROCEDURES if txid in raced else Promise.SERIALIZABLE
             _serializable(promise, txid, attempts, model.effects[txid], facts, verdict)
-        _once(committed, attempts, verdict)
-        _refused(attempts, values, verdict)
+        if not any(reads_again(model.effects[txid]) for txid in committed):
+            _once(committed, attempts, verdict)
+        _refused(attempts, values, facts, verdict)
         _retried(attempts, facts, verdict)
         if any(op.unknown for op in attempts):
-            holds = bool(committed) or attempts[-1].reply.get("error") in CONCLUSIVE
+            ended = any((i := shown(op)) and facts.fate(i) == COMMITTED for op in attempts)
+            holds = ended or attempts[-1].reply.get("error") in CONCLUSIVE
             verdict.expect(Promise.FINALITY, holds, "its fate was never learned", attempts[-1])
     _reused(facts, verdict)
     _payment_records(facts, model, verdict)
@@ -55,13 +75,21 @@ def _at_once_apart(one: Op, other: Op) -> bool:
     return apart and one.start < other.end and other.start < one.end
 
 
-def _right_result(op: Op, effect: Effect) -> bool:
-    result = dict(op.reply.get("result") or {})
+def reads_again(effect: Effect) -> bool:
+    return not effect.changes and len(json.dumps(effect.result)) > KEPT_RESULT_BYTES
+
+
+def right_result(op: Op, effect: Effect) -> bool:
+    return right_outcome(op.reply, effect)
+
+
+def right_outcome(reply: Json, effect: Effect) -> bool:
+    result = dict(reply.get("result") or {})
     if "positions" in result:  # One that is back at nothing may or may not be listed.
         result["positions"] = {name: net for name, net in result["positions"].items() if net}
     if effect.declines:
-        return bool(op.reply["declined"]) and result.get("declined") in effect.declines
-    return not op.reply["declined"] and effect.result.items() <= result.items()
+        return bool(reply["declined"]) and result.get("declined") in effect.declines
+    return not reply["declined"] and effect.result.items() <= result.items()
 
 
 def _serializable(
@@ -72,9 +100,9 @@ def _serializable(
     for op in answered:
         what = f"in ID order it gives {effect.declines or effect.result or 'success'}"
         if effect.declines and op is not answered[0]:
-            verdict.expect(Promise.DECLINE_STANDS, _right_result(op, effect), what, op)
+            verdict.expect(Promise.DECLINE_STANDS, right_result(op, effect), what, op)
         else:
-            verdict.require(promise, _right_result(op, effect), what, op)
+            verdict.require(promise, right_result(op, effect), what, op)
     if newest := facts.newest_committed(min(op.start for op in attempts)):
         what = f"it is ordered before {newest[0]}, which was Committed before it was sent"
         verdict.require(promise, txid > newest[0], what, newest[1], *answered[:1])
@@ -105,11 +133,11 @@ def _reused(facts: Facts, verdict: Verdict) -> None:
             verdict.require(Promise.REUSED_ID, not wronged, "nothing else had its ID", *wronged)
 
 
-def _refused(attempts: list[Op], values: set[str], verdict: Verdict) -> None:
+def _refused(attempts: list[Op], values: set[str], facts: Facts, verdict: Verdict) -> None:
     """A refused write that took effect would also put the replay out of step with every read."""
     if not any(op.refused for op in attempts):
         return
-    live = [op for op in attempts if not op.refused]
+    live = [op for op in attempts if not op.refused and shown(op) not in facts.cancellations]
     holds = not live or not all(op.reply.get("duplicate") and not op.java for op in live)
     if not live:
         arguments = attempts[0].ask["args"]

@@ -28,11 +28,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Lets the recorder call the shipped Java client. Each line of input is one call, and each line of
- * output is the reply with the same tag, in the shape that HTTPS would give it. It ends with its
- * input. The arguments are the authority's certificate, and the member's certificate and key.
+ * Lets the recorder call the shipped Java client, and {@link Unary} gRPC. Each line of input is one
+ * call, and each line of output is the reply with the same tag, for the client in the shape that
+ * HTTPS would give it. It ends with its input. The arguments are the authority's certificate, and
+ * the member's certificate and key.
  */
 final class Bridge {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -42,6 +44,7 @@ final class Bridge {
   private final Map<Integer, TidemarkClient> clients = new ConcurrentHashMap<>();
   private final Map<Integer, TxHandle> lastHandles = new ConcurrentHashMap<>();
   private final Map<Integer, Feed> feeds = new ConcurrentHashMap<>();
+  private final Map<Integer, Unary> channels = new ConcurrentHashMap<>();
 
   private Bridge(String[] identity) {
     this.identity = identity;
@@ -76,12 +79,37 @@ final class Bridge {
     return switch (kind) {
       case "connect" -> connect(number, ask);
       case "write" -> write(number, client, ask);
+      case "submit" -> submit(number, client, addition(ask));
+      case "transact" -> transact(client, ask);
+      case "lookup" -> lookUp(client, ask.get("request_id").asText());
+      case "cancel" -> outcome(client.cancel(ask.get("request_id").asText()), TxStatus.COMMITTED);
       case "read" -> ask.has("keys") ? get(client, ask) : scan(client, ask);
       case "handle" -> status(lastHandles.get(number).await(Duration.ofSeconds(2)));
       case "tx" -> status(client.status(id(ask.get("txid"))));
       case "feed" -> feed(number, client, ask);
+      case "dial" -> dial(number, ask.get("address").asText());
+      case "unary" -> unary(number, ask);
       default -> throw new IllegalArgumentException(kind);
     };
+  }
+
+  private ObjectNode dial(int number, String address) throws IOException, InterruptedException {
+    var channel = new Unary(identity, address, TIMEOUT);
+    boolean connected = channel.connect();
+    if (connected) {
+      channels.put(number, channel);
+    } else {
+      channel.close();
+    }
+    return object().put("connected", connected);
+  }
+
+  private ObjectNode unary(int number, JsonNode ask) throws IOException {
+    ObjectNode answer = channels.get(number).call(ask.get("method").asText(), ask.get("request"));
+    if (answer.has("broken")) {
+      channels.remove(number).close();
+    }
+    return answer;
   }
 
   private ObjectNode connect(int number, JsonNode ask) {
@@ -111,6 +139,10 @@ final class Bridge {
     if (ask.get("wait").asText().equals("committed")) {
       return outcome(client.write(write), TxStatus.COMMITTED);
     }
+    return submit(number, client, write);
+  }
+
+  private ObjectNode submit(int number, TidemarkClient client, Write write) throws IOException {
     TxHandle handle = client.submit(write);
     lastHandles.put(number, handle);
     TxStatus status = handle.status();
@@ -119,10 +151,37 @@ final class Bridge {
         : outcome(handle.tentativeOutcome(), status);
   }
 
+  private static Write addition(JsonNode ask) {
+    return Write.add(ask.get("table").asText(), bytes(ask.get("id")), 1, 0, Long.MAX_VALUE);
+  }
+
+  /** Takes the next turn. The reply has the turn that the body's last run read. */
+  private static ObjectNode transact(TidemarkClient client, JsonNode ask) throws IOException {
+    String table = ask.get("table").asText();
+    Bytes key = bytes(ask.get("turn"));
+    var turn = new AtomicLong();
+    Outcome outcome =
+        client.transact(
+            tx -> {
+              turn.set(tx.get(table, key).map(Bytes::asLong).orElse(0L));
+              tx.put(table, key, Bytes.ofLong(turn.get() + 1));
+              tx.add(table, bytes(ask.get("id")), 1, 0, Long.MAX_VALUE);
+            });
+    return outcome(outcome, TxStatus.COMMITTED).put("turn", turn.get());
+  }
+
+  private static ObjectNode lookUp(TidemarkClient client, String request) throws IOException {
+    Optional<Outcome> found = client.lookUp(request);
+    return found.isEmpty()
+        ? object().put("error", "NOT_FOUND")
+        : outcome(found.get(), TxStatus.COMMITTED);
+  }
+
   private static ObjectNode outcome(Outcome outcome, TxStatus status) throws IOException {
     return status(status)
         .put("txid", outcome.id().toString())
         .put("declined", outcome.declined())
+        .put("cancelled", outcome.cancelled())
         .put("duplicate", outcome.duplicate())
         .set("result", outcome.json().isEmpty() ? null : JSON.readTree(outcome.json().array()));
   }

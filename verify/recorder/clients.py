@@ -7,7 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from math import inf
 
-from verify.record import Json, Op, TxId, decode
+from verify.record import Json, Op, TxId, decode, request_id
 from verify.recorder.connection import BROKEN, Connection, Context, now
 from verify.recorder.workload import Workload
 
@@ -25,6 +25,8 @@ class Client:
         self._here = Connection(context, node)
         self._other = Connection(context, random.choice(list(context.cluster.nodes)))
         self._racers = [Connection(context, n) for n in context.cluster.some_nodes(node, RACERS)]
+        self._outsider = Connection(context, node, context.outsider)
+        self._cursors: dict[tuple[str, str], Json] = {}
         self._pin: Op | None = None
         self._heard = 0
         self._warm_until = 0.0
@@ -52,11 +54,53 @@ class Client:
         writes = self._workload.rivals()
         if random.random() < 0.2:
             inquiry = self._here.write(self._workload.inquiry(), "pending")
-            if inquiry.reply.get("result"):
+            if inquiry.reply.get("result") and not inquiry.reply["declined"]:
                 writes = self._workload.amendments(inquiry)
         waits = random.choices(["pending", "committed"], k=RACERS)
         with ThreadPoolExecutor(RACERS) as pool:
             list(pool.map(Connection.write, random.sample(self._racers, RACERS), writes, waits))
+
+    def race_cancellation(self) -> None:
+        """Cancels a request while it is on its way to another node, and then sends it again."""
+        write = self._workload.any_write()
+        first, second, third = random.sample(self._racers, RACERS)
+        with ThreadPoolExecutor(1) as pool:
+            sent = pool.submit(first.write, write, random.choice(["pending", "committed"]))
+            second.cancel(request_id(write))
+            third.look_up(request_id(write))
+            third.write(write, "pending")
+            sent.result()
+
+    def look_up(self) -> None:
+        if write := self._knowledge.some_write():
+            ask = self._here.cancel if random.random() < 0.1 else self._here.look_up
+            ask(request_id(write))
+
+    def write_anonymously(self) -> None:
+        wait = random.choice(["pending", "pending", "committed"])
+        self._outsider.write(self._workload.tallies.anonymous(), wait, "tally")
+
+    def write_late(self) -> None:
+        self._outsider.write(self._workload.tallies.late(), "pending", "tally")
+
+    def follow_payments(self) -> None:
+        """Polls the payments between two banks, with a cursor from any node."""
+        payer, payee = random.choices(self._workload.banks, k=2)
+        position = self._cursors.get((payer, payee), {"past": "0.0"})
+        arguments = {"payer": payer, "payee": payee, "follow": True}
+        arguments |= {"cursor": position["cursor"]} if "cursor" in position else {}
+        call = {"request_id": None, "op": "ledger.payments", "args": arguments}
+        connection = random.choice([self._here, self._other])
+        page = connection.write(call | {"past": position["past"]}, "committed", "payments")
+        if page.reply.get("status") == "Committed":
+            result = page.reply["result"]
+            past = result["payments"][-1]["txid"] if result["payments"] else position["past"]
+            self._cursors[payer, payee] = {"cursor": result["next"], "past": past}
+
+    def back_up(self) -> None:
+        Connection(self._context, self._here.node, self._context.cluster.admin()).back_up(
+            self._workload.balances()
+        )
 
     def transact(self) -> None:
         view = random.choice(["current", "current", "committed"])
@@ -148,6 +192,13 @@ class Client:
         self._feed_position = str(self._knowledge.once_committed())
         self._feed(self._here, seconds=2, transactions=50)
 
+    def read_feed_across(self, after: TxId, through: TxId, deadline: float) -> None:
+        self._feed_position = str(after)
+        while self._feed_position and TxId.parse(self._feed_position) <= through:
+            if now() > deadline:
+                return
+            self.follow_feed()
+
     def _feed(self, connection: Connection, seconds: float, transactions: float = inf) -> None:
         try:
             self._read_feed(connection, now() + seconds, transactions)
@@ -157,11 +208,12 @@ class Client:
             connection.close()
 
     def _read_feed(self, connection: Connection, until: float, enough: float) -> None:
-        start, response = now(), connection.feed(self._feed_position)
+        whole = random.random() < 0.5
+        start, response = now(), connection.feed(self._feed_position, whole)
         transactions: list[Json] = []
         while now() < until and (line := response.readline()):
             page = json.loads(line)
-            ask = {"after": self._feed_position}
+            ask = {"after": self._feed_position, "whole": whole}
             if "error" in page:
                 self._context.record.add(Op("feed", connection.node, start, now(), ask, 0, page))
                 if page["error"] == "TOO_OLD":
@@ -193,6 +245,11 @@ KINDS: list[tuple[Callable[[Client], None], int]] = [
     (Client.duplicate, 3),
     (Client.write_quietly, 8),
     (Client.race, 4),
+    (Client.race_cancellation, 8),
+    (Client.look_up, 3),
+    (Client.write_anonymously, 1),
+    (Client.write_late, 4),
+    (Client.follow_payments, 10),
     (Client.transact, 3),
     (Client.read_current, 1),
     (Client.read_linearizable, 2),
@@ -209,3 +266,4 @@ KINDS: list[tuple[Callable[[Client], None], int]] = [
     (Client.follow_feed, 5),
     (Client.replay_feed, 100),
 ]
+BACKUP_KIND = (Client.back_up, 150)

@@ -44,8 +44,8 @@ class Cluster:
     def admin(self) -> ssl.SSLContext:
         return self._identity(self.description["admin"]["cert"], self.description["admin"]["key"])
 
-    def new_member(self, name: str) -> ssl.SSLContext:
-        self.command(["cert", "issue"], name)
+    def new_identity(self, name: str, role: str = "member") -> ssl.SSLContext:
+        self.command(["cert", "issue"], name, "--role", role)
         return self._identity(*self.files_of(name)[1:])
 
     def files_of(self, member: str) -> list[Path]:

@@ -6,7 +6,7 @@ import json
 import ssl
 import time
 from dataclasses import dataclass
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import quote, urlencode, urlsplit
 
 from verify.record import (
     MODELLED,
@@ -19,6 +19,7 @@ from verify.record import (
     encode,
     request_id,
 )
+from verify.recorder import backup
 from verify.recorder.bridge import Bridge
 from verify.recorder.cluster import Cluster
 from verify.recorder.knowledge import Knowledge
@@ -40,6 +41,7 @@ class Context:
     cluster: Cluster
     member: str
     identity: ssl.SSLContext
+    outsider: ssl.SSLContext
     record: RecordWriter
     knowledge: Knowledge
     bridge: Bridge | None
@@ -56,8 +58,9 @@ class Connection:
         self._http: http.client.HTTPSConnection | None = None
         self._number = 0
 
-    def write(self, write: Json, wait: str) -> Op:
-        self.context.knowledge.sending(write)
+    def write(self, write: Json, wait: str, kind: str = "write") -> Op:
+        if kind == "write":
+            self.context.knowledge.sending(write)
         ask, arguments = {**write, "wait": wait}, write["args"]
         match write["op"]:
             case "put":
@@ -68,24 +71,56 @@ class Connection:
                 method, path, body = "POST", "commit", json.dumps(arguments)
             case procedure:
                 method, path, body = "POST", f"call/{procedure}", json.dumps(arguments)
-        return self._exchange("write", ask, method, path, {"wait": wait}, body)
+        return self._exchange(kind, ask, method, path, {"wait": wait}, body)
 
-    def read(self, ask: Json) -> Op:
+    def look_up(self, request: str) -> Op:
+        path = f"request/{quote(request, safe='')}"
+        return self._exchange("lookup", {"request_id": request}, "GET", path, {})
+
+    def cancel(self, request: str) -> Op:
+        path = f"request/{quote(request, safe='')}/cancel"
+        return self._exchange("cancel", {"request_id": request}, "POST", path, {})
+
+    def back_up(self, keys: list[list[str]]) -> None:
+        """Records the beginning of a backup as a linearizable read, and breaks it off."""
+        start = now()
+        try:
+            connection = self._open()
+            connection.request("GET", "/v1/backup")
+            response = connection.getresponse()
+            beginning = response.read(backup.BYTES_READ)
+        except BROKEN:
+            return
+        finally:
+            self.close()
+        if response.status == 200 and beginning:
+            found, reply = backup.as_read(beginning, keys)
+            ask = {"via": "get", "keys": found, "view": "linearizable", "backup": True}
+            self.context.record.add(Op("read", self.node, start, now(), ask, 200, reply))
+
+    def read(self, ask: Json, kind: str = "read") -> Op:
         query: Json = {
             name: ask[name] for name in ("view", "at", "after", "limit", "next") if name in ask
         }
         match ask["via"]:
             case "kv":
-                return self._exchange("read", ask, "GET", "kv/" + "/".join(ask["keys"][0]), query)
+                return self._exchange(kind, ask, "GET", "kv/" + "/".join(ask["keys"][0]), query)
             case "get":
                 keys = [{"table": table, "key": encode(key)} for table, key in ask["keys"]]
-                return self._exchange("read", ask, "POST", "get", query, json.dumps({"keys": keys}))
+                return self._exchange(kind, ask, "POST", "get", query, json.dumps({"keys": keys}))
             case "index":
                 path = f"index/{ask['range'][0]}/l.payee/{ask['payee']}"
-                return self._exchange("read", ask, "GET", path, query)
+                return self._exchange(kind, ask, "GET", path, query)
             case _:
                 table, query["from"], query["to"] = ask["range"]
-                return self._exchange("read", ask, "GET", f"scan/{table}", query)
+                return self._exchange(kind, ask, "GET", f"scan/{table}", query)
+
+    def query(self, ask: Json, kind: str = "query") -> Op:
+        path, view = f"query/{ask['query']}", {"view": ask["view"]}
+        return self._exchange(kind, ask, "POST", path, view, json.dumps(ask["args"]))
+
+    def traffic(self, caller: str) -> Op:
+        return self._exchange("traffic", {"caller": caller}, "GET", "status", {"traffic": "true"})
 
     def history(self, table: str, key: str, at: str | None = None) -> Op:
         start = {"at": at} if at else {}
@@ -103,15 +138,19 @@ class Connection:
         ask = {"txid": str(txid), "wait": wait, "final": final}
         return self._exchange("tx", ask, "GET", f"tx/{txid}", {"wait": "final"} if wait else {})
 
+    def fate(self, txid: TxId) -> Op:
+        return self._exchange("fate", {"txid": str(txid)}, "GET", f"tx/{txid}", {})
+
     def status(self) -> Op:
         return self._exchange("node", {}, "GET", "status", {})
 
     def digest(self, at: str) -> Op:
         return self._exchange("digest", {"at": at}, "GET", "digest", {"at": at})
 
-    def feed(self, after: str | None) -> http.client.HTTPResponse:
+    def feed(self, after: str | None, whole: bool) -> http.client.HTTPResponse:
         """Opens the feed, which the caller reads and records."""
-        query = {"tables": ",".join(MODELLED)} | ({"after": after} if after else {})
+        query = {} if whole else {"tables": ",".join(MODELLED)}
+        query |= {"after": after} if after else {}
         connection = self._open()
         connection.request("GET", f"/v1/feed?{urlencode(query)}")
         return connection.getresponse()
@@ -141,7 +180,7 @@ class Connection:
             self.close()
             time.sleep(0.2)
             return op  # Nothing was sent, so there is nothing to record.
-        headers = {"Idempotency-Key": request_id(ask)} if kind == "write" else {}
+        headers = {"Idempotency-Key": request_id(ask)} if "op" in ask and request_id(ask) else {}
         op.connection, op.start = self._number, now()
         try:
             connection.request(method, f"/v1/{path}?{urlencode(query)}".rstrip("?"), body, headers)
@@ -153,6 +192,8 @@ class Connection:
         op.end = now()
         if kind == "node" and op.ok:
             op.reply = {name: op.reply.get(name) for name in STATUS_FIELDS}
+        if kind == "traffic" and op.ok:
+            op.reply = {"identities": [each["name"] for each in op.reply["traffic"]["identities"]]}
         self.context.record.add(op)
         self.context.knowledge.learn(op)
         return op

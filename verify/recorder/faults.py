@@ -20,7 +20,7 @@ RECOVERY_SECONDS = 240
 
 
 class Faults:
-    """Each fault mends itself, and none takes the disks of more than a minority."""
+    """Each fault mends itself, and none destroys the disks of more than a minority."""
 
     def __init__(self, context: Context, workload: Workload, seed: int) -> None:
         self._context = context
@@ -52,6 +52,13 @@ class Faults:
     def pause_followers(self) -> None:
         """They wake up with procedures half run, which their clients have sent elsewhere."""
         self._pause(self._followers()[: self._minority])
+
+    def pause_long(self) -> None:
+        """For longer than a procedure may run, which must not count against one."""
+        nodes = self._random.sample(self._nodes, self._minority)
+        self._do("pause", *nodes)
+        time.sleep(7)
+        self._do("resume", *nodes)
 
     def cut_leader(self) -> None:
         self._cut([self._leader])
@@ -108,6 +115,29 @@ class Faults:
     def wipe(self) -> None:
         self._forget(self._random.choice(self._nodes), shutil.rmtree)
 
+    def wipe_majority(self) -> None:
+        """A bare majority commits, and returns with empty disks. Then they are put back."""
+        behind = self._random.sample(self._nodes, self._minority)
+        ahead = [node for node in self._nodes if node not in behind]
+        aside = {node: self._data(node).with_name("old-data") for node in ahead}
+        self._do("partition", *behind)
+        self._hold()
+        self._do("kill", *ahead)
+        self._do("heal")
+        rebooted = self._random.random() < 0.5
+        for node in ahead:
+            self._data(node).rename(aside[node])
+            if rebooted:
+                shutil.rmtree(self._witness(node))
+        with self._noting("empty", lost_majority=ahead, lost_disk=ahead, no_majority=self._nodes):
+            self._start(ahead)
+            time.sleep(6)
+        self._do("kill", *ahead)
+        for node in ahead:
+            shutil.rmtree(self._data(node))
+            aside[node].rename(self._data(node))
+        self._start(ahead)
+
     def restore(self) -> None:
         node = self._random.choice(self._nodes)
         copy = self._data(node).with_name("old-data")
@@ -147,9 +177,19 @@ class Faults:
             shutil.rmtree(self._witness(node))
         afflicted = {"lost_disk": [node], "no_majority": self._nodes} if certain else {}
         with self._noting("return", **afflicted):
-            self._do("start", node)
+            self._start_spoiled(node)
             time.sleep(6)
         self._start([n for n in ahead if n != node])
+
+    def _start_spoiled(self, node: str) -> None:
+        """A node that will not start breaks a promise. It is wiped, so that the run goes on."""
+        try:
+            self._do("start", node)
+        except SetupError as error:
+            ask = {"name": "start", "would_not_start": [node]}
+            self._context.record.add(Op("fault", "", now(), now(), ask, 0, {"log": str(error)}))
+            shutil.rmtree(self._data(node))
+            self._do("start", node)
 
     def _kill(self, nodes: list[str]) -> None:
         self._do("kill", *nodes)
@@ -213,6 +253,7 @@ FAULTS: dict[str, Callable[[Faults], None]] = {
         Faults.kill_followers,
         Faults.pause_leader,
         Faults.pause_followers,
+        Faults.pause_long,
         Faults.cut_leader,
         Faults.cut_region,
         Faults.cut_followers,
@@ -223,6 +264,7 @@ FAULTS: dict[str, Callable[[Faults], None]] = {
         Faults.restart_all,
         Faults.reboot_all,
         Faults.wipe,
+        Faults.wipe_majority,
         Faults.restore,
         Faults.damage,
     )

@@ -22,10 +22,16 @@ class JavaClient:
         self._context.knowledge.sending(write)
         ask = write | {"wait": wait}
         wire = {"table": PLAIN, "body": json.dumps(write["args"]), "request_id": request_id(write)}
-        start, reply = now(), self._call("write", ask | wire)
-        if "error" in reply:
-            reply["outcome"] = "unknown" if reply["error"] == "UNKNOWN" else "refused"
-        return self._record("write", start, ask, reply)
+        return self._record("write", now(), ask, self._call("write", ask | wire))
+
+    def tally(self, ask: Json) -> Op:
+        """By its `form`, one call of `submit` or of `transact`, which is never repeated."""
+        return self._record("tally", now(), ask, self._call(ask["form"], ask))
+
+    def ask_about(self, request: str, kind: str) -> Op:
+        """`kind` is `lookup` or `cancel`."""
+        ask = {"request_id": request}
+        return self._record(kind, now(), ask, self._call(kind, ask))
 
     def await_handle(self, write: Op) -> None:
         """A handle that is still Pending claims nothing, so only a final status is recorded."""
@@ -59,6 +65,8 @@ class JavaClient:
     def _record(self, kind: str, start: float, ask: Json, reply: Json) -> Op:
         if version := reply.pop("version", None):
             reply["oldest_available" if reply["error"] == "TOO_OLD" else "txid"] = version
+        if "error" in reply and kind in ("write", "tally", "cancel"):
+            reply["outcome"] = "unknown" if reply["error"] == "UNKNOWN" else "refused"
         http = ERRORS.get(reply["error"], 500) if "error" in reply else 200
         op = Op(kind, self._node, start, now(), ask | {JAVA: True}, http, reply, self._number)
         self._context.record.add(op)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 
+from verify.record import request_id
 from verify.recorder.connection import Context
 from verify.recorder.java import JavaClient
 from verify.recorder.workload import Workload
@@ -53,6 +54,20 @@ class JavaUser:
             client.await_handle(write)
         client.read(self._workload.any_read() | {"view": random.choice(["current", "committed"])})
 
+    def submit(self) -> None:
+        client = random.choice([self._here, self._pair, self._anywhere])
+        write = client.tally(self._workload.tallies.for_java("submit"))
+        if write.reply.get("status") == "Pending" and random.random() < 0.1:
+            client.await_handle(write)
+
+    def transact(self) -> None:
+        self._anywhere.tally(self._workload.tallies.for_java("transact"))
+
+    def look_up(self) -> None:
+        if write := self._knowledge.some_write():
+            kind = "cancel" if random.random() < 0.2 else "lookup"
+            self._anywhere.ask_about(request_id(write), kind)
+
     def look_back(self) -> None:
         """Long scans come in several pages, which the client joins."""
         ask = self._workload.long_scan() if random.random() < 0.1 else self._workload.any_read()
@@ -69,6 +84,9 @@ JAVA_KINDS: list[tuple[Callable[[JavaUser], None], int]] = [
     (JavaUser.read_back_here, 2),
     (JavaUser.read_back_anywhere, 3),
     (JavaUser.read_back_from_many_threads, 6),
+    (JavaUser.submit, 1),
+    (JavaUser.transact, 8),
+    (JavaUser.look_up, 8),
     (JavaUser.look_back, 15),
     (JavaUser.follow_feed, 2),
 ]

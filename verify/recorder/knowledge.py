@@ -5,7 +5,7 @@ import threading
 from collections import deque
 from contextlib import suppress
 
-from verify.record import Json, Op, TxId
+from verify.record import TRANSACTIONS, Json, Op, TxId
 
 RECENT = 40
 
@@ -20,6 +20,7 @@ class Knowledge:
         self.writes: dict[str, Json] = {}
         self.write_of: dict[TxId, Json] = {}
         self.unknown: set[str] = set()
+        self.cancelled: set[str] = set()
         self._seen: set[TxId] = set()
         self._invalid: list[TxId] = []
         self._committed: list[TxId] = []
@@ -48,6 +49,9 @@ class Knowledge:
                 self.unknown.add(op.ask["id"])
             if op.kind == "write" and txid and not op.refused:
                 self.write_of[txid] = self.writes[op.ask["id"]]
+            if op.kind == "cancel" and not op.refused:
+                self.cancelled.add(op.ask["request_id"])
+            if op.kind in TRANSACTIONS and txid and not op.refused:
                 self._saw(txid)
             if as_of := op.id_in_reply("as_of"):
                 self._saw(as_of)

@@ -14,6 +14,7 @@ from verify.recorder.workload import Workload
 
 T = TypeVar("T")
 THREADS = 28
+LAPSE_SECONDS = 60
 OLD_IDS_PER_NODE = 100
 OLD_READS_PER_NODE = 50
 
@@ -28,8 +29,13 @@ class Settlement:
 
     def run(self, digest: bool) -> None:
         self._settle_writes()
+        self._spread(list(self._knowledge.cancelled), self._cancel)
         self._spread(self._doubtful_writes(), self._resend)
         self._settle_writes()
+        self._spread(self._workload.day.doubtful, self._resend_days)
+        self._spread(list(self._knowledge.issued), self._settle_term)
+        self._read_tallies()
+        self._read_lapsed()
         with ThreadPoolExecutor(len(self._nodes)) as pool:
             versions = list(pool.map(self._read_replica, self._nodes))
             if digest and versions[0]:
@@ -88,6 +94,52 @@ class Settlement:
             lambda: self._roam(connection, connection.write(write | {"final": True}, "committed")),
             lambda op: op.reply.get("status") == "Committed" or op.reply.get("error") in CONCLUSIVE,
         )
+
+    def _resend_days(self, members: Connection, write: Json) -> None:
+        own = Connection(self._context, members.node, self._workload.day.identity_for(write))
+        self._until(
+            lambda: self._roam(own, own.write(write, "committed", "day")),
+            lambda op: op.reply.get("status") == "Committed",
+        )
+        own.close()
+
+    def _cancel(self, connection: Connection, request: str) -> None:
+        """Learns which IDs name cancellations, as an unknown write may have been given one."""
+        self._until(
+            lambda: self._roam(connection, connection.cancel(request)),
+            lambda op: op.reply.get("status") == "Committed",
+        )
+
+    def _read_tallies(self) -> None:
+        tallies, node = self._workload.tallies, self._nodes[0]
+        outsider = Connection(self._context, node, self._context.outsider)
+        self._scan_tallies(Connection(self._context, node), tallies.members_scan())
+        for ask in tallies.outsiders_scans():
+            self._scan_tallies(outsider, ask)
+
+    def _read_lapsed(self) -> None:
+        """Waits until the outsider has no open hold, and asks how its holds ended."""
+        bank = self._workload.outsider
+        outsider = Connection(self._context, self._nodes[0], self._context.outsider)
+
+        def ask(query: str, arguments: Json, kind: str) -> Op:
+            question = {"query": query, "args": arguments, "view": "linearizable"}
+            return self._roam(outsider, outsider.query(question, kind))
+
+        patience = now() + LAPSE_SECONDS
+        self._until(
+            lambda: ask("ledger.holds", {"bank": bank}, "waiting"),
+            lambda op: now() > patience or (op.ok and not op.reply["result"]["holds"]),
+        )
+        pair = {"payer": bank, "payee": bank}
+        self._until(lambda: ask("ledger.ended_holds", pair, "lapsed"), lambda op: op.ok)
+
+    def _scan_tallies(self, connection: Connection, ask: Json | None) -> None:
+        def read() -> Op:
+            return self._roam(connection, connection.read(ask, "tallies"))
+
+        while ask and (page := self._until(read, lambda op: op.ok)):
+            ask = next_page(page) if page.reply.get("next") else None
 
     def _read_replica(self, node: str) -> str | None:
         connection, workload, version = Connection(self._context, node), self._workload, None

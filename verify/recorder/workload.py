@@ -23,6 +23,9 @@ from verify.record import (
     decode,
     encode,
 )
+from verify.recorder.day import Day
+from verify.recorder.request_ids import any_form
+from verify.recorder.tallies import Tallies
 
 OPENING_BALANCE = 100
 BLIND_KEYS = 6
@@ -30,19 +33,25 @@ QUIET = 2500
 
 
 class Workload:
-    def __init__(self, member: str, partner: str) -> None:
+    def __init__(self, member: str, partner: str, outsider: str, day: Day) -> None:
+        self.day = day
+        self.tallies = Tallies(member, outsider)
         self.banks = [member, partner]
+        self.outsider = outsider
         self._member = member
         self._numbers = itertools.count()
         self._began = time.monotonic()
         self._keys = [f"{member}/k{n:02}" for n in range(24)]
         self._counter = f"{member}/n"
-        self._accounts = [f"{member}/a{n}" for n in range(3)] + [f"{partner}/a{n}" for n in (3, 4)]
+        self.accounts = [f"{member}/a{n}" for n in range(3)] + [f"{partner}/a{n}" for n in (3, 4)]
         self._holds = [f"{member}/h{n}" for n in range(3)]
+        self._retired_holds: list[str] = []
         self._quiet = [f"{member}/q{n:04}" for n in range(QUIET)]
 
     def _write(self, op: str, arguments: Json) -> Json:
-        return {"id": self._unique(), "op": op, "args": arguments}
+        name = self._unique()
+        origin = {"id": name, "caller": self._member, "request_id": any_form(name)}
+        return origin | {"op": op, "args": arguments}
 
     def _unique(self) -> str:
         return f"{self._member}-{next(self._numbers):07}"
@@ -53,7 +62,7 @@ class Workload:
         return "x" * before + self._unique() + "x" * after
 
     def opening(self) -> Json:
-        return self._open(self._accounts + self._quiet, OPENING_BALANCE)
+        return self._open(self.accounts + self._quiet, OPENING_BALANCE) | {"caller": None}
 
     def _open(self, names: list[str], balance: int) -> Json:
         accounts = [{"account": name, "currency": CURRENCY, "balance": balance} for name in names]
@@ -61,7 +70,8 @@ class Workload:
 
     def grant(self) -> Json:
         """The partner sends this, so that the member can spend from and read both banks."""
-        return self._write("ledger.grant", {"grantee": self._member, "level": "spend"})
+        grant = self._write("ledger.grant", {"grantee": self._member, "level": "spend"})
+        return grant | {"caller": None}
 
     def plain_write(self) -> Json:
         key = random.choice(self._keys[:BLIND_KEYS])
@@ -78,7 +88,9 @@ class Workload:
 
     def ledger_write(self) -> Json:
         """Amounts are large enough that about a third of the payments are declined."""
-        payer, payee, third = random.sample(self._accounts, 3)
+        if random.random() < 0.2:
+            return self._retire_hold()
+        payer, payee, third = random.sample(self.accounts, 3)
         amount, hold, bank = random.randint(2, 70), random.choice(self._holds), bank_of(payer)
         part = {"amount": random.randint(1, 25), "release_rest": random.random() < 0.2}
         choices: list[tuple[str, Json]] = [
@@ -94,9 +106,24 @@ class Workload:
         ]
         return self._write(*random.choice(choices))
 
+    def netting(self) -> Json:
+        first, second, third = random.sample(self.accounts, 3)
+        amounts = [random.randint(2, 120) for _ in range(2)]
+        return _netting({first: -amounts[0], second: -amounts[1], third: sum(amounts)})
+
+    def _retire_hold(self) -> Json:
+        """A hold's name serves once, so names move on. Old ones are released until that worked."""
+        if self._retired_holds and random.random() < 0.5:
+            name = random.choice(self._retired_holds[-20:])
+        else:
+            name = self._holds.pop(0)
+            self._retired_holds.append(name)
+            self._holds.append(f"{self._member}/h{len(self._retired_holds) + len(self._holds)}")
+        return self._write("ledger.release", {"hold": name})
+
     def _hold(self, name: str) -> Json:
-        payer = random.choice([a for a in self._accounts if a.startswith(f"{self._member}/")])
-        payee = random.choice([a for a in self._accounts if a != payer])
+        payer = random.choice([a for a in self.accounts if a.startswith(f"{self._member}/")])
+        payee = random.choice([a for a in self.accounts if a != payer])
         return {"hold": name, **_payment(payer, payee, random.randint(2, 70))}
 
     def _change(self, account: str) -> Json:
@@ -122,7 +149,7 @@ class Workload:
         return self._write(*random.choice(choices))
 
     def inquiry(self) -> Json:
-        return self._write("ledger.account", {"account": random.choice(self._accounts)})
+        return self._write("ledger.account", {"account": random.choice(self.accounts)})
 
     def amendments(self, inquiry: Op) -> list[Json]:
         """Each depends on the revision that `inquiry` saw, so at most one may succeed."""
@@ -133,7 +160,7 @@ class Workload:
     def rivals(self) -> list[Json]:
         """Three writes that get in each other's way if they are sent at once."""
         hold, first = random.choice(self._holds), self.ledger_write()
-        impostor = self._put_or_delete(self._keys[0]) | {"request_id": first["id"]}
+        impostor = self._put_or_delete(self._keys[0]) | {"request_id": first["request_id"]}
         # The name is new every 0.3 s, and falls among those of the quiet accounts.
         newcomer = f"{self._quiet[int((time.monotonic() - self._began) / 0.3) % QUIET]}-new"
         welcome = _payment(random.choice(self._quiet), newcomer, 1)
@@ -170,8 +197,11 @@ class Workload:
         change = {"put": encode(self._text())} if random.random() < 0.6 else {"delete": True}
         return {"table": PLAIN, "key": encode(key), **change}
 
+    def balances(self) -> list[list[str]]:
+        return [[AVAILABLE, f"{account},{CURRENCY}"] for account in self.accounts]
+
     def books(self) -> Json:
-        counters = [[t, f"{a},{CURRENCY}"] for t in (AVAILABLE, HELD) for a in self._accounts]
+        counters = [[t, f"{a},{CURRENCY}"] for t in (AVAILABLE, HELD) for a in self.accounts]
         positions = [[POSITIONS, f"{bank}/{CURRENCY}"] for bank in self.banks]
         keys = counters + positions + [[HOLDS, hold] for hold in self._holds]
         return {"via": "get", "keys": keys, "books": True}
@@ -189,7 +219,7 @@ class Workload:
     def some_key(self) -> list[str]:
         quiet = random.random() < 0.3
         key = random.choice(self._quiet if quiet else self._keys[:BLIND_KEYS])
-        account = random.choice(self._quiet if quiet else self._accounts)
+        account = random.choice(self._quiet if quiet else self.accounts)
         available, hold = [AVAILABLE, f"{account},{CURRENCY}"], random.choice(self._holds)
         return random.choice([*[[PLAIN, key], available] * 2, [ACCOUNTS, account], [HOLDS, hold]])
 

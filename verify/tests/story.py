@@ -5,12 +5,14 @@ from typing import Any
 from verify.record import (
     ACCOUNTS,
     AVAILABLE,
+    ERRORS,
     HELD,
     HOLDS,
     JAVA,
     PAYMENTS,
     PLAIN,
     POSITIONS,
+    TALLIES,
     Json,
     Op,
     encode,
@@ -22,12 +24,12 @@ KEY, OTHER, X, Y = "m/k", "m/other", "m/x,VFY", "n/y,VFY"
 
 
 def put(request: str) -> Json:
-    return {"id": request, "op": "put", "args": {"key": KEY, "value": request}}
+    return {"id": request, "caller": "m", "op": "put", "args": {"key": KEY, "value": request}}
 
 
 def pay(request: str, amount: int, op: str = "ledger.transfer") -> Json:
     arguments = {"from": "m/x", "to": "n/y", "amount": amount, "hold": "m/h"}
-    return {"id": request, "op": op, "args": arguments}
+    return {"id": request, "caller": "m", "op": op, "args": arguments}
 
 
 def call(request: str, procedure: str, **arguments: Any) -> Json:
@@ -65,6 +67,11 @@ class Story(dict[str, Op]):
         self._deposal()
         self._second_term()
         self._races()
+        self._requests()
+        self._tallies()
+        self._queries()
+        self._listings()
+        self._day()
 
     def add(self, name: str, kind: str, node: str, ask: Json, reply: Json, http: int = 200) -> Op:
         self[name] = Op(kind, node, len(self), len(self) + 0.5, ask, http, reply, len(self))
@@ -131,7 +138,8 @@ class Story(dict[str, Op]):
         self.add("fresh read", "read", "a", get("linearizable"), dict(latest))
         self._ledger_reads()
         change = {"table": PLAIN, "key": encode(KEY), "value": encode("doomed")}
-        page = {"transactions": [{"txid": "2.8", "changes": [change]}], "through": "2.8"}
+        origin = {"caller": "m", "request_id": "doomed", "outcome": done("2.8")}
+        page = {"transactions": [{"txid": "2.8", "changes": [change], **origin}], "through": "2.8"}
         self.add("feed", "feed", "b", {"after": "1.6"}, page)
         changes = [
             {"found": True, "value": encode(text), "version": version}
@@ -186,3 +194,95 @@ class Story(dict[str, Op]):
         for name in ("status", "status again"):
             status = {"committed": "2.18", "confirmed": True, "oldest_available": "1.1"}
             self.add(name, "node", "a", {}, status)
+
+    def _requests(self) -> None:
+        self.add("look-up", "lookup", "b", {"request_id": "pay"}, done("1.3"))
+        self.add("not yet", "lookup", "b", {"request_id": "late"}, {"error": "NOT_FOUND"}, 404)
+        cancelled = done("2.21", decline="request_cancelled") | {"cancelled": True}
+        self.add("cancel", "cancel", "a", {"request_id": "late"}, cancelled)
+        self.add("cancelled put", "write", "b", put("late"), cancelled | {"duplicate": True})
+        declined = done("1.4", decline="insufficient_funds", duplicate=True)
+        self.add("late cancel", "cancel", "a", {"request_id": "big"}, declined)
+
+    def _tallies(self) -> None:
+        expired = {"error": "REQUEST_EXPIRED", "outcome": "refused"}
+        for name, key, form, reply in [
+            ("anonymous", "anonymous", "anonymous", done("2.22")),
+            ("unknown", "unknown", "anonymous", {"error": "UNKNOWN", "outcome": "unknown"}),
+            ("expiring", "expiring", "expiring", done("2.23")),
+            ("late resend", "expiring", "expiring", expired),
+            ("expired", "expired", "expired", expired),
+            ("invalid handle", "handle", "submit", {"txid": "1.9", "status": "Invalid"}),
+            ("first turn", "first turn", "transact", done("2.24") | {"turn": 0}),
+            ("second turn", "second turn", "transact", done("2.25") | {"turn": 1}),
+        ]:
+            http = ERRORS.get(reply.get("error", ""), 200)
+            self.add(name, "tally", "b", {"id": key, "form": form}, dict(reply), http)
+        self.add("tallies", "tallies", "b", listing(TALLIES), rows("2.26"))
+        for n, key in enumerate(["anonymous", "expiring", "first turn", "second turn", "unknown"]):
+            self.tally(key, 1, f"2.{22 + n}")
+
+    def tally(self, key: str, count: int, version: str) -> None:
+        row = {"key": encode(key), "value": of_counter(count), "version": version}
+        self["tallies"].reply["rows"].append(row)
+
+    def _queries(self) -> None:
+        def query(name: str, past: str, result: Json, kind: str = "query", **args: Any) -> None:
+            ask = {"query": f"ledger.{name}", "args": args, "view": "committed", "past": past}
+            self.add(name, kind, "b", ask, {"result": result, "declined": False, "as_of": "2.18"})
+
+        amounts = {"2.10": -1, "2.11": -2, "2.12": -3}
+        page = {"entries": [{"txid": i, "amount": n} for i, n in amounts.items()], "more": False}
+        balances = {"opening": {"VFY": 100}, "closing": {"VFY": 64}}
+        query("statement", "1.3", page | balances, account="m/x")
+        ended = {"holds": [{"txid": "2.12", "hold": "m/h", "how": "captured"}], "more": False}
+        query("ended_holds", "0.0", ended, payer="m", payee="n")
+        legs = [{"account": "m/x", "amount": -70}, {"account": "n/y", "amount": 70}]
+        query("check_net", "", {"settles": False, "short": [{"key": X, "amount": 6}]}, legs=legs)
+        self.add("lapsing", "setup", "b", call("o/h", "hold", hold="o/h"), done("2.19"))
+        query("lapsed", "", {"holds": [{"hold": "o/h", "how": "expired"}]}, "lapsed")
+        self.add("prying", "prying", "b", {"view": "committed"}, {"error": "FORBIDDEN"}, 403)
+        self.add("traffic", "traffic", "b", {"caller": "o"}, {"identities": ["o"]})
+
+    def _day(self) -> None:
+        def write(name: str, txid: str, procedure: str, decline: str = "", **args: Any) -> None:
+            self.add(name, "day", "b", call(name, procedure, **args), done(txid, decline=decline))
+
+        def query(name: str, result: Json, **args: Any) -> None:
+            ask = {"query": f"ledger.{name}", "args": args | {"bank": "d"}, "view": "committed"}
+            reply = {"result": result, "declined": False, "as_of": "2.36"}
+            self.add(f"day's {name}", "day_query", "b", ask, reply)
+
+        payment = {"from": "d/a", "to": "e/a", "amount": 30}
+        twice = [{"procedure": "ledger.transfer", "arguments": payment}] * 2
+        write("open day", "2.28", "open", accounts=[{"account": "d/a", "balance": 10}])
+        write("fund", "2.29", "fund", account="d/a", amount=5)
+        write("limit", "2.30", "limit", account="d/a", credit=20)
+        write("defund credit", "2.31", "defund", "insufficient_funds", account="d/a", amount=16)
+        write("batch", "2.32", "batch", "insufficient_funds", calls=twice)
+        write("on credit", "2.33", "transfer", **payment)
+        write("freeze", "2.34", "freeze", bank="d", frozen=True)
+        write("frozen", "2.35", "transfer", "bank_frozen", **payment | {"amount": 1})
+        write("close", "2.36", "close", cycle="c")
+        query("balances", {"balances": [{"account": "d/a", "balance": -15, "available": 5}]})
+        query("cycle", {"txid": "2.36", "positions": {"d": {"VFY": -30}}}, cycle="c")
+        entries = [
+            {"txid": i, "account": "d/a", "amount": n} for i, n in (("2.29", 5), ("2.33", -30))
+        ]
+        balances = {"opening": {"VFY": 10}, "closing": {"VFY": -15}}
+        query("statement", {"entries": entries, "more": False} | balances, cycle="c")
+
+    def _listings(self) -> None:
+        ask = {"args": {"payer": "m", "payee": "n"}, "past": "1.3"}
+        page = {"payments": [{"txid": txid} for txid in ("2.10", "2.11", "2.12")], "more": False}
+        self.add("cursor", "payments", "a", ask, done("2.27") | {"result": page})
+        outcome = done("1.4", decline="insufficient_funds")
+        origin = {"procedure": "ledger.transfer", "caller": "m", "request_id": "big"}
+        decline = {"txid": "1.4", "changes": [], "outcome": outcome, **origin}
+        feed = {"transactions": [decline], "through": "1.4"}
+        self.add("whole feed", "feed", "b", {"after": "1.3", "whole": True}, feed)
+        backup = get("linearizable") | {"backup": True}
+        self.add("backup", "read", "b", backup, value("java", "2.18", "2.27"))
+        empty = self.add("empty disks", "fault", "", {"lost_majority": NODES}, {})
+        self.add("waiting read", "read", "a", get("linearizable"), {"error": "UNAVAILABLE"}, 503)
+        empty.end = len(self)

@@ -54,6 +54,56 @@ class CheckerTest(unittest.TestCase):
         self.answer("last b", value("second", "1.6", "2.9"))
         self.assert_breaks(Promise.REPLICAS_AGREE)
 
+    def test_a_statement_misses_an_entry(self) -> None:
+        del self.story["statement"].reply["result"]["entries"][1]
+        self.assert_breaks(Promise.STATEMENT)
+
+    def test_a_statement_goes_on_from_an_invalid_transaction(self) -> None:
+        self.story["statement"].ask["past"] = "1.7"
+        self.assert_breaks(Promise.STATEMENT)
+
+    def test_a_statement_closes_with_another_balance(self) -> None:
+        self.story["statement"].reply["result"]["closing"] = {"VFY": 65}
+        self.assert_breaks(Promise.STATEMENT)
+
+    def test_a_captured_hold_is_called_released(self) -> None:
+        self.story["ended_holds"].reply["result"]["holds"][0]["how"] = "released"
+        self.assert_breaks(Promise.ENDED_HOLDS)
+
+    def test_a_trial_misses_who_is_short(self) -> None:
+        self.story["check_net"].reply["result"]["short"] = []
+        self.assert_breaks(Promise.NETTING_TRIAL)
+
+    def test_credit_is_defunded_a_batch_overdraws_or_a_frozen_bank_pays(self) -> None:
+        for name in ("defund credit", "batch", "frozen"):
+            self.setUp()
+            self.answer(name, done(self.story[name].reply["txid"]))
+            self.assert_breaks(Promise.OPERATORS_DAY)
+
+    def test_a_funding_is_missing_from_a_balance(self) -> None:
+        self.story["day's balances"].reply["result"]["balances"][0]["balance"] = -20
+        self.assert_breaks(Promise.OPERATORS_DAY)
+
+    def test_a_cycle_counts_a_funding_as_a_gain(self) -> None:
+        self.story["day's cycle"].reply["result"]["positions"] = {"d": {"VFY": -25}}
+        self.assert_breaks(Promise.CYCLES)
+
+    def test_a_cycles_statement_misses_an_entry(self) -> None:
+        del self.story["day's statement"].reply["result"]["entries"][0]
+        self.assert_breaks(Promise.CYCLES)
+
+    def test_a_hold_never_lapses(self) -> None:
+        self.story["lapsed"].reply["result"]["holds"] = []
+        self.assert_breaks(Promise.HOLDS_LAPSE)
+
+    def test_a_stranger_is_answered(self) -> None:
+        self.answer("prying", {"result": {}})
+        self.assert_breaks(Promise.MEMBERS_APART)
+
+    def test_a_member_sees_the_traffic_of_another(self) -> None:
+        self.answer("traffic", {"identities": ["m", "o"]})
+        self.assert_breaks(Promise.MEMBERS_APART)
+
     def test_digests_differ(self) -> None:
         self.answer("digest b", {"digest": "other"})
         self.assert_breaks(Promise.REPLICAS_AGREE)
@@ -296,3 +346,97 @@ class CheckerTest(unittest.TestCase):
         del self.story["history"].reply["changes"][1:]
         self.story["history"].reply["next"] = "1.5"
         self.assert_breaks(Promise.HISTORY)
+
+    def test_a_look_up_misses_a_committed_request(self) -> None:
+        self.answer("look-up", {"error": "NOT_FOUND"}, 404)
+        self.assert_breaks(Promise.LOOK_UP)
+
+    def test_a_look_up_gives_the_id_of_another_request(self) -> None:
+        self.answer("look-up", done("1.2"))
+        self.assert_breaks(Promise.LOOK_UP)
+
+    def test_a_late_cancellation_calls_a_decline_a_payment(self) -> None:
+        self.answer("late cancel", done("1.4"))
+        self.assert_breaks(Promise.LOOK_UP)
+
+    def test_a_cancelled_request_runs(self) -> None:
+        self.answer("cancelled put", done("2.30"))
+        self.assert_breaks(Promise.CANCEL)
+
+    def test_a_request_that_has_run_is_called_cancelled(self) -> None:
+        self.answer("late cancel", self.story["cancel"].reply | {"txid": "2.30"})
+        self.assert_breaks(Promise.CANCEL)
+
+    def test_an_unanswered_write_without_a_request_id_takes_effect_twice(self) -> None:
+        self.story.tally("unknown", 2, "2.26")
+        self.assert_breaks(Promise.NO_REQUEST_ID)
+
+    def test_a_committed_write_without_a_request_id_is_lost(self) -> None:
+        del self.story["tallies"].reply["rows"][0]
+        self.assert_breaks(Promise.NO_REQUEST_ID)
+
+    def test_a_refused_write_without_a_request_id_takes_effect(self) -> None:
+        self.answer("unknown", {"error": "UNAVAILABLE", "outcome": "refused"}, 503)
+        self.assert_breaks(Promise.NO_REQUEST_ID)
+
+    def test_a_resend_runs_again_once_its_id_is_forgotten(self) -> None:
+        self.answer("late resend", done("2.26"))
+        self.story.tally("expiring", 2, "2.26")
+        self.assert_breaks(Promise.LATE_RESEND)
+
+    def test_a_request_with_an_expired_id_runs(self) -> None:
+        self.answer("expired", done("2.26"))
+        self.story.tally("expired", 1, "2.26")
+        self.assert_breaks(Promise.LATE_RESEND)
+
+    def test_a_fresh_id_is_called_expired(self) -> None:
+        self.answer("refusal", self.story["expired"].reply, 422)
+        self.assert_breaks(Promise.CLEAR_ERRORS)
+
+    def test_a_handle_says_invalid_of_a_write_that_takes_effect(self) -> None:
+        self.story.tally("handle", 1, "2.26")
+        self.assert_breaks(Promise.JAVA_HANDLE)
+
+    def test_two_java_transactions_take_the_same_turn(self) -> None:
+        self.story["second turn"].reply["turn"] = 0
+        self.assert_breaks(Promise.JAVA_TRANSACT)
+
+    def test_the_cursor_misses_a_payment(self) -> None:
+        del self.story["cursor"].reply["result"]["payments"][1]
+        self.assert_breaks(Promise.PAYMENTS_CURSOR)
+
+    def test_the_cursor_repeats_a_payment(self) -> None:
+        self.story["cursor"].reply["result"]["payments"].insert(0, {"txid": "1.3"})
+        self.assert_breaks(Promise.PAYMENTS_CURSOR)
+
+    def test_the_feed_names_another_request(self) -> None:
+        self.story["feed"].reply["transactions"][0]["request_id"] = "first"
+        self.assert_breaks(Promise.FEED_OUTCOMES)
+
+    def test_the_feed_leaves_out_the_request_id_of_a_write_that_was_resent(self) -> None:
+        del self.story["feed"].reply["transactions"][0]["request_id"]
+        self.assert_breaks(Promise.FEED_OUTCOMES)
+
+    def test_the_feed_calls_a_decline_a_payment(self) -> None:
+        self.story["whole feed"].reply["transactions"][0]["outcome"] = done("1.4")
+        self.assert_breaks(Promise.FEED_OUTCOMES)
+
+    def test_a_feed_of_all_tables_leaves_out_a_decline(self) -> None:
+        self.story["whole feed"].reply["transactions"] = []
+        self.assert_breaks(Promise.FEED_OUTCOMES)
+
+    def test_a_backup_misses_a_commit(self) -> None:
+        self.story["backup"].reply["as_of"] = "2.26"
+        self.assert_breaks(Promise.BACKUP)
+
+    def test_a_cluster_with_mostly_empty_disks_serves(self) -> None:
+        self.answer("waiting read", value("java", "2.18", "2.27"))
+        self.assert_breaks(Promise.LOST_MAJORITY)
+
+    def test_a_read_fails_for_the_write_of_another_connection(self) -> None:
+        self.answer("cut-off read", self.story["told"].reply, 409)
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+
+    def test_a_node_with_a_damaged_disk_will_not_start(self) -> None:
+        self.story["wipe"].ask["would_not_start"] = ["a"]
+        self.assert_breaks(Promise.LOST_DISK)

@@ -21,21 +21,38 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>bin/find-java.sh</include>
+        <include>bin/start-caches.sh</include>
         <include>conf/**</include>
         <include>docs/**</include>
         <include>ops/alerts.yml</include>
+        <include>ops/dashboard.json</include>
+        <include>examples/gateway/gateway.py</include>
         <include>wire/src/main/proto/**</include>
         <include>examples/tickets/pom.xml</include>
         <include>examples/tickets/src/**</include>
         <include>CHANGELOG.md</include>
         <include>README.md</include>
-        <include>LICENSE*</include>
       </includes>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>${project.build.directory}/trimmed-libraries.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <excludes>
+        <exclude>org.rocksdb:rocksdbjni</exclude>
+        <exclude>com.linecorp.armeria:armeria:jar</exclude>
+        <exclude>at.yawk.lz4:lz4-java</exclude>
+        <exclude>org.bouncycastle:*</exclude>
+        <exclude>net.bytebuddy:byte-buddy</exclude>
+        <exclude>io.netty:*:jar:osx-*:*</exclude>
+        <exclude>io.netty:*:jar:windows-*:*</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="io.tidemark" level="${tidemark.log:-INFO}"/>
+  <!-- What procedures say with Transaction.log. -->
+  <logger name="application" level="${tidemark.application.log:-OFF}"/>
   <!-- It prints a stack for each session whose client vanishes. Services log their own faults. -->
   <logger name="com.linecorp.armeria.server.AbstractHttpResponseSubscriber" level="ERROR"/>
   <root level="WARN">

@@ -65,7 +65,8 @@ public final class Bytes implements Comparable<Bytes> {
   /** Reads a counter's value. */
   public long asLong() {
     if (data.length != Long.BYTES) {
-      throw TidemarkException.badRequest("a counter has 8 bytes; this value has " + data.length);
+      throw TidemarkException.badRequest("a counter has 8 bytes; this value has " + data.length)
+          .causedBy(this);
     }
     return ByteBuffer.wrap(data).getLong();
   }

@@ -15,7 +15,7 @@ public enum ErrorCode {
   NOT_FOUND(false),
   /** The request ID was already used for a different request. */
   REQUEST_ID_REUSED(false),
-  /** The first attempt is older than request IDs are kept, so it cannot safely run again. */
+  /** The request is too old to tell whether it ran, or to repeat its result. It is not run. */
   REQUEST_EXPIRED(false),
   /** The procedure threw an exception or overran its time. */
   PROCEDURE_FAILED(false),
@@ -25,6 +25,10 @@ public enum ErrorCode {
   ROLLED_BACK(false),
   /** The version is older than the history that this node keeps. */
   TOO_OLD(false),
+  /**
+   * The ID is later than the point that the cluster was restored to. It may have been Committed.
+   */
+  LOST(false),
   /** A queue, the window, a quota or the disk is full. */
   OVERLOADED(true),
   /** This node cannot vouch for an answer or reach a leader. */

@@ -1,9 +1,13 @@
 package io.tidemark.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -11,15 +15,22 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Collection;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
  * How records become JSON and back. Field names are in snake case and nulls are left out. Reading
- * is strict, because a guess here moves money: an unknown or repeated field, a missing number and a
- * fraction where an integer belongs are all refused.
+ * is strict, because a guess here moves money: an unknown or repeated field, a missing number, a
+ * fraction where an integer belongs, and a value of another type than its field's are all refused.
  */
 public final class Json {
   public static final JsonMapper MAPPER =
@@ -32,6 +43,11 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .addModule(new SimpleModule().addDeserializer(String.class, new Text()))
+          .addModule(iso(Instant.class, Instant::parse))
+          .addModule(iso(LocalDate.class, LocalDate::parse))
+          .addModule(iso(Duration.class, Duration::parse))
           .build();
 
   /** Spares each read the mapper's search for its type. */
@@ -43,7 +59,45 @@ public final class Json {
         }
       };
 
+  /** Takes only a JSON string, and only one that UTF-8 can store unchanged. */
+  private static final class Text extends JsonDeserializer<String> {
+    @Override
+    public String deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+        return (String) context.handleUnexpectedToken(String.class, parser);
+      }
+      String text = parser.getText();
+      for (int i = 0; i < text.length(); i++) {
+        if (Character.isSurrogate(text.charAt(i))
+            && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+          throw JsonMappingException.from(parser, "the text has half of a surrogate pair");
+        }
+      }
+      return text;
+    }
+  }
+
   private Json() {}
+
+  /** Writes and reads a type as its text in ISO 8601, and never as a number of unknown unit. */
+  private static <T> SimpleModule iso(Class<T> type, Function<String, T> parse) {
+    return new SimpleModule(type.getName())
+        .addSerializer(type, ToStringSerializer.instance)
+        .addDeserializer(
+            type,
+            new JsonDeserializer<>() {
+              @Override
+              public T deserialize(JsonParser parser, DeserializationContext context)
+                  throws IOException {
+                try {
+                  return parse.apply(parser.getText());
+                } catch (DateTimeParseException e) {
+                  return context.reportInputMismatch(type, "not in ISO 8601");
+                }
+              }
+            });
+  }
 
   public static Bytes write(Object value) {
     try {
@@ -55,8 +109,36 @@ public final class Json {
 
   /** Binds JSON to a type, or refuses it with a message that names the field. */
   public static <T> T read(Bytes json, Class<T> type) {
+    return read(json, READERS.get(type));
+  }
+
+  /**
+   * Like {@link #read}, for a row that another version of the application may have stored. A field
+   * that the type lacks is skipped, and a missing number is zero.
+   */
+  public static <T> T readStored(Bytes json, Class<T> type) {
+    return read(
+        json,
+        READERS
+            .get(type)
+            .withoutFeatures(
+                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES));
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for the type.
+  private static <T> T read(Bytes json, ObjectReader reader) {
     try {
-      T value = READERS.get(type).readValue(json.array());
+      return bind(json, reader);
+    } catch (TidemarkException e) {
+      throw e.causedBy(json);
+    }
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  private static <T> T bind(Bytes json, ObjectReader reader) {
+    try {
+      T value = reader.readValue(json.array());
       if (value == null) {
         throw TidemarkException.badRequest("bad JSON: expected a value, not null");
       }
@@ -75,16 +157,16 @@ public final class Json {
 
   /** Jackson's own messages speak of Java classes, which mean nothing to the sender. */
   private static String explain(JsonMappingException e) {
-    return switch (e) {
-      case UnrecognizedPropertyException unknown ->
-          unknown.getKnownPropertyIds().stream()
-              .map(String::valueOf)
-              .sorted()
-              .collect(Collectors.joining(", ", "no such field; the fields are ", ""));
-      case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
-          "expected " + describe(mismatch.getTargetType());
-      default -> explainSyntax(e.getCause() instanceof JsonProcessingException cause ? cause : e);
-    };
+    if (e instanceof UnrecognizedPropertyException unknown) {
+      return unknown.getKnownPropertyIds().stream()
+          .map(String::valueOf)
+          .sorted()
+          .collect(Collectors.joining(", ", "no such field; the fields are ", ""));
+    }
+    if (e instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
+      return "expected " + describe(mismatch.getTargetType());
+    }
+    return explainSyntax(e.getCause() instanceof JsonProcessingException cause ? cause : e);
   }
 
   /** Drops the place of an unclosed bracket, which Jackson gives in terms of its own settings. */
@@ -98,6 +180,12 @@ public final class Json {
     }
     if (type == String.class || type == TxId.class) {
       return "a string";
+    }
+    if (type == Instant.class) {
+      return "a time such as 2030-01-31T16:00:00Z";
+    }
+    if (type.isEnum()) {
+      return "one of " + write(type.getEnumConstants()).asUtf8();
     }
     if (type == Bytes.class || type == byte[].class) {
       return "a string in base64";

@@ -19,6 +19,11 @@ public record KeyRange(Bytes from, @Nullable Bytes to) {
     return new KeyRange(prefix, null);
   }
 
+  /** The range that holds this key and no other. */
+  public static KeyRange only(Bytes key) {
+    return new KeyRange(key, key.successor());
+  }
+
   public boolean contains(Bytes key) {
     return key.compareTo(from) >= 0 && (to == null || key.compareTo(to) < 0);
   }
@@ -33,6 +38,11 @@ public record KeyRange(Bytes from, @Nullable Bytes to) {
   /** What is left of this range once {@code last} has been read. */
   public KeyRange after(Bytes last) {
     return last.compareTo(from) < 0 ? this : new KeyRange(last.successor(), to);
+  }
+
+  /** What is left of this range once a reverse scan has read {@code last}. */
+  public KeyRange before(Bytes last) {
+    return intersect(new KeyRange(Bytes.EMPTY, last));
   }
 
   /** The longest prefix that every key of this range has. Who may read it may read the range. */

@@ -10,14 +10,20 @@ public final class Limits {
   /** One request on the wire, arguments included. */
   public static final int REQUEST_BYTES = 4 << 20;
 
-  /** A procedure's result as JSON. It is stored with the request ID. */
+  /** A procedure's result as JSON. It is stored, unless the call only read. */
   public static final int RESULT_BYTES = 64 << 10;
+
+  /** The result of a procedure that is asked as a query, which is never stored. */
+  public static final int QUERY_RESULT_BYTES = 1 << 20;
 
   /** Keys and values that one transaction writes, index entries included. */
   public static final int TRANSACTION_BYTES = 8 << 20;
 
   /** Keys that one transaction reads, and, apart from those, keys that it writes. */
   public static final int TRANSACTION_KEYS = 50_000;
+
+  /** The ranges that one transaction reads. */
+  public static final int TRANSACTION_RANGES = 1_000;
 
   /** Rows in one page of a scan, and keys in one multi-get. */
   public static final int PAGE_ROWS = 10_000;

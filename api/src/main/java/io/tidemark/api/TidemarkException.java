@@ -14,6 +14,7 @@ public final class TidemarkException extends RuntimeException {
   private final ErrorCode code;
   private final Duration retryAfter;
   private final transient @Nullable TxId version;
+  private transient @Nullable Bytes malformedInput;
 
   public TidemarkException(ErrorCode code, String message) {
     this(code, message, Duration.ZERO, null);
@@ -21,7 +22,16 @@ public final class TidemarkException extends RuntimeException {
 
   public TidemarkException(
       ErrorCode code, String message, Duration retryAfter, @Nullable TxId version) {
-    super(message, null, false, false);
+    this(code, message, retryAfter, version, null);
+  }
+
+  private TidemarkException(
+      ErrorCode code,
+      String message,
+      Duration retryAfter,
+      @Nullable TxId version,
+      @Nullable Throwable cause) {
+    super(message, cause, false, false);
     this.code = code;
     this.retryAfter = retryAfter;
     this.version = version;
@@ -29,6 +39,18 @@ public final class TidemarkException extends RuntimeException {
 
   public static TidemarkException badRequest(String message) {
     return new TidemarkException(ErrorCode.BAD_REQUEST, message);
+  }
+
+  /** The same error with a cause, which only callers in this process see. */
+  public TidemarkException withCause(Throwable cause) {
+    return new TidemarkException(code, getMessage(), retryAfter, version, cause);
+  }
+
+  /** The same error, noting that it came from decoding these bytes. */
+  TidemarkException causedBy(Bytes input) {
+    var copy = new TidemarkException(code, getMessage(), retryAfter, version);
+    copy.malformedInput = input;
+    return copy;
   }
 
   public static TidemarkException forbidden(String message) {
@@ -63,6 +85,11 @@ public final class TidemarkException extends RuntimeException {
    */
   public Optional<TxId> version() {
     return Optional.ofNullable(version);
+  }
+
+  /** The bytes that could not be decoded, by which the store tells a bad row from a bad request. */
+  public Optional<Bytes> malformedInput() {
+    return Optional.ofNullable(malformedInput);
   }
 
   @Override

@@ -1,39 +1,54 @@
 package io.tidemark.cli;
 
 import io.grpc.StatusRuntimeException;
+import io.tidemark.admin.Verb;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.cli.lab.DemoCommand;
-import io.tidemark.cli.lab.DrillCommand;
-import io.tidemark.cli.lab.FaultCommand;
+import io.tidemark.cli.export.ExportCommand;
 import io.tidemark.cli.ledger.LedgerCommand;
+import io.tidemark.cli.operate.ArchiveCommand;
 import io.tidemark.cli.operate.BackupCommand;
 import io.tidemark.cli.operate.CertCommand;
 import io.tidemark.cli.operate.InitCommand;
+import io.tidemark.cli.operate.MemberCommand;
 import io.tidemark.cli.operate.ReplaceCommand;
 import io.tidemark.cli.operate.RestoreCommand;
 import io.tidemark.cli.operate.StartCommand;
+import io.tidemark.cli.user.AppCommand;
 import io.tidemark.cli.user.CallCommand;
+import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.CompareCommand;
 import io.tidemark.cli.user.DeleteCommand;
+import io.tidemark.cli.user.Exit;
 import io.tidemark.cli.user.FeedCommand;
 import io.tidemark.cli.user.GetCommand;
 import io.tidemark.cli.user.HistoryCommand;
+import io.tidemark.cli.user.HotCommand;
 import io.tidemark.cli.user.PutCommand;
+import io.tidemark.cli.user.QueryCommand;
 import io.tidemark.cli.user.RecoverCommand;
+import io.tidemark.cli.user.RequestCommand;
 import io.tidemark.cli.user.ScanCommand;
 import io.tidemark.cli.user.StatusCommand;
+import io.tidemark.cli.user.TableCommand;
+import io.tidemark.cli.user.TopCommand;
 import io.tidemark.cli.user.TransferLeaderCommand;
 import io.tidemark.cli.user.TxCommand;
-import io.tidemark.lab.bench.BenchCommand;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.UnknownFormatException;
 import io.tidemark.server.config.ConfigException;
+import io.tidemark.server.node.NodeMain;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -46,33 +61,39 @@ import picocli.CommandLine.ScopeType;
     name = "tidemark",
     description = "A replicated, speculative state store for settlement ledgers.",
     versionProvider = Main.Version.class,
-    synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
-      FaultCommand.class,
-      DrillCommand.class,
-      BenchCommand.class,
-      StatusCommand.class,
-      GetCommand.class,
-      PutCommand.class,
-      DeleteCommand.class,
-      ScanCommand.class,
-      CallCommand.class,
-      TxCommand.class,
-      HistoryCommand.class,
-      FeedCommand.class,
-      LedgerCommand.class,
-      TransferLeaderCommand.class,
-      RecoverCommand.class,
-      CompareCommand.class,
-      InitCommand.class,
-      StartCommand.class,
-      CertCommand.class,
-      ReplaceCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-    })
+    synopsisSubcommandLabel = "COMMAND")
 public final class Main {
+  private static final List<Class<?>> VERBS =
+      List.of(
+          StatusCommand.class,
+          GetCommand.class,
+          PutCommand.class,
+          DeleteCommand.class,
+          ScanCommand.class,
+          CallCommand.class,
+          QueryCommand.class,
+          TxCommand.class,
+          RequestCommand.class,
+          HistoryCommand.class,
+          FeedCommand.class,
+          LedgerCommand.class,
+          AppCommand.class,
+          TopCommand.class,
+          TableCommand.class,
+          ExportCommand.class,
+          HotCommand.class,
+          TransferLeaderCommand.class,
+          RecoverCommand.class,
+          CompareCommand.class,
+          InitCommand.class,
+          StartCommand.class,
+          CertCommand.class,
+          ReplaceCommand.class,
+          MemberCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ArchiveCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -97,13 +118,50 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(commandLine().execute(arguments));
+    // Files, logs and replies are read by programs, which expect the same digits everywhere.
+    Locale.setDefault(Locale.ROOT);
+    System.exit(run(arguments));
+  }
+
+  /** Runs one command, and returns its exit code. */
+  static int run(String[] arguments) {
+    // Unlike picocli's own writer, this one reports the errors that System.out swallows.
+    var out = new PrintWriter(System.out, true, System.out.charset());
+    int code = commandLineFor(arguments).setOut(out).execute(arguments);
+    if (out.checkError()) {
+      System.err.println("tidemark: standard output could not be written, so some of it is lost");
+      code = code == ExitCode.OK ? Exit.INCOMPLETE.code() : code;
+    }
+    return code;
   }
 
   /** The parser with all its verbs, ready to execute. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    return commandLine(verbs().toList());
+  }
+
+  /** Reading every verb's options takes longer than most commands do, so it reads the one named. */
+  private static CommandLine commandLineFor(String[] arguments) {
+    String name = arguments.length > 0 ? arguments[0] : "";
+    Optional<Class<?>> named =
+        verbs().filter(verb -> verb.getAnnotation(Command.class).name().equals(name)).findFirst();
+    if (named.filter(ClientCommand.class::isAssignableFrom).isPresent()) {
+      NetworkLibraries.loadInBackground();
+    } else if (arguments.length == 2 && named.equals(Optional.of(StartCommand.class))) {
+      NodeMain.loadLibraries();
+    }
+    return named.map(verb -> commandLine(List.of(verb))).orElseGet(Main::commandLine);
+  }
+
+  private static Stream<Class<?>> verbs() {
+    return Stream.concat(
+        VERBS.stream(), ServiceLoader.load(Verb.class).stream().map(ServiceLoader.Provider::type));
+  }
+
+  private static CommandLine commandLine(List<Class<?>> verbs) {
+    var line = new CommandLine(new Main());
+    verbs.forEach(line::addSubcommand);
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(TxId.class, Main::txId)
         .setExecutionExceptionHandler(Main::explain);

@@ -1,13 +1,9 @@
 package io.tidemark.client;
 
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.StatusException;
-import io.grpc.stub.ClientCalls;
-import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
-import io.tidemark.wire.v1.BackupChunk;
+import io.tidemark.wire.v1.ArchiveSyncRequest;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
@@ -16,19 +12,13 @@ import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.StatusRequest;
-import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Status, which anyone may ask for, and the calls that need an admin's certificate. */
@@ -37,6 +27,13 @@ public final class Admin {
 
   /** A hash of one replica's whole state at a version. */
   public record Digest(TxId at, String hash, long keys) {}
+
+  /**
+   * A hash of a run of one replica's rows.
+   *
+   * @param lastKey where the next part goes on; null at the end of the state
+   */
+  public record DigestPart(Digest digest, @Nullable Bytes lastKey) {}
 
   Admin(Dispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -55,16 +52,59 @@ public final class Admin {
     return dispatcher.submit(statusOf(Route.only(node)), timeout);
   }
 
+  /** A node's status with its counts of writes, by identity and by procedure. */
+  public CompletableFuture<NodeStatus> trafficAsync(String node, Duration timeout) {
+    var request = Request.newBuilder().setStatus(StatusRequest.newBuilder().setTraffic(true));
+    return dispatcher.submit(
+        new Query<>(Route.only(node), request, (reply, from) -> reply.getStatus()), timeout);
+  }
+
+  /** The keys most fought over in the last minute, as the JSON of the leader's {@code sys.hot}. */
+  public Bytes hotKeys() {
+    var atLeader = new Reads(dispatcher, () -> Route.LEADER);
+    return dispatcher.await(atLeader.query("sys.hot", Bytes.utf8("{}"), View.COMMITTED)).json();
+  }
+
   /** Reads the node's whole state, so the timeout should suit its size. */
   public CompletableFuture<Digest> digestAsync(String node, TxId at, Duration timeout) {
     Request.Builder request =
         Request.newBuilder().setDigest(DigestRequest.newBuilder().setAt(Wire.version(at)));
     return dispatcher.submit(
-        new Query<>(Route.only(node), request, (reply, _) -> digest(reply.getDigest())), timeout);
+        new Query<>(Route.only(node), request, (reply, from) -> digest(reply.getDigest())),
+        timeout);
+  }
+
+  /**
+   * Hashes about {@code mostBytes} of the node's rows after a part's last key, which may be empty.
+   */
+  public CompletableFuture<DigestPart> digestPartAsync(
+      String node, TxId at, Bytes afterKey, long mostBytes) {
+    var part = DigestRequest.newBuilder().setAt(Wire.version(at)).setMostBytes(mostBytes);
+    return dispatcher.submit(
+        new Query<>(
+            Route.only(node),
+            Request.newBuilder().setDigest(part.setAfterKey(Wire.bytes(afterKey))),
+            (reply, from) -> {
+              DigestReply hashed = reply.getDigest();
+              return new DigestPart(
+                  digest(hashed), hashed.hasLastKey() ? Wire.bytes(hashed.getLastKey()) : null);
+            }));
   }
 
   public Digest digest(String node, TxId at) {
     return dispatcher.await(digestAsync(node, at, dispatcher.timeout()));
+  }
+
+  /** Waits until a Committed ID is in the archive, and returns how far that reaches. */
+  public TxId syncArchive(TxId through, Duration timeout) {
+    var sync = ArchiveSyncRequest.newBuilder().setThrough(Wire.version(through));
+    return dispatcher.await(
+        dispatcher.submit(
+            new Query<>(
+                Route.NEARBY,
+                Request.newBuilder().setArchiveSync(sync),
+                (reply, from) -> Wire.txId(reply.getArchiveSync().getThrough())),
+            timeout));
   }
 
   /** Hands leadership to the node, or to the best placed follower if the name is empty. */
@@ -95,71 +135,42 @@ public final class Admin {
   }
 
   /**
-   * Streams a backup from a nearby follower, or the leader if there is none, and returns its
-   * version.
+   * Streams a backup from a nearby follower, or from another node if that one cannot begin it, and
+   * returns its version.
    *
-   * @param at null for the newest committed version
+   * @param at null for a version with all that has been Committed by now
    */
   public TxId backup(@Nullable TxId at, OutputStream out) throws IOException, InterruptedException {
     BackupRequest.Builder request = BackupRequest.newBuilder();
     if (at != null) {
       request.setAt(Wire.version(at));
     }
-    var stream =
-        ClientCalls.blockingV2ServerStreamingCall(
-            nearbyChannel(
-                dispatcher, node -> node.getHasLease() && !node.getRole().equals("leader")),
-            TidemarkGrpc.getBackupMethod(),
-            CallOptions.DEFAULT,
-            request.build());
-    try {
-      TxId version = TxId.ZERO;
-      BackupChunk chunk;
-      while ((chunk = stream.read(dispatcher.timeout().toNanos(), TimeUnit.NANOSECONDS)) != null) {
-        version = chunk.hasAt() ? Wire.txId(chunk.getAt()) : version;
-        chunk.getData().writeTo(out);
-      }
-      return version;
-    } catch (StatusException e) {
-      throw Session.error(e.getStatus(), e.getTrailers());
-    } catch (TimeoutException _) {
-      throw TidemarkException.unavailable("the node stopped sending the backup");
-    } finally {
-      stream.cancel("done", null);
+    return download(request, out);
+  }
+
+  /** Streams the rows that an interrupted backup of {@code at} lacks, after its last stored key. */
+  public void resumeBackup(TxId at, Bytes afterKey, OutputStream out)
+      throws IOException, InterruptedException {
+    download(
+        BackupRequest.newBuilder().setAt(Wire.version(at)).setAfterKey(Wire.bytes(afterKey)), out);
+  }
+
+  private TxId download(BackupRequest.Builder request, OutputStream out)
+      throws IOException, InterruptedException {
+    NodeStatus first = dispatcher.call(statusOf(Route.NEARBY));
+    if (first.getRole().equals("leader")) {
+      first = dispatcher.call(statusOf(Route.avoiding(Set.of(first.getNode()))));
     }
-  }
-
-  /** The channel of a nearby node that has just answered. One that is cut off is tried last. */
-  static Channel healthyChannel(Dispatcher dispatcher) {
-    return nearbyChannel(dispatcher, NodeStatus::getHasLease);
-  }
-
-  private static Channel nearbyChannel(Dispatcher dispatcher, Predicate<NodeStatus> preferred) {
-    return dispatcher.call(
-        new Query<>(
-            Route.NEARBY,
-            statusRequest(),
-            new BiFunction<>() {
-              private final Set<Link> passedOver = new HashSet<>();
-
-              @Override
-              public Channel apply(io.tidemark.wire.v1.Reply reply, Link from) {
-                if (!preferred.test(reply.getStatus()) && passedOver.add(from)) {
-                  throw TidemarkException.unavailable(
-                      from.name() + " is passed over for another node");
-                }
-                return from.channel();
-              }
-            }));
+    return new BackupDownload(dispatcher, request.build(), out).startingAt(first);
   }
 
   private String command(Route route, Request.Builder request) {
     return dispatcher.call(
-        new Query<>(route, request, (reply, _) -> reply.getAdmin().getMessage()));
+        new Query<>(route, request, (reply, from) -> reply.getAdmin().getMessage()));
   }
 
   private static Query<NodeStatus> statusOf(Route route) {
-    return new Query<>(route, statusRequest(), (reply, _) -> reply.getStatus());
+    return new Query<>(route, statusRequest(), (reply, from) -> reply.getStatus());
   }
 
   private static Request.Builder statusRequest() {

@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.SslContext;
@@ -23,6 +25,7 @@ public final class ClientBuilder {
   private final List<URI> seeds = new ArrayList<>();
   private @Nullable SslContext tls;
   private @Nullable Transport transport;
+  private @Nullable Environment environment;
   private String region = "";
   private String clusterId = "";
   private Duration timeout = Duration.ofSeconds(30);
@@ -72,7 +75,7 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Where to read. The default is the node with the shortest round trip. */
+  /** The region whose nodes to use. The default is the nodes with the shortest round trip. */
   @CanIgnoreReturnValue
   public ClientBuilder region(String region) {
     this.region = region;
@@ -89,7 +92,7 @@ public final class ClientBuilder {
   /** How long a call may take, retries included. The default is 30 seconds. */
   @CanIgnoreReturnValue
   public ClientBuilder timeout(Duration timeout) {
-    if (!timeout.isPositive()) {
+    if (timeout.isNegative() || timeout.isZero()) {
       throw new IllegalArgumentException("the timeout must be positive, not " + timeout);
     }
     this.timeout = timeout;
@@ -113,23 +116,33 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** For simulators: a thread, clock and network in place of the identity and the transport. */
+  @CanIgnoreReturnValue
+  public ClientBuilder environment(Environment environment) {
+    this.environment = environment;
+    return this;
+  }
+
   /** Starts connecting and returns at once. Calls wait for a connection. */
   public TidemarkClient build() {
-    if (tls == null || (nodes.isEmpty() && seeds.isEmpty())) {
+    if ((tls == null && environment == null) || (nodes.isEmpty() && seeds.isEmpty())) {
       throw new IllegalStateException("a client needs an identity, and a seed or a node");
     }
-    Transport threads = transport == null ? new Transport(1) : transport;
     Settings settings =
         new Settings(
             new LinkedHashMap<>(nodes),
             List.copyOf(seeds),
-            tls,
             region,
             clusterId,
             timeout,
             maxInFlight);
+    if (environment != null) {
+      return new TidemarkClient(Dispatcher.start(settings, environment), null);
+    }
+    Transport threads = transport == null ? new Transport(1) : transport;
+    var network = new NetworkEnvironment(threads.nextLoop(), requireNonNull(tls));
     return new TidemarkClient(
-        Dispatcher.start(settings, threads.nextLoop()), transport == null ? threads : null);
+        Dispatcher.start(settings, network), transport == null ? threads : null);
   }
 
   static URI parse(String url) {

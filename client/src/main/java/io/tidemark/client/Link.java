@@ -2,12 +2,9 @@ package io.tidemark.client;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Channel;
-import io.grpc.ManagedChannel;
-import io.netty.channel.EventLoop;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
@@ -16,23 +13,24 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TxReply;
 import io.tidemark.wire.v1.Welcome;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.net.URI;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to one node. It keeps a session open, packs operations into messages, and notices
- * silence: a node that owes an answer and says nothing is pinged, and is <em>silent</em> if the
- * ping goes unanswered too. An idle link sends nothing.
+ * The way to one node. It keeps a session open, and notices silence: a node that owes an answer and
+ * sends no byte is pinged, and is <em>silent</em> if it still sends none. An idle link sends
+ * nothing.
  */
-final class Link {
-  private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(100);
-  private static final long PONG_GRACE_NANOS = MILLISECONDS.toNanos(150);
+final class Link implements Environment.Listener {
+  /** What a node reports while writes stand in its queue. */
+  static final int FULL_LOAD = 100;
 
-  /** The same for a follower whose writes are overdue, as another can take its place at once. */
-  private static final long PROBE_GRACE_NANOS = MILLISECONDS.toNanos(20);
+  /** A node that has answered a ping, and nothing else, is left alone for this long. */
+  private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(100);
+
+  /** The first pings measure the distance, and one sample may be far off. */
+  private static final int FIRST_PINGS = 3;
 
   /** TCP backs off on a dead path, so after this long a new connection is the quicker way. */
   private static final long REDIAL_AFTER_NANOS = SECONDS.toNanos(10);
@@ -40,32 +38,23 @@ final class Link {
   private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(2);
 
-  /**
-   * While answers are owed, messages are at least this far apart, because a message costs the
-   * leader more than a transaction does. A request on a quiet link goes at once.
-   */
-  private static final long SPACING_NANOS = MILLISECONDS.toNanos(1);
-
-  /** What a link reports, always on the loop. */
-  interface Listener {
+  /** What a link reports. */
+  interface Owner {
     /** Throws {@link TidemarkException} to refuse the node. */
     void welcomed(Link link, Welcome welcome);
 
     void heard(Leadership leadership);
 
-    void replied(Link link, Operation<?> operation, Reply reply);
+    void replied(Link link, Operation<?> operation, int tag, Reply reply);
 
-    /** The node has not answered writes in the usual time. */
-    void overdue(Link link);
+    /** A write has succeeded in the usual time, so the cluster as a whole is not slow. */
+    void punctual();
 
-    /** The node has answered a write in the usual time. */
-    void punctual(Link link);
+    /** The session has ended, with this attempt unanswered. */
+    void abandoned(Link link, Operation<?> operation);
 
-    /** The node did not answer a {@link #probe}. Returns whether that makes it silent. */
-    boolean missedProbe(Link link);
-
-    /** The link became usable or ceased to be. */
-    void changed(Link link);
+    /** An event has been handled, and there may be more to do. */
+    void step();
   }
 
   private enum State {
@@ -75,39 +64,61 @@ final class Link {
     SILENT
   }
 
-  private final Supplier<ManagedChannel> dialer;
-  private final EventLoop loop;
-  private final Listener listener;
-  private final Outstanding outstanding = new Outstanding();
-  private final Punctuality punctuality;
+  /** The address that the client was given, if any. */
+  final @Nullable URI givenUrl;
+
+  /** The address that the cluster has for this node. The two are dialled in turn. */
+  @Nullable URI advertisedUrl;
+
+  /** Other nodes are preferred until then, because this one could not answer. */
+  long shunnedUntilNanos;
+
+  /** The end of its grace, once another node has answered in time while it was overdue. */
+  long outdoneAtNanos = Alarm.NEVER;
+
+  /** Whether all that it holds has been queued to go elsewhere too. */
+  boolean left;
+
+  /**
+   * Whether writes wait to hear of a leader from this node. It then counts as owing an answer, as a
+   * connection that died with its machine's power looks just like one that has no news.
+   */
+  boolean awaited;
+
+  private final Environment environment;
+  private final Alarm alarm;
+  private final Lateness lateness;
+  private final Owner owner;
 
   private State state = State.DOWN;
-  private @Nullable Session session;
+  private @Nullable Exchange exchange;
   private @Nullable TidemarkException error;
   private String name;
   private String region = "";
-  private long followedTerm = -1;
-  private long unusableSinceNanos = System.nanoTime();
-  private long dialAtNanos = unusableSinceNanos;
-  private long retryNanos = MIN_RETRY_NANOS;
+  private Leadership leadership = Leadership.getDefaultInstance();
+  private long leadershipAtNanos;
+  private long leaderlessSinceNanos = Alarm.NEVER;
+  private int failedDials;
+  private long dialAtNanos;
   private long quietSinceNanos;
-  private long sentAtNanos;
-  private long pingedAtNanos;
-  private boolean pinged;
+  private long pingedAtNanos = Alarm.NEVER;
+  private long nextPingNanos;
+  private int pongs;
   private long roundTripNanos;
-  private boolean flushScheduled;
 
   Link(
       String name,
-      Supplier<ManagedChannel> dialer,
-      EventLoop loop,
-      Patience patience,
-      Listener listener) {
+      @Nullable URI givenUrl,
+      Environment environment,
+      Alarm alarm,
+      Lateness lateness,
+      Owner owner) {
     this.name = name;
-    this.dialer = dialer;
-    this.loop = loop;
-    this.listener = listener;
-    punctuality = new Punctuality(patience, loop, () -> listener.overdue(this));
+    this.givenUrl = givenUrl;
+    this.environment = environment;
+    this.alarm = alarm;
+    this.lateness = lateness;
+    this.owner = owner;
   }
 
   /** Empty for a seed that has never answered. */
@@ -123,25 +134,31 @@ final class Link {
     return state == State.OPEN;
   }
 
+  boolean isSilent() {
+    return state == State.SILENT;
+  }
+
   boolean isConnected() {
     return state == State.OPEN || state == State.SILENT;
   }
 
-  /** The term whose leader the node last said that it hears, or -1. */
-  long followedTerm() {
-    return followedTerm;
+  /** Whether its first dial has neither succeeded nor failed yet. */
+  boolean isUntried() {
+    return !isConnected() && error == null;
   }
 
-  Punctuality punctuality() {
-    return punctuality;
+  /** What the node last said of the leader, and of its own load. */
+  Leadership leadership() {
+    return leadership;
   }
 
-  int unansweredWrites() {
-    return outstanding.unansweredWrites();
+  long leadershipAtNanos() {
+    return leadershipAtNanos;
   }
 
-  long unusableSinceNanos() {
-    return unusableSinceNanos;
+  /** {@link Alarm#NEVER} while the node names a leader. */
+  long leaderlessSinceNanos() {
+    return leaderlessSinceNanos;
   }
 
   /** The shortest seen; zero until the first pong. */
@@ -154,198 +171,234 @@ final class Link {
     return error;
   }
 
+  boolean isOverdue() {
+    return exchange != null && alarm.isDue(exchange.overdueAtNanos(lateness));
+  }
+
+  /** The session's requests. The link must be connected. */
+  Exchange exchange() {
+    return requireNonNull(exchange);
+  }
+
   /** For streaming calls beside the session. The link must be connected. */
   Channel channel() {
-    return requireNonNull(session).channel();
+    return exchange().connection.channel();
   }
 
-  /** Queues an operation until the next {@link #flush}. */
-  void add(Operation<?> operation) {
-    outstanding.add(operation);
+  /** Begins an attempt, which leaves by the next {@link #flush}. */
+  void send(Operation<?> operation) {
+    expect(operation);
+    operation.tag = exchange().add(operation, alarm.now());
+    operation.openAttempts++;
   }
 
+  /** Waits for the status that this session will push. */
   void expectFinal(Watch watch) {
-    outstanding.addWatch(watch);
+    expect(watch);
+    watch.tag = Outstanding.PUSHED;
+    watch.openAttempts++;
+    exchange().outstanding.addWatch(watch);
   }
 
-  void evict(Predicate<Operation<?>> matches, List<Operation<?>> evicted) {
-    outstanding.evict(matches, evicted);
-    if (unansweredWrites() == 0) {
-      punctuality.clear(System.nanoTime());
+  private void expect(Operation<?> operation) {
+    if (exchange().outstanding.isEmpty()) {
+      quietSinceNanos = alarm.now();
+    }
+    operation.link = this;
+    left = false;
+  }
+
+  void forEachAttempt(Consumer<Operation<?>> action) {
+    if (exchange != null) {
+      exchange.outstanding.forEach(action);
     }
   }
 
-  /** Finds out quickly whether the node is there at all. */
-  void probe() {
-    if (isUsable()) {
-      long probedNanos = System.nanoTime();
-      if (!pinged) {
-        ping(probedNanos);
-      }
-      Runnable judge =
-          () -> {
-            if (isUsable() && quietSinceNanos - probedNanos < 0 && listener.missedProbe(this)) {
-              fallSilent(System.nanoTime());
-            }
-          };
-      var _ = loop.schedule(judge, PROBE_GRACE_NANOS + 2 * roundTripNanos, NANOSECONDS);
-    }
-  }
-
-  /** Sends what is queued, unless the last message has only just left or the node is behind. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The task reports through the listener.
-  void flush() {
-    if (!outstanding.hasSendable()) {
-      return;
-    }
-    long earlyNanos = sentAtNanos + SPACING_NANOS - System.nanoTime();
-    if (earlyNanos <= 0 || !outstanding.awaitsAnswer()) {
-      send();
-    } else if (!flushScheduled) {
-      flushScheduled = true;
-      loop.schedule(this::flushWhenDue, earlyNanos, NANOSECONDS);
-    }
-  }
-
-  private void flushWhenDue() {
-    flushScheduled = false;
-    flush();
-  }
-
-  private void send() {
-    while (session != null && outstanding.hasSendable() && session.isReady()) {
-      sentAtNanos = System.nanoTime();
-      if (!outstanding.awaitsAnswer()) {
-        quietSinceNanos = sentAtNanos;
-      }
-      int writesBefore = unansweredWrites();
-      ClientMessage message = outstanding.nextMessage();
-      if (unansweredWrites() > writesBefore) {
-        punctuality.sent(message.getRequests(0).getTag(), sentAtNanos);
-      }
-      session.send(message);
-    }
-  }
-
-  void tick(long nowNanos) {
+  /** Dials, pings or gives up, if it is time to. */
+  void check() {
     switch (state) {
       case DOWN -> {
-        if (nowNanos - dialAtNanos >= 0) {
-          state = State.CONNECTING;
-          quietSinceNanos = nowNanos;
-          session = Session.open(dialer.get(), this);
+        if (alarm.isDue(dialAtNanos)) {
+          dial();
+          check();
         }
       }
       case CONNECTING, SILENT -> {
-        if (nowNanos - quietSinceNanos > REDIAL_AFTER_NANOS) {
+        if (alarm.isDue(quietSinceNanos + REDIAL_AFTER_NANOS)) {
           drop(TidemarkException.unavailable("no answer for 10 s"));
+          check();
         }
       }
-      case OPEN -> {
-        flush(); // Writes that timed out may have made room.
-        watchForSilence(nowNanos);
-      }
+      case OPEN -> watchForSilence();
     }
   }
 
-  private void watchForSilence(long nowNanos) {
-    if (pinged) {
-      if (nowNanos - pingedAtNanos > PONG_GRACE_NANOS + 2 * roundTripNanos) {
-        fallSilent(nowNanos);
-      }
-    } else if ((outstanding.awaitsAnswer() || outstanding.hasSendable())
-        && nowNanos - quietSinceNanos > PING_AFTER_NANOS) {
-      ping(nowNanos);
+  /** Sends what has been added, and sees to it that its answer is not waited for without end. */
+  void flush() {
+    if (state == State.OPEN) {
+      exchange().flush();
     }
+    check();
   }
 
-  private void fallSilent(long nowNanos) {
-    state = State.SILENT;
-    unusableSinceNanos = nowNanos;
-    listener.changed(this);
+  private void dial() {
+    boolean given = advertisedUrl == null || (givenUrl != null && failedDials % 2 == 0);
+    state = State.CONNECTING;
+    quietSinceNanos = alarm.now();
+    exchange =
+        new Exchange(environment.connect(requireNonNull(given ? givenUrl : advertisedUrl), this));
   }
 
-  private void ping(long nowNanos) {
-    pinged = true;
-    pingedAtNanos = nowNanos;
-    requireNonNull(session).send(ClientMessage.newBuilder().setPing(nowNanos | 1).build());
-  }
-
-  void receive(ServerMessage message) {
-    quietSinceNanos = System.nanoTime();
-    pinged = false;
-    if (message.hasWelcome() && !welcome(message.getWelcome())) {
+  private void watchForSilence() {
+    if (exchange().outstanding.isEmpty() && !awaited) {
       return;
     }
-    if (message.getPong() != 0) {
-      long sampleNanos = Math.max(1, quietSinceNanos - message.getPong());
-      roundTripNanos = roundTripNanos == 0 ? sampleNanos : Math.min(roundTripNanos, sampleNanos);
+    long overdueNanos = Math.max(nextPingNanos, quietSinceNanos + lateness.timeoutNanos());
+    if (!alarm.isDue(overdueNanos)) {
+      return;
     }
-    boolean wasUsable = isUsable();
-    state = State.OPEN;
-    deliver(message);
-    if (message.hasLeadership()) {
-      Leadership leadership = message.getLeadership();
-      followedTerm = leadership.getLeader().isEmpty() ? -1 : leadership.getTerm();
-      listener.heard(leadership);
+    if (pingedAtNanos == Alarm.NEVER) {
+      pingedAtNanos = alarm.now();
+      ping();
     }
-    if (!wasUsable) {
-      listener.changed(this);
+    if (alarm.isDue(pingedAtNanos + lateness.graceNanos(roundTripNanos, alarm.now()))) {
+      state = State.SILENT;
+      check();
     }
-    flush();
   }
 
-  private void deliver(ServerMessage message) {
-    for (Reply reply : message.getRepliesList()) {
-      Operation<?> operation = outstanding.answered(reply);
-      if (operation instanceof WriteOperation
-          && punctuality.answered(reply.getTag(), !reply.hasFailure(), quietSinceNanos)) {
-        listener.punctual(this);
+  /** The pong brings the {@link #leadership}. Its number is the time, and is never zero. */
+  void ping() {
+    exchange().connection.send(ClientMessage.newBuilder().setPing(alarm.now() + 1).build());
+  }
+
+  @Override
+  public void receiving() {
+    quietSinceNanos = alarm.readClock();
+    pingedAtNanos = Alarm.NEVER;
+  }
+
+  @Override
+  public void received(ServerMessage message) {
+    alarm.advance();
+    quietSinceNanos = alarm.now();
+    pingedAtNanos = Alarm.NEVER;
+    if (!message.hasWelcome() || welcome(message.getWelcome())) {
+      state = State.OPEN;
+      exchange().grant(message.getWriteCredit());
+      if (message.getPong() != 0) {
+        pong(message.getPong() - 1);
       }
-      if (operation != null) {
-        listener.replied(this, operation, reply);
+      deliver(message);
+      if (message.hasLeadership()) {
+        follow(message.getLeadership());
       }
     }
-    for (TxReply status : message.getFinalsList()) {
-      for (Watch watch : outstanding.settled(Wire.txId(status.getTxid()))) {
-        listener.replied(this, watch, Reply.newBuilder().setTx(status).build());
-      }
-    }
+    owner.step();
+  }
+
+  @Override
+  public void ready() {
+    alarm.advance();
+    owner.step();
+  }
+
+  @Override
+  public void closed(TidemarkException why) {
+    alarm.advance();
+    drop(why);
+    owner.step();
   }
 
   private boolean welcome(Welcome welcome) {
+    String before = name;
+    name = welcome.getNode();
     try {
-      listener.welcomed(this, welcome);
+      owner.welcomed(this, welcome);
     } catch (TidemarkException refusal) {
+      name = before;
       drop(refusal);
       return false;
     }
-    name = welcome.getNode();
     region = welcome.getRegion();
     error = null;
-    retryNanos = MIN_RETRY_NANOS;
-    ping(quietSinceNanos);
+    if (state == State.CONNECTING) {
+      failedDials %= 2; // The address that worked is the first to be tried again.
+      pongs = 0;
+      ping();
+    }
     return true;
+  }
+
+  private void pong(long pingNanos) {
+    long sampleNanos = Math.max(1, alarm.now() - pingNanos);
+    roundTripNanos = pongs == 0 ? sampleNanos : Math.min(roundTripNanos, sampleNanos);
+    if (pongs < FIRST_PINGS && ++pongs < FIRST_PINGS) {
+      ping();
+    }
+    nextPingNanos = alarm.now() + PING_GAP_NANOS;
+  }
+
+  private void follow(Leadership news) {
+    leadership = news;
+    if (news.getLoad() >= FULL_LOAD) {
+      exchange().narrowDetour();
+    }
+    leadershipAtNanos = alarm.now();
+    leaderlessSinceNanos =
+        news.getLeader().isEmpty() ? Math.min(leaderlessSinceNanos, alarm.now()) : Alarm.NEVER;
+    owner.heard(news);
+  }
+
+  private void deliver(ServerMessage message) {
+    Outstanding outstanding = exchange().outstanding;
+    for (int i = 0; i < message.getRepliesCount(); i++) {
+      Reply reply = message.getReplies(i);
+      Operation<?> operation = outstanding.remove(reply.getTag());
+      if (operation != null) {
+        int tag = (int) reply.getTag();
+        nextPingNanos = 0;
+        if (operation.isWrite()) {
+          timeWrite(outstanding.sentAtNanos(tag), !reply.hasFailure());
+        }
+        owner.replied(this, operation, tag, reply);
+      }
+    }
+    for (TxReply status : message.getFinalsList()) {
+      for (Watch watch : outstanding.removeWatches(Wire.txId(status.getTxid()))) {
+        owner.replied(this, watch, Outstanding.PUSHED, Reply.newBuilder().setTx(status).build());
+      }
+    }
+  }
+
+  private void timeWrite(long sentAtNanos, boolean succeeded) {
+    outdoneAtNanos = Alarm.NEVER;
+    if (exchange().writeAnswered(sentAtNanos, alarm.now()) && succeeded) {
+      long waitNanos = alarm.now() - sentAtNanos;
+      if (waitNanos <= lateness.timeoutNanos()) {
+        owner.punctual();
+      }
+      lateness.answered(waitNanos);
+    }
   }
 
   /** Ends the session, and dials again after a wait that doubles. */
   void drop(TidemarkException why) {
-    long nowNanos = System.nanoTime();
-    if (isUsable()) {
-      unusableSinceNanos = nowNanos;
-    }
-    close();
+    long waitNanos = Math.min(MIN_RETRY_NANOS << Math.min(failedDials, 8), MAX_RETRY_NANOS);
+    failedDials += state == State.CONNECTING ? 1 : 0;
+    dialAtNanos = alarm.now() + environment.random().nextLong(waitNanos / 2, waitNanos);
     error = why;
-    dialAtNanos = nowNanos + ThreadLocalRandom.current().nextLong(retryNanos / 2, retryNanos);
-    retryNanos = Math.min(2 * retryNanos, MAX_RETRY_NANOS);
-    listener.changed(this);
+    close();
   }
 
   void close() {
+    Exchange ended = exchange;
     state = State.DOWN;
-    if (session != null) {
-      session.close();
-      session = null;
+    exchange = null;
+    outdoneAtNanos = Alarm.NEVER;
+    if (ended != null) {
+      ended.connection.close();
+      ended.outstanding.forEach(operation -> owner.abandoned(this, operation));
     }
   }
 }

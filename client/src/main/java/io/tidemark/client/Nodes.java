@@ -1,137 +1,146 @@
 package io.tidemark.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.netty.channel.EventLoop;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.v1.Leadership;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Welcome;
 import java.net.URI;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The links to a cluster, who leads it, and so where each operation should go now. */
+/** The client's picture of the cluster: a link to each member, and who leads. */
 final class Nodes {
-  /**
-   * How long writes wait for an unreachable leader before going through another node. Longer than
-   * an election, so that followers are not flooded with writes for a leader that is dead.
-   */
-  private static final long DETOUR_AFTER_NANOS = MILLISECONDS.toNanos(1500);
+  private final boolean discovers;
+  private final BiFunction<String, @Nullable URI, Link> newLink;
 
-  /** How long a busy cluster's followers get to hear of a new leader, before it is written to. */
-  static final long INTRODUCTION_NANOS = MILLISECONDS.toNanos(30);
+  /** Replaced and never changed, so a loop over it may cause a change. */
+  private List<Link> links;
 
-  private static final long SHUN_NANOS = SECONDS.toNanos(1);
-
-  /** Differences in distance below this are noise, and a follower this much further is better. */
-  private static final long NEAR_NANOS = MILLISECONDS.toNanos(4);
-
-  private static final long FAR_NANOS = SECONDS.toNanos(100);
-
-  private final Settings settings;
-  private final EventLoop loop;
-  private final Link.Listener listener;
-  private final List<Link> links = new CopyOnWriteArrayList<>();
-  private final Patience patience = new Patience();
-  private final Set<Link> discovered = new HashSet<>();
-  private final Map<String, URI> advertised = new HashMap<>();
-  private final Map<Link, Long> shunnedUntilNanos = new HashMap<>();
-
-  /** Spreads the clients of a region over its nodes. */
-  private final long salt = ThreadLocalRandom.current().nextLong();
-
-  private final long startNanos = System.nanoTime();
   private String clusterId;
+  private long incarnation;
   private long term = -1;
-  private String leaderName = "";
-  private long electedNanos = startNanos - INTRODUCTION_NANOS;
-  private boolean busy;
+  private long electedAtNanos;
+  private String leader = "";
 
-  Nodes(Settings settings, EventLoop loop, Link.Listener listener) {
-    this.settings = settings;
-    this.loop = loop;
-    this.listener = listener;
-    this.clusterId = settings.clusterId();
-    settings.nodes().forEach((name, url) -> add(name, () -> url));
-    settings.seeds().forEach(url -> add("", () -> url));
+  Nodes(Settings settings, BiFunction<String, @Nullable URI, Link> newLink) {
+    this.newLink = newLink;
+    discovers = !settings.seeds().isEmpty();
+    clusterId = settings.clusterId();
+    List<Link> given = new ArrayList<>();
+    settings.nodes().forEach((name, url) -> given.add(newLink.apply(name, url)));
+    settings.seeds().forEach(url -> given.add(newLink.apply("", url)));
+    links = given;
   }
 
   List<Link> links() {
     return links;
   }
 
-  /** The link that the route leads to, or null if the operation has to wait for one. */
-  @Nullable Link pick(Route route, long nowNanos) {
-    return switch (route.kind()) {
-      case LEADER -> towardLeader(nowNanos);
-      case NEARBY -> {
-        Link preferred = route.node().isEmpty() ? null : usable(route.node());
-        yield preferred == null || isShunned(preferred, nowNanos) ? nearest(nowNanos) : preferred;
-      }
-      case ONLY -> usable(route.node());
-    };
+  /** The highest term whose leader a node has named. */
+  long term() {
+    return term;
+  }
+
+  /** When the client first heard of that leader. */
+  long electedAtNanos() {
+    return electedAtNanos;
+  }
+
+  /** Empty until a node has named one. */
+  String leader() {
+    return leader;
   }
 
   /** Takes note of who leads, and says whether that is news. The highest term is believed. */
-  boolean learn(Leadership leadership) {
-    if (!leadership.getLeader().isEmpty() && leadership.getTerm() >= term) {
-      busy = leadership.getBusy();
-    }
+  boolean learn(Leadership leadership, long nowNanos) {
     if (leadership.getLeader().isEmpty() || leadership.getTerm() <= term) {
       return false;
     }
-    electedNanos = term < 0 ? electedNanos : System.nanoTime();
     term = leadership.getTerm();
-    leaderName = leadership.getLeader();
-    shunnedUntilNanos.clear(); // Without a leader, every node has been refusing.
+    leader = leadership.getLeader();
+    electedAtNanos = nowNanos;
     return true;
   }
 
-  boolean leads(Link link) {
-    return link.name().equals(leaderName);
+  /** The best link to the node, of which there are two if two given addresses reach it. */
+  @Nullable Link named(String name) {
+    Link found = null;
+    for (Link link : links) {
+      if (link.name().equals(name) && (found == null || link.isUsable())) {
+        found = link;
+      }
+    }
+    return found;
   }
 
-  /** Prefers other nodes for a moment, because this one could not answer. */
-  void shun(Link link, long nowNanos) {
-    shunnedUntilNanos.put(link, nowNanos + SHUN_NANOS);
-  }
-
-  /**
-   * Checks a node's greeting and, if the client was given seeds, dials the members that it names.
-   * Returns a link that is no longer needed, because a seed turned out to reach the same node.
-   */
-  @Nullable Link welcome(Link link, Welcome welcome) {
+  /** Checks a node's greeting and, if the client was given seeds, follows its list of members. */
+  void welcome(Link greeter, Welcome welcome) {
     if (!clusterId.isEmpty() && !clusterId.equals(welcome.getClusterId())) {
       throw TidemarkException.forbidden(
           "the node belongs to cluster %s, not %s".formatted(welcome.getClusterId(), clusterId));
     }
+    var leftOver = "the node is left over from before the cluster was restored";
+    if (welcome.getIncarnation() < incarnation) {
+      throw TidemarkException.unavailable(leftOver);
+    }
+    if (welcome.getIncarnation() > incarnation) {
+      incarnation = welcome.getIncarnation();
+      links.stream()
+          .filter(link -> link.isConnected() && !link.equals(greeter))
+          .toList()
+          .forEach(link -> link.drop(TidemarkException.unavailable(leftOver)));
+    }
     clusterId = welcome.getClusterId();
-    if (settings.seeds().isEmpty()) {
-      return null;
+    if (discovers) {
+      follow(greeter, addresses(welcome));
     }
-    for (Replica replica : welcome.getReplicasList()) {
-      discover(replica, welcome.getNode());
-    }
-    for (Link other : discovered) {
-      if (!other.equals(link) && other.name().equals(welcome.getNode())) {
-        discovered.remove(other);
-        links.remove(other);
-        return other;
+  }
+
+  /** A link that works is kept though the greeter omits its node, as the greeter may be behind. */
+  private void follow(Link greeter, Map<String, URI> members) {
+    List<Link> kept = new ArrayList<>();
+    for (Link link : links) {
+      boolean needless =
+          link.name().equals(greeter.name())
+              ? !link.equals(greeter)
+              : !members.containsKey(link.name()) && link.error() != null;
+      if (needless && link.givenUrl == null) {
+        link.close();
+      } else {
+        kept.add(link);
       }
     }
-    return null;
+    members.forEach(
+        (name, url) -> {
+          if (kept.stream().noneMatch(link -> link.name().equals(name) || isSeedAt(link, url))) {
+            kept.add(newLink.apply(name, null));
+          }
+          kept.stream()
+              .filter(link -> link.name().equals(name))
+              .forEach(link -> link.advertisedUrl = url);
+        });
+    links = kept;
+  }
+
+  private static boolean isSeedAt(Link link, URI url) {
+    return link.name().isEmpty() && url.equals(link.givenUrl);
+  }
+
+  private static Map<String, URI> addresses(Welcome welcome) {
+    Map<String, URI> members = new LinkedHashMap<>();
+    for (Replica replica : welcome.getReplicasList()) {
+      try {
+        members.put(replica.getName(), ClientBuilder.parse(replica.getUrl()));
+      } catch (IllegalArgumentException e) {
+        // The other members can still serve this client.
+      }
+    }
+    return members;
   }
 
   /** The refusal, if every node has refused this client's identity or been refused by it. */
@@ -148,101 +157,20 @@ final class Nodes {
 
   /** Why an operation on this route got no answer. */
   String trouble(Route route) {
-    String wanted = route.kind() == Route.Kind.LEADER ? leaderName : route.node();
+    String wanted = route.node();
+    List<Link> usable = links.stream().filter(Link::isUsable).toList();
+    if (route.kind() == Route.Kind.WRITE
+        && !usable.isEmpty()
+        && usable.stream().allMatch(link -> link.leadership().getLeader().isEmpty())) {
+      return "no node that this client reaches has a leader";
+    }
     for (Link link : links) {
       TidemarkException error = link.error();
-      if (error != null && (wanted.isEmpty() || wanted.equals(link.name()))) {
+      if (error != null && (wanted.isEmpty() ? usable.isEmpty() : wanted.equals(link.name()))) {
         String node = link.name().isEmpty() ? "a seed" : link.name();
         return "cannot reach " + node + ": " + error.getMessage();
       }
     }
     return wanted.isEmpty() ? "no node answered" : wanted + " did not answer";
-  }
-
-  private void discover(Replica replica, String greeter) {
-    String name = replica.getName();
-    URI url;
-    try {
-      url = ClientBuilder.parse(replica.getUrl());
-    } catch (IllegalArgumentException _) {
-      return; // Still reachable through the nodes that forward to it.
-    }
-    advertised.put(name, url);
-    if (!name.equals(greeter) && named(name) == null && !settings.seeds().contains(url)) {
-      discovered.add(add(name, () -> advertised.getOrDefault(name, url)));
-    }
-  }
-
-  @CanIgnoreReturnValue
-  private Link add(String name, Supplier<URI> url) {
-    Link link =
-        new Link(
-            name, () -> Transport.dial(url.get(), settings.tls(), loop), loop, patience, listener);
-    links.add(link);
-    return link;
-  }
-
-  private @Nullable Link towardLeader(long nowNanos) {
-    Link leader = leaderName.isEmpty() ? null : named(leaderName);
-    if (leader != null && leader.isUsable()) {
-      if (!busy) {
-        return leader;
-      }
-      Link forwarder = nearest(link -> leads(link) || link.followedTerm() == term, nowNanos);
-      boolean tooSoon = leader.equals(forwarder) && nowNanos - electedNanos < INTRODUCTION_NANOS;
-      return tooSoon ? null : forwarder;
-    }
-    boolean mayYetConnect = leader != null || links.size() > 1;
-    long sinceNanos = leader == null ? startNanos : leader.unusableSinceNanos();
-    return mayYetConnect && nowNanos - sinceNanos < DETOUR_AFTER_NANOS ? null : nearest(nowNanos);
-  }
-
-  private @Nullable Link nearest(long nowNanos) {
-    return nearest(_ -> true, nowNanos);
-  }
-
-  private @Nullable Link nearest(Predicate<Link> eligible, long nowNanos) {
-    Link best = null;
-    long bestDistance = Long.MAX_VALUE;
-    for (Link link : links) {
-      long distance =
-          link.isUsable() && eligible.test(link) ? distance(link, nowNanos) : Long.MAX_VALUE;
-      if (distance < bestDistance) {
-        best = link;
-        bestDistance = distance;
-      }
-    }
-    return best;
-  }
-
-  private long distance(Link link, long nowNanos) {
-    if (isShunned(link, nowNanos)) {
-      // If all are shunned, the one that failed longest ago is next.
-      return 3 * FAR_NANOS + shunnedUntilNanos.getOrDefault(link, nowNanos) - nowNanos;
-    }
-    long distance = link.region().equals(settings.region()) ? 0 : FAR_NANOS + link.roundTripNanos();
-    long spread = Math.floorMod(salt * link.hashCode(), NEAR_NANOS);
-    // When all followers are late, the leader is the cause, and has most need of being spared.
-    long lateness = link.punctuality().isLate(nowNanos) ? NEAR_NANOS : 0;
-    return distance + (leads(link) ? 2 * NEAR_NANOS : spread + lateness);
-  }
-
-  private boolean isShunned(Link link, long nowNanos) {
-    Long untilNanos = shunnedUntilNanos.get(link);
-    return untilNanos != null && untilNanos - nowNanos > 0;
-  }
-
-  private @Nullable Link usable(String name) {
-    Link link = named(name);
-    return link != null && link.isUsable() ? link : null;
-  }
-
-  private @Nullable Link named(String name) {
-    for (Link link : links) {
-      if (link.name().equals(name)) {
-        return link;
-      }
-    }
-    return null;
   }
 }

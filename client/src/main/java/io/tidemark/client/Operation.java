@@ -14,7 +14,26 @@ abstract class Operation<T> {
   /** The size of the request, where it can be large. */
   final int bytes;
 
-  long deadlineNanos;
+  long submittedAtNanos;
+  long deadlineNanos = Alarm.NEVER;
+
+  /** Its place in the order of submission. */
+  long number;
+
+  /** The link of its latest attempt while that is unanswered, and the attempt's tag there. */
+  @Nullable Link link;
+
+  int tag;
+
+  /** Attempts that were sent and may yet be answered. */
+  int openAttempts;
+
+  /** Whether it is in the backlog or among the retries. Its latest attempt may still be open. */
+  boolean waiting;
+
+  /** Whether it has ended. The future cannot say, as its holder may cancel it. */
+  boolean ended;
+
   long retryAtNanos;
   int failures;
   @Nullable TidemarkException lastError;
@@ -22,6 +41,10 @@ abstract class Operation<T> {
   Operation(Route route, int bytes) {
     this.route = route;
     this.bytes = bytes;
+  }
+
+  final boolean isWrite() {
+    return route.kind() == Route.Kind.WRITE;
   }
 
   /** The next attempt, without its tag. */
@@ -41,10 +64,5 @@ abstract class Operation<T> {
   /** What the caller is told when the operation ends with this error. */
   TidemarkException verdict(TidemarkException error) {
     return error;
-  }
-
-  /** The time until it is given up. */
-  long leftNanos(long nowNanos) {
-    return deadlineNanos - nowNanos;
   }
 }

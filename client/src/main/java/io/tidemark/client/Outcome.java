@@ -2,9 +2,12 @@ package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.RequestId;
+import io.tidemark.api.Shortfall;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.WriteReply;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -13,12 +16,23 @@ import java.util.Optional;
  * @param json the procedure's result; empty if it has none
  * @param declined the transaction said no and changed nothing; sending it again gets the same no
  * @param duplicate the request had taken effect before, and this is that attempt's outcome
+ * @param shortfalls the counters that made it decline, if the procedure names them
  */
-public record Outcome(TxId id, Bytes json, boolean declined, boolean duplicate) {
+public record Outcome(
+    TxId id, Bytes json, boolean declined, boolean duplicate, List<Shortfall> shortfalls) {
+
+  public Outcome(TxId id, Bytes json, boolean declined, boolean duplicate) {
+    this(id, json, declined, duplicate, List.of());
+  }
 
   /** The reason, such as {@code insufficient_funds}, if the transaction was declined. */
   public Optional<String> declineReason() {
     return declined ? Optional.of(Json.read(json, Declined.class).declined()) : Optional.empty();
+  }
+
+  /** Whether the request was cancelled before it could run, and so never will. */
+  public boolean cancelled() {
+    return declineReason().filter(RequestId.CANCELLED::equals).isPresent();
   }
 
   /**
@@ -38,7 +52,10 @@ public record Outcome(TxId id, Bytes json, boolean declined, boolean duplicate) 
         Wire.txId(reply.getTxid()),
         Wire.bytes(reply.getResult()),
         reply.getDeclined(),
-        reply.getDuplicate());
+        reply.getDuplicate(),
+        reply.hasShort()
+            ? List.of(Json.read(Wire.bytes(reply.getShort()), Shortfall[].class))
+            : List.of());
   }
 
   private record Declined(String declined) {}

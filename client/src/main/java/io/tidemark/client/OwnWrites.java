@@ -34,12 +34,16 @@ final class OwnWrites {
     }
   }
 
-  /** A read has told the caller of this write's fate, so later reads may go on without it. */
-  void reportedInvalid(TxId id) {
-    pending.remove(id);
-    if (id.equals(undone)) {
+  /**
+   * A read tells the caller of an Invalid ID, so later reads may go on without it. Says whether it
+   * is one of this client's writes.
+   */
+  boolean reportedInvalid(TxId id) {
+    boolean wasUndone = id.equals(undone);
+    if (wasUndone) {
       undone = null;
     }
+    return pending.remove(id) || wasUndone;
   }
 
   /** Fills in {@code after}, unless the caller chose a version. */
@@ -48,9 +52,8 @@ final class OwnWrites {
       return options;
     }
     TxId after = options.getView() == View.VIEW_CURRENT ? newest() : committed;
-    return after.equals(TxId.ZERO)
-        ? options
-        : options.toBuilder().setAfter(Wire.version(after)).build();
+    // Even zero is sent, or the node would report a write that this client has reported already.
+    return options.toBuilder().setAfter(Wire.version(after)).build();
   }
 
   /**

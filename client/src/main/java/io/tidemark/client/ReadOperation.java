@@ -11,6 +11,7 @@ import java.util.function.Function;
 final class ReadOperation<T> extends Operation<T> {
   private final View view;
   private final OwnWrites ownWrites;
+  private final Runnable onOwnWriteUndone;
   private final Function<ReadOptions, Request.Builder> request;
   private final Function<Reply, T> result;
 
@@ -19,11 +20,13 @@ final class ReadOperation<T> extends Operation<T> {
       int bytes,
       View view,
       OwnWrites ownWrites,
+      Runnable onOwnWriteUndone,
       Function<ReadOptions, Request.Builder> request,
       Function<Reply, T> result) {
     super(route, bytes);
     this.view = view;
     this.ownWrites = ownWrites;
+    this.onOwnWriteUndone = onOwnWriteUndone;
     this.request = request;
     this.result = result;
   }
@@ -42,8 +45,9 @@ final class ReadOperation<T> extends Operation<T> {
   @Override
   void failed(TidemarkException error) {
     super.failed(error);
-    if (error.code() == ErrorCode.ROLLED_BACK) {
-      error.version().ifPresent(ownWrites::reportedInvalid);
+    if (error.code() == ErrorCode.ROLLED_BACK
+        && error.version().filter(ownWrites::reportedInvalid).isPresent()) {
+      onOwnWriteUndone.run();
     }
   }
 }

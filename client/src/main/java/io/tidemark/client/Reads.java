@@ -3,22 +3,31 @@ package io.tidemark.client;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Call;
+import io.tidemark.wire.v1.DeclaredTable;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.HistoryReply;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.IndexRequest;
+import io.tidemark.wire.v1.QueryRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ScanRequest;
+import io.tidemark.wire.v1.TablesReply;
+import io.tidemark.wire.v1.TablesRequest;
 import io.tidemark.wire.v1.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -27,15 +36,22 @@ import java.util.function.Supplier;
 final class Reads {
   private final Dispatcher dispatcher;
   private final Supplier<Route> route;
+  private final Runnable onOwnWriteUndone;
 
   Reads(Dispatcher dispatcher, Supplier<Route> route) {
+    this(dispatcher, route, () -> {});
+  }
+
+  /** {@code onOwnWriteUndone} runs before a read fails because the client's write is Invalid. */
+  Reads(Dispatcher dispatcher, Supplier<Route> route, Runnable onOwnWriteUndone) {
+    this.onOwnWriteUndone = onOwnWriteUndone;
     this.dispatcher = dispatcher;
     this.route = route;
   }
 
   CompletableFuture<Read<Optional<Row>>> get(String table, Bytes key, View view) {
     return getAll(List.of(new TableKey(table, key)), view)
-        .thenApply(read -> read.with(read.value().getFirst()));
+        .thenApply(read -> read.with(read.value().get(0)));
   }
 
   CompletableFuture<Read<List<Optional<Row>>>> getAll(List<TableKey> wanted, View view) {
@@ -48,19 +64,38 @@ final class Reads {
             get.build().getSerializedSize(),
             view,
             dispatcher.ownWrites(),
+            onOwnWriteUndone,
             options -> Request.newBuilder().setGet(get.setOptions(options)),
             reply -> rows(keys, reply.getGet())));
   }
 
-  Rows scan(String table, KeyRange range, View view) {
+  CompletableFuture<Answer> query(String query, Bytes arguments, View view) {
+    QueryRequest.Builder request =
+        QueryRequest.newBuilder()
+            .setCall(Call.newBuilder().setProcedure(query).setArguments(Wire.bytes(arguments)));
+    return page(
+            view,
+            arguments.length(),
+            options -> Request.newBuilder().setQuery(request.setOptions(options)))
+        .thenApply(reply -> Answer.of(reply.getQuery()));
+  }
+
+  Rows scan(String table, KeyRange range, Order order, View view) {
+    return scan(
+        table, range, view, ScanRequest.newBuilder().setReverse(order == Order.REVERSE).build());
+  }
+
+  /** Takes the direction, and what applies only to record tables, from {@code extra}. */
+  Rows scan(String table, KeyRange range, View view, ScanRequest extra) {
     return new Rows(
         dispatcher,
         view,
         Limits.PACKED_PAGE_ROWS,
         (pageView, next, limit) -> {
-          var rest = Wire.range(table, next == null ? range : new KeyRange(next, range.to()));
+          var rest =
+              Wire.range(table, next == null ? range : rest(range, next, extra.getReverse()));
           ScanRequest.Builder scan =
-              ScanRequest.newBuilder().setRange(rest).setLimit(limit).setPacked(true);
+              extra.toBuilder().setRange(rest).setLimit(limit).setPacked(true);
           return page(
               pageView,
               rest.getSerializedSize(),
@@ -68,7 +103,11 @@ final class Reads {
         });
   }
 
-  Rows lookup(String table, String index, Bytes indexKey, View view) {
+  private static KeyRange rest(KeyRange range, Bytes next, boolean reverse) {
+    return reverse ? range.before(next) : new KeyRange(next, range.to());
+  }
+
+  Rows scanIndex(String table, String index, KeyRange indexKeys, Order order, View view) {
     return new Rows(
         dispatcher,
         view,
@@ -78,14 +117,38 @@ final class Reads {
               IndexRequest.newBuilder()
                   .setTable(table)
                   .setIndex(index)
-                  .setIndexKey(Wire.bytes(indexKey))
+                  .setRange(Wire.indexKeys(indexKeys))
+                  .setReverse(order == Order.REVERSE)
                   .setFrom(Wire.bytes(next == null ? Bytes.EMPTY : next))
                   .setLimit(limit);
           return page(
               pageView,
-              indexKey.length(),
+              lookup.getRange().getSerializedSize(),
               options -> Request.newBuilder().setIndex(lookup.setOptions(options)));
         });
+  }
+
+  List<TableInfo> tables(TxId at) {
+    TablesRequest.Builder request = TablesRequest.newBuilder().setAt(Wire.version(at));
+    Map<String, TableInfo> tables = new TreeMap<>();
+    do {
+      TablesReply page =
+          dispatcher.call(
+              new Query<>(
+                  route.get(),
+                  Request.newBuilder().setTables(request),
+                  (reply, from) -> reply.getTables()));
+      for (String name : page.getTablesList()) {
+        tables.put(name, new TableInfo(name, true, Table.Layout.LARGE, List.of()));
+      }
+      for (DeclaredTable table : page.getDeclaredList()) {
+        var layout = Table.Layout.valueOf(table.getLayout());
+        List<String> indexes = List.copyOf(table.getIndexesList());
+        tables.put(table.getName(), new TableInfo(table.getName(), false, layout, indexes));
+      }
+      request.setNext(page.getNext());
+    } while (!request.getNext().isEmpty());
+    return List.copyOf(tables.values());
   }
 
   List<Change> history(String table, Bytes key, TxId at, int limit) {
@@ -99,7 +162,7 @@ final class Reads {
               new Query<>(
                   route.get(),
                   Request.newBuilder().setHistory(request),
-                  (reply, _) -> reply.getHistory()));
+                  (reply, from) -> reply.getHistory()));
       page.getChangesList().forEach(value -> changes.add(change(table, key, value)));
       if (!page.hasNext()) {
         break;
@@ -113,7 +176,13 @@ final class Reads {
       View view, int bytes, Function<io.tidemark.wire.v1.ReadOptions, Request.Builder> request) {
     return dispatcher.submit(
         new ReadOperation<>(
-            route.get(), bytes, view, dispatcher.ownWrites(), request, Function.identity()));
+            route.get(),
+            bytes,
+            view,
+            dispatcher.ownWrites(),
+            onOwnWriteUndone,
+            request,
+            Function.identity()));
   }
 
   private static Read<List<Optional<Row>>> rows(List<TableKey> keys, GetReply reply) {

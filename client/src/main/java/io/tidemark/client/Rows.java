@@ -16,8 +16,8 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a scan or an index read, in key order and at one version. Each page names that
- * version and where to go on, so any node can serve the next without a gap or a repeat.
+ * The rows of a scan or an index read, in order and at one version. Each page names that version
+ * and where to go on, so any node can serve the next without a gap or a repeat.
  *
  * <p>Iterating blocks, and throws {@link TidemarkException} if a page cannot be had in time. Not
  * thread-safe.
@@ -50,6 +50,11 @@ public final class Rows implements Iterable<Row> {
   /** Whether that version was known to be committed when the scan began. */
   public boolean committed() {
     return first.getPoint().getCommitted();
+  }
+
+  /** The rows appended up to this transaction were left out. {@link TxId#ZERO} if none were. */
+  public TxId archivedThrough() {
+    return Wire.txId(first.getArchivedThrough());
   }
 
   public Stream<Row> stream() {

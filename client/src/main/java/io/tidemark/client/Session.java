@@ -3,8 +3,12 @@ package io.tidemark.client;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.Wire;
@@ -18,62 +22,94 @@ import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** One connection and the session stream on it. After it is closed, its link hears no more. */
-final class Session extends ClientCall.Listener<ServerMessage> {
-  private final ManagedChannel channel;
+/** One gRPC connection and the session stream on it. */
+final class Session extends ClientCall.Listener<ServerMessage> implements Environment.Connection {
+  private final ManagedChannel connection;
+  private final Channel channel;
   private final ClientCall<ClientMessage, ServerMessage> call;
-  private final Link link;
+  private final Environment.Listener listener;
   private boolean closed;
 
-  private Session(ManagedChannel channel, Link link) {
-    this.channel = channel;
-    this.call = channel.newCall(TidemarkGrpc.getSessionMethod(), CallOptions.DEFAULT);
-    this.link = link;
+  private Session(ManagedChannel connection, Environment.Listener listener) {
+    this.connection = connection;
+    this.listener = listener;
+    channel = watched(connection, listener::receiving);
+    call = channel.newCall(TidemarkGrpc.getSessionMethod(), CallOptions.DEFAULT);
   }
 
-  static Session open(ManagedChannel channel, Link link) {
-    Session session = new Session(channel, link);
+  static Session open(ManagedChannel connection, Environment.Listener listener) {
+    Session session = new Session(connection, listener);
     session.call.start(session, new Metadata());
     // Replies are bounded by the requests in flight, so they need no flow control of their own.
     session.call.request(Integer.MAX_VALUE);
     return session;
   }
 
-  Channel channel() {
+  /** The channel, with a task that runs on the loop whenever any of its calls receives bytes. */
+  static Channel watched(Channel channel, Runnable onBytes) {
+    var tracers =
+        new ClientStreamTracer.Factory() {
+          @Override
+          public ClientStreamTracer newClientStreamTracer(
+              ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return new ClientStreamTracer() {
+              @Override
+              public void inboundWireSize(long bytes) {
+                onBytes.run();
+              }
+            };
+          }
+        };
+    return ClientInterceptors.intercept(
+        channel,
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return next.newCall(method, options.withStreamTracerFactory(tracers));
+          }
+        });
+  }
+
+  @Override
+  public Channel channel() {
     return channel;
   }
 
-  boolean isReady() {
+  @Override
+  public boolean isReady() {
     return call.isReady();
   }
 
-  void send(ClientMessage message) {
+  @Override
+  public void send(ClientMessage message) {
     call.sendMessage(message);
   }
 
-  void close() {
+  @Override
+  public void close() {
     closed = true;
-    channel.shutdownNow();
+    connection.shutdownNow();
   }
 
   @Override
   public void onMessage(ServerMessage message) {
     if (!closed) {
-      link.receive(message);
+      listener.received(message);
     }
   }
 
   @Override
   public void onReady() {
     if (!closed) {
-      link.flush();
+      listener.ready();
     }
   }
 
   @Override
   public void onClose(Status status, Metadata trailers) {
     if (!closed) {
-      link.drop(error(status, trailers));
+      listener.closed(error(status, trailers));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.Map;
 record Settings(
     Map<String, URI> nodes,
     List<URI> seeds,
-    SslContext tls,
     String region,
     String clusterId,
     Duration timeout,

@@ -2,16 +2,20 @@ package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.PinRequest;
 import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.ScanRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A committed version, pinned so that it outlives the retention. The pin is renewed until this is
@@ -22,20 +26,23 @@ public final class Snapshot implements AutoCloseable {
   private static final Duration RENEW_EVERY = Duration.ofSeconds(5);
   private static final Duration RENEW_TIMEOUT = Duration.ofSeconds(2);
 
+  /** How many sequence numbers of a record to scan at once: a minute or two of heavy traffic. */
+  public static final long STRETCH = 1 << 22;
+
   private record Pin(String node, long id) {}
 
   private final Dispatcher dispatcher;
   private final TxId version;
   private volatile Pin pin;
   private final Reads reads;
-  private final Future<?> renewal;
+  private final AtomicBoolean closed = new AtomicBoolean();
 
   Snapshot(Dispatcher dispatcher, TxId version) {
     this.dispatcher = dispatcher;
     this.version = version;
     this.pin = dispatcher.call(open());
     this.reads = new Reads(dispatcher, () -> Route.preferring(pin.node()));
-    this.renewal = dispatcher.every(RENEW_EVERY, this::renew);
+    dispatcher.later(RENEW_EVERY, this::renew);
   }
 
   public TxId version() {
@@ -47,12 +54,69 @@ public final class Snapshot implements AutoCloseable {
   }
 
   public Rows scan(String table, KeyRange range) {
-    return reads.scan(table, range, View.at(version));
+    return scan(table, range, Order.FORWARD);
+  }
+
+  /** The range's rows, from either end. */
+  public Rows scan(String table, KeyRange range, Order order) {
+    return reads.scan(table, range, order, View.at(version));
+  }
+
+  /**
+   * Like {@link #scan}, but leaves out a record table's rows that are only in the archive, where
+   * that fails with {@code TOO_OLD}. {@link Rows#archivedThrough} says which, and the feed has
+   * them.
+   */
+  public Rows scanUnarchived(String table, KeyRange range) {
+    return reads.scan(
+        table, range, View.at(version), ScanRequest.newBuilder().setSkipArchived(true).build());
+  }
+
+  /**
+   * The same rows as {@link #scanUnarchived}, as one scan for each stretch of time. A range with
+   * many owners is far cheaper to read like this once the record is long. The first scan tells
+   * {@link Rows#archivedThrough}.
+   */
+  public Stream<Rows> scanInStretches(String table, KeyRange range) {
+    return scanInStretches(table, range, TxId.ZERO);
+  }
+
+  /** The same, without the rows that were appended up to and with a transaction. */
+  public Stream<Rows> scanInStretches(String table, KeyRange range, TxId after) {
+    var first = ScanRequest.newBuilder().setSkipArchived(true).setAppendedThrough(0).build();
+    Rows frozen = reads.scan(table, range, View.at(version), first);
+    Stream<Rows> appended =
+        LongStream.iterate(
+                Math.max(after.seqno(), frozen.archivedThrough().seqno()),
+                at -> at < version.seqno(),
+                at -> at + STRETCH)
+            .mapToObj(at -> first.toBuilder().setAppendedAfter(at).setAppendedThrough(at + STRETCH))
+            .map(stretch -> reads.scan(table, range, View.at(version), stretch.build()));
+    return Stream.concat(Stream.of(frozen), appended);
+  }
+
+  /**
+   * Of a record table, the rows appended after one sequence number and up to and with another, in
+   * key order. It fails with {@code TOO_OLD} if some of them are only in the archive.
+   */
+  public Rows scanAppended(String table, KeyRange range, long after, long through) {
+    var span = ScanRequest.newBuilder().setAppendedAfter(after).setAppendedThrough(through);
+    return reads.scan(table, range, View.at(version), span.build());
+  }
+
+  /** The tables that the client may read, by name. */
+  public List<TableInfo> tables() {
+    return reads.tables(version);
   }
 
   /** The rows whose key in the index is exactly {@code indexKey}. */
   public Rows lookup(String table, String index, Bytes indexKey) {
-    return reads.lookup(table, index, indexKey, View.at(version));
+    return scanIndex(table, index, KeyRange.only(indexKey), Order.FORWARD);
+  }
+
+  /** The rows whose index keys are in a range, by index key and then by their own keys. */
+  public Rows scanIndex(String table, String index, KeyRange indexKeys, Order order) {
+    return reads.scanIndex(table, index, indexKeys, order, View.at(version));
   }
 
   /** The key's changes up to this version, newest first. */
@@ -63,16 +127,20 @@ public final class Snapshot implements AutoCloseable {
   /** Releases the pin. One that cannot be released now runs out within a minute. */
   @Override
   public void close() {
-    if (renewal.cancel(false)) {
-      dispatcher.await(update(true).handle((_, _) -> true));
+    if (!closed.getAndSet(true)) {
+      dispatcher.await(update(true).handle((pin, failure) -> true));
     }
   }
 
   /** A failure needs no handling: the next round tries again, and no read is ever wrong for it. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void renew() {
+    if (closed.get()) {
+      return;
+    }
+    dispatcher.later(RENEW_EVERY, this::renew);
     update(false)
-        .exceptionallyCompose(_ -> dispatcher.submit(open(), RENEW_TIMEOUT))
+        .exceptionallyCompose(failure -> dispatcher.submit(open(), RENEW_TIMEOUT))
         .thenAccept(held -> pin = held);
   }
 
@@ -80,7 +148,8 @@ public final class Snapshot implements AutoCloseable {
     Pin held = pin;
     PinRequest.Builder request = PinRequest.newBuilder().setPinId(held.id()).setRelease(release);
     return dispatcher.submit(
-        new Query<>(Route.only(held.node()), Request.newBuilder().setPin(request), (_, _) -> held),
+        new Query<>(
+            Route.only(held.node()), Request.newBuilder().setPin(request), (reply, from) -> held),
         RENEW_TIMEOUT);
   }
 

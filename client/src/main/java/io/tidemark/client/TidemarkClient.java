@@ -3,12 +3,15 @@ package io.tidemark.client;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.TxRequest;
 import java.time.Duration;
@@ -69,6 +72,39 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
+   * What became of one of this identity's requests. It runs nothing, and sees all that was reported
+   * Committed before it began. Empty means "not yet": an attempt on its way may still take effect.
+   *
+   * @throws TidemarkException {@code TOO_OLD} if the request is too old to tell
+   */
+  public Optional<Outcome> lookUp(String requestId) {
+    var request = LookUpRequest.newBuilder().setRequestId(Wire.bytes(Bytes.utf8(requestId)));
+    try {
+      return Optional.of(
+          dispatcher.await(
+              dispatcher.submit(
+                  new Query<>(
+                      Route.NEARBY,
+                      Request.newBuilder().setLookUp(request),
+                      (reply, from) -> Outcome.of(reply.getWrite())))));
+    } catch (TidemarkException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Settles a request in doubt. Returns its outcome if it has run, and otherwise one that is {@link
+   * Outcome#cancelled}, once it is Committed that the request never will.
+   */
+  @CanIgnoreReturnValue
+  public Outcome cancel(String requestId) {
+    return write(Write.cancellation(requestId));
+  }
+
+  /**
    * Runs the body and commits what it did, again from the start whenever it loses a race. What the
    * body read can be relied on only once this returns.
    */
@@ -85,6 +121,20 @@ public final class TidemarkClient implements AutoCloseable {
     return reads.get(table, key, view);
   }
 
+  /** Runs a procedure that only reads, with no transaction. The arguments are written as JSON. */
+  public Answer query(String query, Object arguments, View view) {
+    return queryJson(query, Json.write(arguments), view);
+  }
+
+  public CompletableFuture<Answer> queryAsync(String query, Object arguments, View view) {
+    return reads.query(query, Json.write(arguments), view);
+  }
+
+  /** The same, with arguments that are JSON already. */
+  public Answer queryJson(String query, Bytes arguments, View view) {
+    return dispatcher.await(reads.query(query, arguments, view));
+  }
+
   /** Reads keys of any tables at one version. The rows come in the order of the keys. */
   public Read<List<Optional<Row>>> getAll(List<TableKey> keys, View view) {
     return dispatcher.await(getAllAsync(keys, view));
@@ -96,12 +146,27 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Reads a range at one version. For a scan that may outlast the retention, {@link #pin} it. */
   public Rows scan(String table, KeyRange range, View view) {
-    return reads.scan(table, range, view);
+    return scan(table, range, Order.FORWARD, view);
+  }
+
+  /** Reads a range at one version, from either end. */
+  public Rows scan(String table, KeyRange range, Order order, View view) {
+    return reads.scan(table, range, order, view);
   }
 
   /** Reads the rows whose key in the index is exactly {@code indexKey}. */
   public Rows lookup(String table, String index, Bytes indexKey, View view) {
-    return reads.lookup(table, index, indexKey, view);
+    return scanIndex(table, index, KeyRange.only(indexKey), Order.FORWARD, view);
+  }
+
+  /** Reads the rows whose index keys are in a range, by index key and then by their own keys. */
+  public Rows scanIndex(String table, String index, KeyRange indexKeys, Order order, View view) {
+    return reads.scanIndex(table, index, indexKeys, order, view);
+  }
+
+  /** The tables that this client may read, by name, with all that was Committed before the call. */
+  public List<TableInfo> tables() {
+    return reads.tables(version(View.LINEARIZABLE));
   }
 
   /** The key's committed changes within the retention, newest first, with this client's own. */
@@ -144,9 +209,9 @@ public final class TidemarkClient implements AutoCloseable {
         TxRequest.newBuilder().setTxid(Wire.version(id)).setWaitUntilFinal(untilFinal);
     return dispatcher.submit(
         new Query<>(
-            untilFinal ? Route.LEADER : Route.NEARBY,
+            Route.NEARBY,
             Request.newBuilder().setTx(request),
-            (reply, _) -> {
+            (reply, from) -> {
               TxStatus status = Wire.status(reply.getTx().getStatus());
               if (untilFinal && !status.isFinal()) {
                 throw TidemarkException.unavailable(id + " is still Pending");

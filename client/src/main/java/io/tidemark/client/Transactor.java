@@ -3,6 +3,8 @@ package io.tidemark.client;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ final class Transactor {
   private @Nullable Write write;
   private boolean inDoubt;
 
+  /** A read has failed with the one notice that an earlier write is Invalid. The caller gets it. */
+  private volatile boolean ownWriteUndone;
+
   Transactor(Dispatcher dispatcher, Consumer<ClientTransaction> body) {
     this.dispatcher = dispatcher;
     this.body = body;
@@ -29,9 +34,11 @@ final class Transactor {
         // A nearby node lags the leader, so after losing a race the reads go to the leader.
         return attempt(failures == 0 ? Route.NEARBY : Route.LEADER);
       } catch (TidemarkException error) {
-        long waitNanos = Retries.waitNanos(Math.min(failures, 4), error);
+        long waitNanos =
+            Retries.waitNanos(Math.min(failures, 4), error, ThreadLocalRandom.current());
         boolean lostRace =
-            error.code() == ErrorCode.CONFLICT || error.code() == ErrorCode.ROLLED_BACK;
+            error.code() == ErrorCode.CONFLICT
+                || (error.code() == ErrorCode.ROLLED_BACK && !ownWriteUndone);
         if (!lostRace || waitNanos >= deadlineNanos - System.nanoTime() || !sleep(waitNanos)) {
           throw verdict(error);
         }
@@ -42,7 +49,8 @@ final class Transactor {
   }
 
   private Outcome attempt(Route route) {
-    ClientTransaction tx = new ClientTransaction(dispatcher, new Reads(dispatcher, () -> route));
+    var reads = new Reads(dispatcher, () -> route, () -> ownWriteUndone = true);
+    var tx = new ClientTransaction(dispatcher, reads);
     body.accept(tx);
     write = write == null ? Write.of(tx.toCommit()) : write.replacedBy(tx.toCommit());
     var operation = new WriteOperation.UntilCommitted(write, dispatcher.ownWrites());
@@ -68,9 +76,9 @@ final class Transactor {
 
   private static boolean sleep(long nanos) {
     try {
-      Thread.sleep(Duration.ofNanos(nanos));
+      TimeUnit.NANOSECONDS.sleep(nanos);
       return true;
-    } catch (InterruptedException _) {
+    } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return false;
     }

@@ -53,6 +53,6 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     // The quiet period lets channels that are closing deliver their last callbacks.
-    loops.shutdownGracefully(50, 2000, TimeUnit.MILLISECONDS).addListener(_ -> {});
+    loops.shutdownGracefully(50, 2000, TimeUnit.MILLISECONDS).addListener(done -> {});
   }
 }

@@ -4,7 +4,6 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -33,7 +32,9 @@ public final class TxHandle {
 
   /** The status as far as this client knows. Asks nobody. */
   public TxStatus status() {
-    return finalStatus.state() == Future.State.SUCCESS ? finalStatus.resultNow() : TxStatus.PENDING;
+    return finalStatus.isDone() && !finalStatus.isCompletedExceptionally()
+        ? finalStatus.join()
+        : TxStatus.PENDING;
   }
 
   /** Completes with Committed or Invalid, however long that takes, or fails on closing. */

@@ -17,7 +17,7 @@ final class Watch extends Operation<TxStatus> {
   private final OwnWrites ownWrites;
 
   Watch(TxId id, OwnWrites ownWrites) {
-    super(Route.LEADER, 0);
+    super(Route.NEARBY, 0);
     this.id = id;
     this.ownWrites = ownWrites;
   }
@@ -37,10 +37,5 @@ final class Watch extends Operation<TxStatus> {
       case PENDING -> throw TidemarkException.unavailable(id + " is still Pending");
     }
     return status;
-  }
-
-  @Override
-  long leftNanos(long nowNanos) {
-    return Long.MAX_VALUE;
   }
 }

@@ -49,7 +49,10 @@ public final class Write {
     return of(addition(table, key, delta, min, max));
   }
 
-  /** The same change under the caller's own request ID, such as a payment reference. */
+  /**
+   * The same change under the caller's own request ID, such as a payment reference. The store keeps
+   * it for good, unless it is {@linkplain io.tidemark.api.RequestId dated}.
+   */
   public Write withRequestId(String requestId) {
     Bytes id = Bytes.utf8(requestId);
     if (id.isEmpty()) {
@@ -60,8 +63,8 @@ public final class Write {
   }
 
   /**
-   * The same change, first attempted at the given time. Give it when rebuilding a write after a
-   * restart: a request older than the retention of request IDs is then refused, not run again.
+   * The same change, first attempted at the given time. If its ID is not found and that time is
+   * older than the retention of request IDs, it is refused.
    */
   public Write withFirstAttempt(Instant time) {
     return new Write(request.toBuilder().setFirstAttemptMs(time.toEpochMilli()).build());
@@ -73,6 +76,11 @@ public final class Write {
 
   public Instant firstAttempt() {
     return Instant.ofEpochMilli(request.getFirstAttemptMs());
+  }
+
+  static Write cancellation(String requestId) {
+    return new Write(WriteRequest.newBuilder().setCancel(true).setAheadOfReads(true).build())
+        .withRequestId(requestId);
   }
 
   static Write of(Commit commit) {

@@ -14,33 +14,42 @@ import java.util.concurrent.CompletableFuture;
 /** A write through its attempts. It remembers whether an earlier one may still take effect. */
 abstract class WriteOperation<T> extends Operation<T> {
   private final WriteRequest request;
-  private boolean inDoubt;
+
+  /** An attempt has ended without saying that it had no effect. */
+  private boolean unaccounted;
 
   private WriteOperation(WriteRequest request) {
-    super(Route.LEADER, request.getSerializedSize());
+    super(Route.WRITE, request.getSerializedSize());
     this.request = request;
+  }
+
+  /** Whether an attempt may still take effect, besides one whose reply is being looked at. */
+  final boolean isInDoubt() {
+    return unaccounted || openAttempts > 0;
   }
 
   @Override
   Request.Builder request() {
-    return Request.newBuilder().setWrite(request);
+    boolean mustCommit = isInDoubt() && request.getWait() == Wait.WAIT_PENDING;
+    return Request.newBuilder()
+        .setWrite(mustCommit ? request.toBuilder().setWait(Wait.WAIT_COMMITTED).build() : request);
   }
 
   @Override
   void abandoned() {
-    inDoubt = true;
+    unaccounted = true;
   }
 
   @Override
   void failed(TidemarkException error) {
     super.failed(error);
-    inDoubt |= error.code() == ErrorCode.UNKNOWN;
+    unaccounted |= error.code() == ErrorCode.UNKNOWN;
   }
 
   /** A refusal speaks for its own attempt only: an earlier one may have met another state. */
   @Override
   TidemarkException verdict(TidemarkException error) {
-    if (!inDoubt) {
+    if (!isInDoubt()) {
       return error;
     }
     return new TidemarkException(
@@ -48,7 +57,8 @@ abstract class WriteOperation<T> extends Operation<T> {
         "request %s may or may not take effect; send it again under the same request ID (%s)"
             .formatted(Wire.bytes(request.getRequestId()), error.getMessage()),
         error.retryAfter(),
-        error.version().orElse(null));
+        // The ID in a refusal is that of some other transaction.
+        error.code() == ErrorCode.UNKNOWN ? error.version().orElse(null) : null);
   }
 
   /** Ends with a Committed outcome. An attempt that became Invalid is sent again. */
@@ -76,7 +86,11 @@ abstract class WriteOperation<T> extends Operation<T> {
     }
   }
 
-  /** Ends as soon as the write has an ID, and leaves a {@link Watch} for its final status. */
+  /**
+   * Ends as soon as the write has an ID, and leaves a {@link Watch} for its final status. While an
+   * earlier attempt may still take effect, it waits for a commit, as Invalid would not be the
+   * truth.
+   */
   static final class UntilIssued extends WriteOperation<TxHandle> {
     private final Dispatcher dispatcher;
 
@@ -96,6 +110,10 @@ abstract class WriteOperation<T> extends Operation<T> {
       if (status == TxStatus.COMMITTED) {
         dispatcher.ownWrites().committed(outcome.id());
         return new TxHandle(outcome, CompletableFuture.completedFuture(status), dispatcher);
+      }
+      if (isInDoubt()) {
+        throw TidemarkException.about(
+            ErrorCode.UNKNOWN, outcome.id(), outcome.id() + " is still Pending");
       }
       dispatcher.ownWrites().pending(outcome.id());
       Watch watch = new Watch(outcome.id(), dispatcher.ownWrites());

@@ -1,14 +1,21 @@
 /**
  * The Java client. Start at {@link io.tidemark.client.TidemarkClient}.
  *
- * <p>Each client belongs to one event loop of its {@link io.tidemark.client.Transport}. That thread
- * owns the {@code Dispatcher}, which sees each {@code Operation} through to its end; {@code Nodes},
- * which knows where to send it; and one {@code Link} to each node. Other threads only hand over
- * operations and wait on their futures.
+ * <p>Other threads hand each call, an {@code Operation}, to the {@code Dispatcher}, and wait on its
+ * future. All else runs on one thread, and has its clock and network from an {@link
+ * io.tidemark.client.Environment}, so a simulator can run it:
  *
- * <p>An unfinished operation is in exactly one place: on a link, waiting for a node, or waiting to
- * be retried. A write keeps its request ID wherever it goes, and is reported as refused only if no
- * attempt can still take effect.
+ * <ul>
+ *   <li>{@code Scheduler} sees each operation through to its end;
+ *   <li>{@code Nodes} knows the cluster's members and its leader, and has a {@code Link} to each;
+ *   <li>{@code Balancer} chooses among them;
+ *   <li>{@code Lateness} says when an answer is overdue.
+ * </ul>
+ *
+ * <p>An unfinished operation is in exactly one place: on a link, in the {@code Backlog}, or among
+ * the {@code Retries}. Earlier attempts may still be open on other links, and the first to succeed
+ * ends it. A write keeps its request ID wherever it goes, and is reported as refused, or given a
+ * handle that can turn Invalid, only if no other attempt can still take effect.
  */
 @NullMarked
 package io.tidemark.client;

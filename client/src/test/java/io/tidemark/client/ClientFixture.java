@@ -14,7 +14,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 
-/** A client in the west of three fake nodes: n1 leads in the east, and n3 is the one nearby. */
+/**
+ * A client in the west of three fake nodes: n1 leads in the east, and n3 is the follower nearby.
+ */
 @Timeout(60)
 abstract class ClientFixture {
   static final Bytes KEY = Bytes.utf8("k");

@@ -13,7 +13,10 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
+import io.tidemark.wire.v1.FeedPage;
+import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Leadership;
+import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -30,6 +33,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -47,7 +51,9 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
   final AtomicInteger messagesWithRequests = new AtomicInteger();
   volatile List<Replica> members = List.of();
   volatile boolean silent;
-  volatile boolean busy;
+
+  /** Serves the feed. A node that has one also answers the status question that comes before. */
+  volatile Consumer<StreamObserver<FeedPage>> feed;
 
   private final String region;
   private final Server server;
@@ -117,6 +123,11 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
       public void onNext(ClientMessage message) {
         messagesWithRequests.addAndGet(Math.min(1, message.getRequestsCount()));
         requests.addAll(message.getRequestsList());
+        for (Request request : message.getRequestsList()) {
+          if (feed != null && request.hasStatus()) {
+            reply(request, Reply.newBuilder().setStatus(NodeStatus.getDefaultInstance()));
+          }
+        }
         if (message.getPing() != 0) {
           push(ServerMessage.newBuilder().setPong(message.getPing()));
         }
@@ -131,11 +142,16 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
   }
 
   @Override
+  public void feed(FeedRequest request, StreamObserver<FeedPage> pages) {
+    feed.accept(pages);
+  }
+
+  @Override
   public void close() {
     server.shutdownNow();
   }
 
   private Leadership.Builder leadership(long term, String leader) {
-    return Leadership.newBuilder().setTerm(term).setLeader(leader).setBusy(busy);
+    return Leadership.newBuilder().setTerm(term).setLeader(leader);
   }
 }

@@ -36,7 +36,7 @@ class ReadsTest extends ClientFixture {
   @Test
   void aReadStaysInTheRegionAndWaitsForTheClientsOwnWrite() throws Exception {
     var outcome = client.writeAsync(put());
-    n1.answer(n1.take(), "1.5", TxStatus.COMMITTED);
+    n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
     outcome.get();
     var read = client.getAsync("t", KEY, View.CURRENT);
     Request request = n3.take();
@@ -48,8 +48,8 @@ class ReadsTest extends ClientFixture {
   @Test
   void theFirstCurrentReadAfterAnInvalidWriteSaysSo() throws Exception {
     var submitted = client.submitAsync(put());
-    n1.answer(n1.take(), "1.5", TxStatus.PENDING);
-    n1.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
+    n3.answer(n3.take(), "1.5", TxStatus.PENDING);
+    n3.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
     submitted.get().whenFinal().get();
 
     var first = client.getAsync("t", KEY, View.CURRENT);
@@ -61,19 +61,33 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
+  void aTransactionDoesNotSwallowTheNoticeOfAnInvalidWrite() throws Exception {
+    var submitted = client.submitAsync(put());
+    n3.answer(n3.take(), "1.5", TxStatus.PENDING);
+    n3.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
+    submitted.get().whenFinal().get();
+
+    var outcome = CompletableFuture.supplyAsync(() -> client.transact(tx -> tx.get("t", KEY)));
+    n3.reply(n3.take(), absent());
+
+    assertThat(failure(outcome)).isEqualTo(ErrorCode.ROLLED_BACK);
+  }
+
+  @Test
   void aReadAfterAWriteOfALaterTermDoesNotHideThatAnEarlierOneIsInvalid() throws Exception {
     n2.close();
     var doomed = client.submitAsync(put());
-    n1.answer(n1.take(), "1.5", TxStatus.PENDING);
+    n3.answer(n3.take(), "1.5", TxStatus.PENDING);
     doomed.get();
     var later = client.writeAsync(put());
-    n1.answer(n1.take(), "2.6", TxStatus.COMMITTED);
+    n3.answer(n3.take(), "2.6", TxStatus.COMMITTED);
     later.get();
 
     var read = client.getAsync("t", KEY, View.CURRENT);
     n3.reply(n3.take(), absent());
     Request again = n1.take();
-    n1.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
+    n3.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
+    doomed.get().whenFinal().get();
     n1.reply(again, absent());
 
     assertThat(failure(read)).isEqualTo(ErrorCode.ROLLED_BACK);
@@ -101,13 +115,13 @@ class ReadsTest extends ClientFixture {
         CompletableFuture.supplyAsync(
             () -> client.transact(tx -> tx.put("t", KEY, tx.get("t", KEY).orElse(KEY))));
     n3.reply(n3.take(), absent());
-    Request first = n1.take();
+    Request first = n3.take();
     assertThat(first.getWrite().getCommit().getReads(0).hasVersion()).isFalse();
-    n1.refuse(first, new TidemarkException(ErrorCode.CONFLICT, "k changed"));
+    n3.refuse(first, new TidemarkException(ErrorCode.CONFLICT, "k changed"));
     n1.reply(n1.take(), absent());
-    Request second = n1.take();
+    Request second = n3.take();
     assertThat(second.getWrite().getRequestId()).isEqualTo(first.getWrite().getRequestId());
-    n1.answer(second, "1.10", TxStatus.COMMITTED);
+    n3.answer(second, "1.10", TxStatus.COMMITTED);
     assertThat(outcome.get().id()).isEqualTo(new TxId(1, 10));
   }
 
@@ -118,18 +132,13 @@ class ReadsTest extends ClientFixture {
     n3.reply(n3.take(), Reply.newBuilder().setPin(PinReply.newBuilder().setPinId(7)));
     Snapshot snapshot = pinned.get();
     var read = CompletableFuture.supplyAsync(() -> snapshot.get("t", KEY));
-    n3.take();
+    Request first = n3.take();
     n3.silent = true;
     n1.refuse(n1.take(), new TidemarkException(ErrorCode.TOO_OLD, "forgotten"));
     n1.take();
     n1.close();
     n3.silent = false;
-    n3.announce(1, "n1");
-    Request request = n3.take();
-    while (!request.hasGet()) {
-      request = n3.take();
-    }
-    n3.reply(request, absent());
+    n3.reply(first, absent());
     assertThat(read.get()).isEmpty();
   }
 

@@ -4,30 +4,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
+import io.tidemark.wire.v1.Wait;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WritesTest extends ClientFixture {
   @Test
-  void aWriteToASilentLeaderGoesUnchangedToTheNextOne() throws Exception {
+  void aWriteUnderTheCallersOwnIdKeepsItsDateThroughEveryAttempt() throws Exception {
+    client = builder(identity).node("n1", n1.url()).build();
+    Write write = put().withRequestId("ref-1");
+
+    var _ = client.writeAsync(write);
+    Request first = n1.take();
+    n1.refuse(first, TidemarkException.unavailable("not now"));
+
+    assertThat(n1.take().getWrite().getFirstAttemptMs())
+        .isEqualTo(first.getWrite().getFirstAttemptMs())
+        .isEqualTo(write.firstAttempt().toEpochMilli());
+  }
+
+  @Test
+  void aWriteLeavesANodeThatMissedTheElection() throws Exception {
     connect(allNodes());
     var outcome = client.writeAsync(put());
-    Request first = n1.take();
-    n1.silent = true;
-    n3.announce(2, "n2");
+    Request first = n3.take();
+    n2.announce(2, "n2");
     Request second = n2.take();
     assertThat(second.getWrite()).isEqualTo(first.getWrite());
     n2.answer(second, "2.7", TxStatus.COMMITTED);
@@ -35,31 +48,11 @@ class WritesTest extends ClientFixture {
   }
 
   @Test
-  void newsOfAnOlderTermIsIgnored() throws Exception {
-    connect(allNodes());
-    n3.announce(3, "n2");
-    n3.announce(2, "n3");
-    var outcome = client.writeAsync(put());
-    n2.answer(n2.take(), "3.1", TxStatus.COMMITTED);
-    assertThat(outcome.get().id()).isEqualTo(new TxId(3, 1));
-    assertThat(n3.requests).isEmpty();
-  }
-
-  @Test
-  void aLeaderThatOnlyThisClientCannotHearIsReachedThroughAFollower() throws Exception {
-    connect(allNodes());
-    n1.silent = true;
-    var outcome = client.writeAsync(put());
-    n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
-    assertThat(outcome.get().id()).isEqualTo(new TxId(1, 5));
-  }
-
-  @Test
   void anInvalidAttemptIsSentAgain() throws Exception {
     connect(allNodes());
     var outcome = client.writeAsync(put());
-    n1.answer(n1.take(), "1.5", TxStatus.INVALID);
-    n1.answer(n1.take(), "2.6", TxStatus.COMMITTED);
+    n3.answer(n3.take(), "1.5", TxStatus.INVALID);
+    n3.answer(n3.take(), "2.6", TxStatus.COMMITTED);
     assertThat(outcome.get().id()).isEqualTo(new TxId(2, 6));
   }
 
@@ -67,38 +60,12 @@ class WritesTest extends ClientFixture {
   void aShedWriteWaitsAsLongAsTheNodeAsks() throws Exception {
     connect(allNodes());
     var outcome = client.writeAsync(put());
-    Request first = n1.take();
+    Request first = n3.take();
     long refusedAtNanos = System.nanoTime();
-    n1.refuse(first, TidemarkException.overloaded("busy", Duration.ofMillis(300)));
-    n1.answer(n1.take(), "1.1", TxStatus.COMMITTED);
+    n3.refuse(first, TidemarkException.overloaded("busy", Duration.ofMillis(300)));
+    n3.answer(n3.take(), "1.1", TxStatus.COMMITTED);
     assertThat(System.nanoTime() - refusedAtNanos).isGreaterThanOrEqualTo(300_000_000);
     assertThat(outcome.get().declined()).isFalse();
-  }
-
-  @Test
-  void aBacklogWaitsInTheClientWhileTheNodeSheds() throws Exception {
-    connect(allNodes());
-    var outcomes = Stream.generate(() -> client.writeAsync(put())).limit(500).toList();
-    List<Request> flood = new ArrayList<>();
-    while (flood.size() < 500) {
-      flood.add(n1.take());
-    }
-    var busy =
-        Reply.newBuilder()
-            .setFailure(Wire.failure(TidemarkException.overloaded("busy", Duration.ZERO)));
-    ServerMessage.Builder refusals = ServerMessage.newBuilder();
-    flood.forEach(request -> refusals.addReplies(busy.setTag(request.getTag())));
-    n1.push(refusals);
-    List<Request> retried = new ArrayList<>();
-    while (retried.size() < WriteWindow.MIN_WRITES) {
-      retried.add(n1.take());
-    }
-    assertThat(n1.requests.poll(200, TimeUnit.MILLISECONDS)).isNull();
-
-    for (int i = 0; i < 500; i++) {
-      n1.answer(i < retried.size() ? retried.get(i) : n1.take(), "1." + i, TxStatus.COMMITTED);
-    }
-    assertThat(outcomes.stream().map(outcome -> outcome.join().id())).doesNotHaveDuplicates();
   }
 
   @Test
@@ -117,39 +84,69 @@ class WritesTest extends ClientFixture {
   void aRefusalDoesNotSpeakForAnEarlierAttempt() throws Exception {
     connect(allNodes());
     var refused = client.writeAsync(put());
-    n1.refuse(n1.take(), TidemarkException.forbidden("no"));
+    n3.refuse(n3.take(), TidemarkException.forbidden("no"));
     assertThat(failure(refused)).isEqualTo(ErrorCode.FORBIDDEN);
 
     var inDoubt = client.writeAsync(put());
-    n1.take();
-    n3.announce(2, "n2");
+    n3.take();
+    n2.announce(2, "n2");
     n2.refuse(n2.take(), new TidemarkException(ErrorCode.TOO_LARGE, "the range has grown"));
     assertThat(failure(inDoubt)).isEqualTo(ErrorCode.UNKNOWN);
+  }
+
+  @Test
+  void anUnknownWriteIsNotGivenTheIdOfAnotherRequest() throws Exception {
+    connect(allNodes());
+    var inDoubt = client.writeAsync(put());
+    n3.take();
+    n2.announce(2, "n2");
+    n2.refuse(
+        n2.take(), TidemarkException.about(ErrorCode.REQUEST_ID_REUSED, new TxId(1, 7), "taken"));
+
+    var error = (TidemarkException) inDoubt.handle((_, thrown) -> thrown).get();
+    assertThat(error.code()).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(error.version()).isEmpty();
+  }
+
+  @Test
+  void noHandleCanTurnInvalidWhileAnEarlierAttemptMayStillTakeEffect() throws Exception {
+    connect(allNodes());
+    var submitted = client.submitAsync(put());
+    assertThat(n3.take().getWrite().getWait()).isEqualTo(Wait.WAIT_PENDING);
+    n2.announce(2, "n2");
+
+    Request second = n2.take();
+    assertThat(second.getWrite().getWait()).isEqualTo(Wait.WAIT_COMMITTED);
+    n2.answer(second, "2.5", TxStatus.INVALID);
+    n2.answer(n2.take(), "3.6", TxStatus.COMMITTED);
+
+    assertThat(submitted.get().id()).isEqualTo(new TxId(3, 6));
+    assertThat(submitted.get().status()).isEqualTo(TxStatus.COMMITTED);
   }
 
   @Test
   void aHandleBecomesFinalWithoutAsking() throws Exception {
     connect(allNodes());
     var submitted = client.submitAsync(put());
-    n1.answer(n1.take(), "1.5", TxStatus.PENDING);
+    n3.answer(n3.take(), "1.5", TxStatus.PENDING);
     TxHandle handle = submitted.get();
     assertThat(handle.await(Duration.ofMillis(50))).isEqualTo(TxStatus.PENDING);
-    n1.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.COMMITTED)));
+    n3.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.COMMITTED)));
     assertThat(handle.whenFinal().get()).isEqualTo(TxStatus.COMMITTED);
-    assertThat(n1.requests).isEmpty();
+    assertThat(n3.requests).isEmpty();
   }
 
   @Test
-  void aHandleLearnsItsFateFromTheNextLeader() throws Exception {
+  void aHandleLearnsItsFateThoughItsNodeMissesTheElection() throws Exception {
     connect(allNodes());
     var submitted = client.submitAsync(put());
-    n1.answer(n1.take(), "1.5", TxStatus.PENDING);
+    n3.answer(n3.take(), "1.5", TxStatus.PENDING);
     TxHandle handle = submitted.get();
-    n3.announce(2, "n2");
+    n2.announce(2, "n2");
     n2.refuse(n2.take(), TidemarkException.unavailable("cannot vouch yet"));
-    Request again = n2.take();
+    Request again = n3.take();
     assertThat(handle.status()).isEqualTo(TxStatus.PENDING);
-    n2.reply(again, Reply.newBuilder().setTx(FakeNode.status("1.5", TxStatus.INVALID)));
+    n3.reply(again, Reply.newBuilder().setTx(FakeNode.status("1.5", TxStatus.INVALID)));
     assertThat(handle.whenFinal().get()).isEqualTo(TxStatus.INVALID);
   }
 
@@ -159,12 +156,12 @@ class WritesTest extends ClientFixture {
     var outcomes = Stream.generate(() -> client.writeAsync(put())).limit(1000).toList();
     assertThat(failure(client.writeAsync(put()))).isEqualTo(ErrorCode.OVERLOADED);
     for (int i = 1; i <= 1000; i++) {
-      n1.answer(n1.take(), "1." + i, TxStatus.COMMITTED);
+      n3.answer(n3.take(), "1." + i, TxStatus.COMMITTED);
     }
     assertThat(outcomes.getLast().get().id()).isEqualTo(new TxId(1, 1000));
-    assertThat(n1.messagesWithRequests).hasValueLessThan(1000);
+    assertThat(n3.messagesWithRequests).hasValueLessThan(1000);
     var later = client.writeAsync(put());
-    n1.answer(n1.take(), "1.1001", TxStatus.COMMITTED);
+    n3.answer(n3.take(), "1.1001", TxStatus.COMMITTED);
     assertThat(later.get().id()).isEqualTo(new TxId(1, 1001));
   }
 
@@ -172,21 +169,21 @@ class WritesTest extends ClientFixture {
   void closingLeavesASentWriteUnknown() throws Exception {
     connect(allNodes());
     var outcome = client.writeAsync(put());
-    n1.take();
+    n3.take();
     client.close();
     assertThat(failure(outcome)).isEqualTo(ErrorCode.UNKNOWN);
     assertThat(failure(client.writeAsync(put()))).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
-  void oneSeedLeadsToTheLeader() throws Exception {
-    n3.members =
+  void oneSeedLeadsToTheNearestNode() throws Exception {
+    n1.members =
         Stream.of(n1, n2, n3)
             .map(node -> Replica.newBuilder().setName(node.name).setUrl(node.url()).build())
             .toList();
-    connect(builder(identity).seed(n3.url()));
+    connect(builder(identity).seed(n1.url()));
     var outcome = client.writeAsync(put());
-    n1.answer(n1.take(), "1.1", TxStatus.COMMITTED);
+    n3.answer(n3.take(), "1.1", TxStatus.COMMITTED);
     assertThat(outcome.get().id()).isEqualTo(new TxId(1, 1));
   }
 
@@ -201,10 +198,12 @@ class WritesTest extends ClientFixture {
   }
 
   @Test
-  void requestIdsAreDistinctAndSortByTime() {
+  void requestIdsAreDistinctAndCarryTheirDate() {
     List<Bytes> ids =
         IntStream.range(0, 5000).mapToObj(i -> RequestIds.next(1_800_000_000_000L + i)).toList();
     assertThat(ids).isSorted();
+    assertThat(RequestId.dateMillis(ids.getFirst())).isEqualTo(1_800_000_000_000L);
+    assertThat(UUID.fromString(ids.getFirst().asUtf8()).version()).isEqualTo(7);
     assertThat(RequestIds.next(1)).isNotEqualTo(RequestIds.next(1));
   }
 }

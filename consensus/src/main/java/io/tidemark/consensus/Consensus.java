@@ -7,8 +7,10 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.Membership;
 import io.tidemark.log.WitnessState;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -29,10 +31,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Consensus {
   /** A time before every clock reading. */
-  public static final long NEVER = Long.MIN_VALUE / 4;
+  public static final long NEVER = Timing.NEVER;
 
-  private final Member member;
+  private final LongSupplier clock;
+  private final ReplicatedLog log;
+  private final HardState state;
+  private final Health health;
+  private final Roster roster;
+  private final DiskReads reads;
   private final Roles roles;
+  private final int protocol;
 
   /**
    * Starts a member on a log that has just been recovered, and is all on disk.
@@ -45,14 +53,20 @@ public final class Consensus {
    */
   public Consensus(
       Settings settings,
-      Log log,
+      Log disk,
       TxId committed,
       @Nullable WitnessState witness,
       Host host,
       LongSupplier clock,
       RandomGenerator random) {
-    member = new Member(settings, log, committed, witness, host, clock, random);
-    roles = new Roles(member);
+    this.clock = clock;
+    protocol = settings.protocol();
+    log = new ReplicatedLog(disk, committed, settings, host);
+    state = new HardState(settings, disk, log, witness, host, clock.getAsLong(), random);
+    health = new Health(settings.timing());
+    roster = new Roster(settings, state, log, health, host, random);
+    reads = new DiskReads(log, settings.timing(), settings.messageBytes(), host);
+    roles = new Roles(settings, state, log, roster, health, reads, host, clock);
   }
 
   /** Takes a message from either lane. The transport has checked that it is from this cluster. */
@@ -62,7 +76,7 @@ public final class Consensus {
 
   /** Answers {@link Host#readLog}. Entries that have been truncated since are ignored. */
   public void logRead(LogRead read, List<Entry> entries) {
-    if (member.reads().finish(read, entries)) {
+    if (reads.finish(read, entries)) {
       roles.logRead(read, entries);
     }
   }
@@ -72,6 +86,7 @@ public final class Consensus {
    * of inputs, after each sync, and at least every 5 ms.
    */
   public void advance() {
+    requireProtocol();
     roles.advance();
   }
 
@@ -80,7 +95,7 @@ public final class Consensus {
    * over, and its disk is keeping up.
    */
   public boolean canPropose() {
-    return roles.current() instanceof Leader leader && leader.canPropose();
+    return roles.current() instanceof Leader leader && leader.canPropose(clock.getAsLong());
   }
 
   /**
@@ -90,7 +105,7 @@ public final class Consensus {
   public void propose(Entry entry) {
     Check.that(
         isLeader() && entry.term() == term(), "only the term's leader proposes", term(), entry);
-    member.log().append(entry);
+    log.append(entry);
   }
 
   /**
@@ -114,36 +129,83 @@ public final class Consensus {
    * better placed. Proposals pause once it has caught up. If that takes too long, this node goes on
    * leading.
    *
-   * @return false unless this node leads and {@code to} is itself, or confirmed and reachable
+   * @return false unless this node leads and {@code to} is itself, or a confirmed voter in reach
    */
   public boolean transferLeadership(String to) {
-    return roles.current() instanceof Leader leader && leader.transferTo(to);
+    return roles.current() instanceof Leader leader && leader.transferTo(to, clock.getAsLong());
+  }
+
+  /** Keeps this member from standing, as it is about to stop. It still votes. */
+  public void retire() {
+    roster.standAside(Long.MAX_VALUE / 4, clock.getAsLong());
   }
 
   /**
-   * Says that this node cannot do a leader's work, for a reason that the log does not show. If it
-   * leads, it soon tries once to hand over to the best placed member that keeps up.
+   * Says how much of the log the host has applied. Leadership goes only to a member that has
+   * applied it all, and leaves one that is {@code stuck} if another could do better.
    */
-  public void giveWay() {
-    if (roles.current() instanceof Leader leader) {
-      leader.giveWay();
+  public void applied(long seqno, boolean stuck) {
+    health.onApplied(seqno, stuck);
+  }
+
+  /**
+   * Appends a change of the members, which counts as an input. It is done when {@link
+   * #settledMembership()} shows it, and may instead be undone with the rest of this term's entries.
+   *
+   * @return false if this node does not lead, or cannot begin a change yet; ask again
+   * @throws IllegalStateException if the member must first catch up, or hand leadership over
+   * @throws IllegalArgumentException for an unknown name, or if no working majority would be left
+   */
+  public boolean change(MemberChange change) {
+    return roles.current() instanceof Leader leader && leader.change(change, clock.getAsLong());
+  }
+
+  /**
+   * The newest version of the peer protocol that every member is known, for good, to speak. An
+   * entry of a kind or format that a version brought in may be proposed only once this has reached
+   * it.
+   */
+  public int protocol() {
+    return log.committedProtocol();
+  }
+
+  private void requireProtocol() {
+    if (log.membership().protocol() > protocol) {
+      throw new IllegalStateException(
+          "the cluster has moved to protocol %d, and this release speaks only %d. Start a later one"
+              .formatted(log.membership().protocol(), protocol));
     }
   }
 
+  /** The members that this node counts: those of its latest entry, committed or not. */
+  public Membership membership() {
+    return log.membership();
+  }
+
+  /** The same, once they are committed and no roll call would wait for one that has left. */
+  public Optional<Membership> settledMembership() {
+    return log.members().changedAt() <= committed().seqno() && !log.hasOutgoingVoter()
+        ? log.members().latest()
+        : Optional.empty();
+  }
+
   /**
-   * Lets this node's roll call go on without members that are gone. If they held the only copies of
-   * a commit, it is lost. The term jumps, so that no ID that they issued is used again.
+   * Lets this node's roll call go on without the members that do not answer, and however many disks
+   * are empty. A commit that only those held is lost. The term jumps, so that no ID is used again,
+   * and the next leader marks the gap.
    *
-   * @return false if this node is confirmed already
-   * @throws IllegalArgumentException for an unknown name, or if no majority would be left
+   * @return the names given up, or empty if this node is not calling the roll
+   * @throws IllegalArgumentException if no majority answers
    */
-  public boolean recover(Set<String> gone) {
-    return member.standing().excuse(gone);
+  public Optional<Set<String>> recover() {
+    return roles.current() instanceof RollCall rollCall
+        ? Optional.of(rollCall.giveUpOnTheSilent(clock.getAsLong()))
+        : Optional.empty();
   }
 
   /** Whether a fetched checkpoint is still of use, that is, the log has not reached it anyway. */
   public boolean wants(TxId checkpoint) {
-    return !isLeader() && !member.log().contains(checkpoint);
+    return !isLeader() && !log.contains(checkpoint);
   }
 
   /**
@@ -155,13 +217,13 @@ public final class Consensus {
         wants(checkpoint.id()),
         "only a wanted checkpoint is installed",
         checkpoint.id(),
-        member.log().last());
+        log.last());
     roles.install(checkpoint);
   }
 
   /** The watermark. It never falls, is in the log, and may be ahead of this node's own disk. */
   public TxId committed() {
-    return member.log().committed();
+    return log.committed();
   }
 
   /**
@@ -184,7 +246,7 @@ public final class Consensus {
   }
 
   public long term() {
-    return member.standing().term();
+    return state.term();
   }
 
   /** The leader of {@link #term()}, if this node hears from one or is it. */
@@ -194,16 +256,16 @@ public final class Consensus {
 
   /** Whether this start is known to have forgotten nothing. Until then it must not serve. */
   public boolean confirmed() {
-    return member.standing().confirmed();
+    return state.confirmed();
   }
 
-  /** Followers that are catching up need the entries after this one; keep them if space allows. */
+  /** Members that are catching up need the entries after this one; keep them if space allows. */
   public long neededAfter() {
-    return roles.current() instanceof Leader leader ? leader.neededAfter() : committed().seqno();
+    return roster.neededAfter(clock.getAsLong());
   }
 
   /** Figures for {@code status}. It allocates, so call it a few times a second at most. */
   public Overview overview() {
-    return member.overview(roles.current());
+    return Overview.of(roles.current(), state, log, roster, health, clock.getAsLong());
   }
 }

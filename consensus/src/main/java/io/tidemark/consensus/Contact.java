@@ -1,8 +1,12 @@
 package io.tidemark.consensus;
 
-import static io.tidemark.consensus.Consensus.NEVER;
+import static io.tidemark.consensus.Timing.NEVER;
 
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.consensus.pace.RoundTrip;
+import io.tidemark.log.NodeId;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +20,9 @@ final class Contact {
 
   private static final long NEIGHBOUR_NANOS = Duration.ofMillis(5).toNanos();
 
-  private final String name;
+  private final NodeId node;
   private final Timing timing;
+  private final RoundTrip recent = new RoundTrip();
   private long shortestOfSpan = FAR;
   private long shortestOfLastSpan = FAR;
   private int samples;
@@ -25,9 +30,11 @@ final class Contact {
   private @Nullable Report report;
   private long heardAt = NEVER;
   private long returnedAt = NEVER;
+  private long advancedAt = NEVER;
+  private @Nullable TxId otherHistory;
 
-  Contact(String name, Timing timing) {
-    this.name = name;
+  Contact(NodeId node, Timing timing) {
+    this.node = node;
     this.timing = timing;
   }
 
@@ -40,6 +47,10 @@ final class Contact {
         returnedAt = now;
       }
     }
+    if (!reachable(now) || latest.durable() != durableSeqno()) {
+      advancedAt = now;
+    }
+    otherHistory = null;
     report = latest;
     heardAt = now;
     if (++samples == SAMPLES_PER_SPAN) {
@@ -48,11 +59,60 @@ final class Contact {
       shortestOfSpan = FAR;
     }
     shortestOfSpan = Math.clamp(now - latest.stamp(), 0, shortestOfSpan);
+    measure(now - latest.stamp());
     neighbour |= shortestOfSpan <= NEIGHBOUR_NANOS;
   }
 
+  /** Takes the time that it took to answer a hello or a heartbeat. A pause counts as one lease. */
+  void measure(long roundTrip) {
+    recent.measure(Math.clamp(roundTrip, 0, timing.lease()));
+  }
+
+  /** The round trip of late, load included. */
+  RoundTrip recent() {
+    return recent;
+  }
+
+  /** Until it has said which, it is taken to be in a region of its own. */
+  String region() {
+    return report == null ? node.toString() + "?" : report.region();
+  }
+
+  /** The newest version of the protocol that it speaks, or 0 if that is not known now. */
+  int protocol(long now) {
+    return report != null && reachable(now) ? report.protocol() : 0;
+  }
+
+  /** Takes note that its log is unrelated to this one, and says whether that is news. */
+  boolean holdsOtherHistory(Origin stranger) {
+    boolean news = otherHistory == null;
+    otherHistory = stranger.incarnation();
+    return news;
+  }
+
+  NodeId node() {
+    return node;
+  }
+
   String name() {
-    return name;
+    return node.name();
+  }
+
+  /** Whether its log is ahead of {@code last}, and has no place for the member. */
+  boolean hasDropped(NodeId member, TxId last) {
+    return report != null
+        && report.last().compareTo(last) > 0
+        && report.founded()
+        && report.members().stream().noneMatch(list -> list.contains(member));
+  }
+
+  /** Whether it has only just returned, or has synced more lately. A full disk does neither. */
+  boolean advances(long now) {
+    return now - advancedAt < timing.probation();
+  }
+
+  boolean stalled() {
+    return report != null && report.stalled();
   }
 
   boolean reachable(long now) {
@@ -86,9 +146,17 @@ final class Contact {
     return report == null ? 0 : report.last().seqno();
   }
 
-  Overview.Member describe(long lag, long now) {
-    boolean reachable = reachable(now);
-    return new Overview.Member(
-        name, reachable, confirmed(), lag, reachable ? Duration.ofNanos(roundTrip(now)) : null);
+  long durableSeqno() {
+    return report == null ? 0 : report.durable();
+  }
+
+  @Override
+  public String toString() {
+    if (otherHistory == null) {
+      return node.toString();
+    }
+    return "%s (which holds another history, %s)"
+        .formatted(
+            node, otherHistory.seqno() == 0 ? "never restored" : "restored at " + otherHistory);
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host.LogRead;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.CopyRequest;
+import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Entry;
 import java.util.HashMap;
 import java.util.List;
@@ -11,15 +12,19 @@ import java.util.Map;
 
 /** Serves this member's log to those whose roll call found it to be the most advanced. */
 final class CopySource {
-  private final Member member;
-  private final ReplicatedLog log;
 
   // By member: the request that waits for a read from disk.
+  private final HardState state;
+  private final ReplicatedLog log;
+  private final DiskReads reads;
+  private final Host host;
   private final Map<String, CopyRequest> reading = new HashMap<>();
 
-  CopySource(Member member) {
-    this.member = member;
-    log = member.log();
+  CopySource(HardState state, ReplicatedLog log, DiskReads reads, Host host) {
+    this.state = state;
+    this.log = log;
+    this.reads = reads;
+    this.host = host;
   }
 
   void onRequest(CopyRequest request, long now) {
@@ -30,7 +35,7 @@ final class CopySource {
       reply(request, log.messageAfter(after));
     } else {
       reading.put(request.from().member(), request);
-      member.reads().start(request.from().member(), after, now);
+      reads.start(request.from().member(), after, now);
     }
   }
 
@@ -49,14 +54,14 @@ final class CopySource {
     if (log.contains(target)) {
       var reply =
           new CopyReply(
-              member.origin(),
+              state.origin(),
               request.from().boot(),
               target,
               request.last(),
               log.anchorFor(request.last().term()),
               log.base(),
               entries.stream().takeWhile(entry -> entry.lastSeqno() <= target.seqno()).toList());
-      member.host().sendBulk(List.of(request.from().member()), reply);
+      host.sendBulk(Route.direct(reply.from().member(), request.from().member()), reply);
     }
   }
 }

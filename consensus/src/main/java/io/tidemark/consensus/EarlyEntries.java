@@ -24,7 +24,7 @@ final class EarlyEntries {
   /** Holds an entry. Past the bound it drops the latest ones, which are needed last. */
   void add(Entry entry) {
     if (byFirstSeqno.putIfAbsent(entry.firstSeqno(), entry) == null) {
-      bytes += Pipeline.weight(entry);
+      bytes += Inflights.weight(entry);
     }
     while (bytes > 2 * maxBytes && byFirstSeqno.size() > 1) {
       remove(byFirstSeqno.lastKey());
@@ -42,25 +42,49 @@ final class EarlyEntries {
     return null;
   }
 
-  /** The first few runs that are missing between {@code seqno} and the last entry held. */
+  /** Where the latest entry held ends, or 0. */
+  long lastSeqno() {
+    return byFirstSeqno.isEmpty() ? 0 : byFirstSeqno.lastEntry().getValue().lastSeqno();
+  }
+
+  /** The entries held that follow {@code seqno} without a gap: one, or as many as fit. */
+  List<Entry> runAfter(long seqno, long mostBytes) {
+    var run = new ArrayList<Entry>();
+    Entry next = byFirstSeqno.get(seqno + 1);
+    long weight = 0;
+    while (next != null && (run.isEmpty() || weight + Inflights.weight(next) <= mostBytes)) {
+      run.add(next);
+      weight += Inflights.weight(next);
+      next = byFirstSeqno.get(next.lastSeqno() + 1);
+    }
+    return run;
+  }
+
+  /**
+   * The runs that are missing after {@code seqno}, or none if nothing is held. The last has no end,
+   * and takes in whatever is held beyond the first few.
+   */
   List<Gap> gapsAfter(long seqno) {
     var gaps = new ArrayList<Gap>();
     long have = seqno;
     for (Entry entry : byFirstSeqno.values()) {
       if (entry.firstSeqno() > have + 1) {
-        gaps.add(new Gap(have, entry.firstSeqno() - 1));
         if (gaps.size() == MAX_GAPS) {
           break;
         }
+        gaps.add(new Gap(have, entry.firstSeqno() - 1));
       }
       have = Math.max(have, entry.lastSeqno());
+    }
+    if (have > seqno) {
+      gaps.add(new Gap(have, Long.MAX_VALUE));
     }
     return gaps;
   }
 
   private Entry remove(long firstSeqno) {
     Entry entry = requireNonNull(byFirstSeqno.remove(firstSeqno));
-    bytes -= Pipeline.weight(entry);
+    bytes -= Inflights.weight(entry);
     return entry;
   }
 }

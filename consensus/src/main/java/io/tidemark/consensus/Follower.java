@@ -1,11 +1,12 @@
 package io.tidemark.consensus;
 
-import static io.tidemark.consensus.Consensus.NEVER;
+import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.api.Check;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Append;
 import io.tidemark.consensus.message.Message.Gap;
+import io.tidemark.consensus.message.Message.GapRequest;
 import io.tidemark.consensus.message.Message.Grant;
 import io.tidemark.consensus.message.Message.Heartbeat;
 import io.tidemark.log.Entry;
@@ -21,11 +22,17 @@ import org.jspecify.annotations.Nullable;
  * commits nothing and holds no lease.
  */
 final class Follower implements Role {
-  private final Member member;
-  private final Standing standing;
+  private final Settings settings;
+  private final Timing timing;
+  private final HardState state;
   private final ReplicatedLog log;
+  private final Roster roster;
+  private final Health health;
+  private final Host host;
+  private final Transitions next;
   private final String leader;
   private final EarlyEntries early;
+  private final Borrowing borrowing;
   private final CheckpointNeed checkpoint;
   private final LagTimer commitLag;
 
@@ -40,21 +47,39 @@ final class Follower implements Role {
   private boolean ackDue;
   private boolean decisive = true;
   private long ackedDurable;
+  private long ackedLast;
+  private long nothingNewAt;
   private long ackedAt = NEVER;
 
-  Follower(Member member, String leader, long now) {
-    this.member = member;
+  Follower(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      Roster roster,
+      Health health,
+      Host host,
+      Transitions next,
+      String leader,
+      long now) {
+    this.settings = settings;
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.roster = roster;
+    this.health = health;
+    this.host = host;
+    this.next = next;
     this.leader = leader;
-    standing = member.standing();
-    log = member.log();
-    early = new EarlyEntries(member.settings().inFlightBytes());
-    checkpoint = new CheckpointNeed(member);
-    commitLag = new LagTimer(member.timing().heartbeat());
-    aligned = log.last().term() == standing.term();
+    early = new EarlyEntries(settings.inFlightBytes());
+    borrowing = new Borrowing(settings, state, log, early, roster, host, now);
+    checkpoint = new CheckpointNeed(settings, log, host);
+    commitLag = new LagTimer(timing.heartbeat());
+    aligned = log.last().term() == state.term();
     heardAt = now;
   }
 
-  void onAppend(Append append) {
+  void onAppend(Append append, long now) {
+    borrowing.onAppend(append, now);
     leaderCommitted = Math.max(leaderCommitted, append.committed());
     for (Entry entry : append.entries()) {
       Check.that(
@@ -64,6 +89,12 @@ final class Follower implements Role {
       }
     }
     appendWhatFollows();
+  }
+
+  void onGapRequest(GapRequest request, long now) {
+    if (aligned) {
+      borrowing.lend(request, leaderCommitted, now);
+    }
   }
 
   long leaderCommitted() {
@@ -76,7 +107,7 @@ final class Follower implements Role {
     }
     round = heartbeat.round();
     heardAt = now;
-    standing.promise(now);
+    state.promise(now);
     ackDue = true;
     rank = heartbeat.rank();
     leaderCommitted = Math.max(leaderCommitted, heartbeat.committed());
@@ -86,10 +117,10 @@ final class Follower implements Role {
     if (aligned) {
       appendWhatFollows();
       commitLag.update(log.committed().seqno(), log.last().seqno(), now);
-      backlogged = commitLag.behindFor(now) > member.timing().commitStall() / 2;
+      backlogged = commitLag.behindFor(now) > timing.backlog();
       checkpoint.check(leader, heartbeat.base(), now);
       Grant grant = heartbeat.grant();
-      if (grant != null && grant.boot() == member.origin().boot()) {
+      if (grant != null && grant.boot() == state.origin().boot()) {
         accept(grant, now);
       }
     }
@@ -99,7 +130,7 @@ final class Follower implements Role {
     bootEntry = grant.bootEntry();
     decisive = grant.decisive();
     // A boot that resumed from the witness may be echoed a stamp of its previous process.
-    if (grant.leaseNanos() > 0 && grant.stamp() >= standing.startedAt() && grant.stamp() <= now) {
+    if (grant.leaseNanos() > 0 && grant.stamp() >= state.startedAt() && grant.stamp() <= now) {
       leaseUntil = Math.max(leaseUntil, grant.stamp() + Timing.discount(grant.leaseNanos()));
     }
     long hash = log.hashAt(grant.hashSeqno()).orElse(grant.hash());
@@ -114,7 +145,7 @@ final class Follower implements Role {
       return;
     }
     // One leader's flow control keeps below this; a series of leaders and a stalled disk would not.
-    while (log.unsyncedBytes() < 2L * member.settings().inFlightBytes()) {
+    while (log.unsyncedBytes() < 2L * settings.inFlightBytes()) {
       Entry next = early.takeAfter(log.last().seqno());
       if (next == null) {
         break;
@@ -126,25 +157,33 @@ final class Follower implements Role {
 
   @Override
   public Role advance(long now) {
-    if (now - heardAt >= member.timing().promise()) {
-      member.host().note("has lost the leader " + leader);
+    if (now - heardAt >= timing.promise()) {
+      host.note("has lost the leader " + leader);
       if (backlogged) {
-        member.standAside(member.timing().aside(), now);
+        roster.standAside(timing.aside(), now);
       }
-      return new Waiting(member, rank * member.timing().stagger());
+      return next.unattached(now + rank * timing.stagger());
     }
     appendWhatFollows();
-    long durable = standing.durable().seqno();
-    if (!standing.confirmed() && bootEntry > 0 && Math.min(leaderCommitted, durable) >= bootEntry) {
-      standing.abstain();
-      if (standing.voteIsDurable()) {
-        standing.confirm("its boot entry");
+    if (aligned) {
+      borrowing.askIfDue(now);
+    }
+    long durable = state.durable().seqno();
+    if (!state.confirmed() && bootEntry > 0 && Math.min(leaderCommitted, durable) >= bootEntry) {
+      state.abstain();
+      if (state.voteIsDurable()) {
+        state.confirm("its boot entry");
         ackDue = true;
       }
     }
     // Each acknowledgement wakes the leader, so only those that a commit waits for go at once.
-    ackDue |= durable != ackedDurable && (decisive || now - ackedAt >= member.timing().lazyAck());
-    if (ackDue && round != NEVER && standing.termIsDurable()) {
+    ackDue |= durable != ackedDurable && (decisive || now - ackedAt >= timing.lazyAck());
+    // A slow disk must not make the leader think that the entries were lost.
+    if (log.last().seqno() == ackedLast) {
+      nothingNewAt = now;
+    }
+    ackDue |= now - nothingNewAt >= timing.ackSlack();
+    if (ackDue && round != NEVER && state.termIsDurable()) {
       acknowledge(durable, now);
     }
     return this;
@@ -153,27 +192,29 @@ final class Follower implements Role {
   private void acknowledge(long durable, long now) {
     ackDue = false;
     ackedDurable = durable;
+    ackedLast = log.last().seqno();
+    nothingNewAt = now;
     ackedAt = now;
     List<Gap> gaps = aligned ? early.gapsAfter(log.last().seqno()) : List.of();
-    member
-        .host()
-        .send(
-            leader,
-            new Ack(
-                member.origin(),
-                standing.term(),
-                round,
-                now,
-                standing.confirmed(),
-                aligned,
-                log.last(),
-                durable,
-                gaps));
+    host.send(
+        leader,
+        new Ack(
+            state.origin(),
+            state.term(),
+            round,
+            now,
+            state.confirmed(),
+            aligned,
+            log.last(),
+            durable,
+            health.applied(),
+            health.stalled(),
+            gaps));
   }
 
   @Override
   public long leaseUntilNanos() {
-    return standing.confirmed() ? leaseUntil : NEVER;
+    return state.confirmed() ? leaseUntil : NEVER;
   }
 
   @Override
@@ -187,7 +228,7 @@ final class Follower implements Role {
   }
 
   @Override
-  public @Nullable String waitingFor() {
+  public @Nullable String waitingFor(long now) {
     if (!aligned) {
       return "the point where its log forks from the leader's. If this lasts, it holds commits"
           + " that a recovery gave up, and needs an empty data folder";
@@ -195,6 +236,6 @@ final class Follower implements Role {
     if (checkpoint.needed()) {
       return "a checkpoint, because the leader has trimmed the entries that it lacks";
     }
-    return standing.confirmed() ? null : "its boot entry to be committed and to reach its disk";
+    return state.confirmed() ? null : "its boot entry to be committed and to reach its disk";
   }
 }

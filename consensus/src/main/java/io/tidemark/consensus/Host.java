@@ -2,8 +2,8 @@ package io.tidemark.consensus;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.message.Route;
 import io.tidemark.log.WitnessState;
-import java.util.List;
 
 /**
  * What {@link Consensus} asks of the node around it, besides the log. It calls these methods from
@@ -17,8 +17,8 @@ public interface Host {
   /** Sends on the control lane, or drops the message. */
   void send(String to, Message.Control message);
 
-  /** Sends one message to several members on the bulk lane, or drops it. */
-  void sendBulk(List<String> to, Message.Bulk message);
+  /** Starts a message on its route, on the bulk lane. Any hop may drop it. */
+  void sendBulk(Route route, Message.Bulk message);
 
   /** Overwrites the witness, which is kept in memory-backed storage outside the data folder. */
   void witness(WitnessState state);

@@ -1,6 +1,6 @@
 package io.tidemark.consensus;
 
-import static io.tidemark.consensus.Consensus.NEVER;
+import static io.tidemark.consensus.Timing.NEVER;
 
 import java.util.ArrayDeque;
 
@@ -20,7 +20,8 @@ final class LagTimer {
 
   void update(long position, long head, long now) {
     updatedAt = now;
-    while (!unreached.isEmpty() && unreached.getFirst().head() <= position) {
+    // The head may have fallen below its marks, by a truncation.
+    while (!unreached.isEmpty() && Math.min(head, unreached.getFirst().head()) <= position) {
       unreached.removeFirst();
     }
     boolean due = unreached.isEmpty() || now - unreached.getLast().at() >= resolutionNanos;

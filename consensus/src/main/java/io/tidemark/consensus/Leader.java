@@ -2,9 +2,11 @@ package io.tidemark.consensus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host.LogRead;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.log.Entry;
+import io.tidemark.log.NodeId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,39 +15,78 @@ import org.jspecify.annotations.Nullable;
 final class Leader implements Role {
   private static final byte BOOT_ENTRY_VERSION = 1;
 
-  private final Member member;
+  private final Settings settings;
+  private final Timing timing;
+  private final HardState state;
   private final ReplicatedLog log;
+  private final Roster roster;
+  private final Host host;
+  private final Transitions next;
   private final long term;
   private final long firstSeqno;
   private final Followers followers;
-  private final Rounds rounds;
+  private final Heartbeats heartbeats;
   private final Replicator replicator;
-  private final Succession succession;
+  private final LeaderTransfer transfer;
+  private final Reconfiguration reconfiguration;
   private final LagTimer commitLag;
+  private long heldByMajority;
   private long progressedAt;
 
-  Leader(Member member, boolean pinned, long now) {
-    this.member = member;
-    log = member.log();
-    term = member.standing().term();
+  Leader(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      Roster roster,
+      Health health,
+      DiskReads reads,
+      Host host,
+      Transitions next,
+      boolean pinned,
+      long now) {
+    this.settings = settings;
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.roster = roster;
+    this.host = host;
+    this.next = next;
+    term = state.term();
     firstSeqno = log.last().seqno() + 1;
-    followers = new Followers(member, now);
-    rounds = new Rounds(member, followers, firstSeqno, now);
-    replicator = new Replicator(member, followers);
-    succession = new Succession(member, followers, pinned, now);
-    commitLag = new LagTimer(member.timing().heartbeat());
+    followers = new Followers(settings, term, log, roster, now);
+    heartbeats = new Heartbeats(settings, state, log, roster, host, followers, now);
+    replicator = new Replicator(settings, state, log, reads, host, followers);
+    transfer =
+        new LeaderTransfer(settings, state, log, roster, health, host, followers, pinned, now);
+    reconfiguration = new Reconfiguration(settings, term, log, followers, heartbeats, host);
+    commitLag = new LagTimer(timing.heartbeat());
     progressedAt = now;
-    // Committing this entry settles every ID of an earlier term, even if no more writes arrive.
-    append(Entry.Kind.LEADER, new byte[0]);
-    member.host().note("leads term " + term + " from " + log.last());
+    appendFirstEntries();
+    host.note("leads term " + term + " from " + new TxId(term, firstSeqno));
+  }
+
+  /** Committing these settles every ID of an earlier term, even if no more writes arrive. */
+  private void appendFirstEntries() {
+    boolean recovered = term - log.last().term() >= HardState.RECOVERY_TERM_JUMP;
+    if (recovered) {
+      log.appendOwn(term, Entry.Kind.RECOVERY, new byte[0]);
+    }
+    if (log.members().changedAt() == 0) {
+      log.appendOwn(term, Entry.Kind.MEMBERS, log.membership().encode());
+    } else if (!recovered) {
+      log.appendOwn(term, Entry.Kind.LEADER, new byte[0]);
+    }
   }
 
   void onAck(Ack ack, long now) {
-    Progress follower = followers.get(ack.from().member());
+    Progress follower = followers.get(ack.from().node());
+    if (follower == null) {
+      return;
+    }
     long anchorTerm = follower.anchorTerm();
     if (follower.accept(ack, now)) {
       if (follower.anchorTerm() != anchorTerm) {
-        rounds.hurry();
+        heartbeats.hurry();
       }
       if (ack.aligned()) {
         replicator.onAck(follower, ack, now);
@@ -53,45 +94,51 @@ final class Leader implements Role {
     }
   }
 
-  void onRead(LogRead read, List<Entry> entries) {
-    replicator.onRead(followers.get(read.member()), entries, member.now());
+  void onRead(LogRead read, List<Entry> entries, long now) {
+    Progress follower = followers.named(read.member());
+    if (follower != null) {
+      replicator.onRead(follower, entries, now);
+    }
   }
 
   @Override
   public Role advance(long now) {
     commit(now);
-    rounds.count();
-    if (rounds.unansweredFor(now) > member.timing().quorumTimeout()) {
-      return stepDown("no majority answers");
+    heartbeats.count();
+    if (heartbeats.unansweredFor(now) > timing.quorumTimeout()) {
+      return stepDown("no majority answers", now);
     }
     commitLag.update(log.committed().seqno(), log.last().seqno(), now);
-    if (now - progressedAt > member.timing().commitStall()
-        || commitLag.behindFor(now) > member.timing().commitLag()) {
+    if (now - progressedAt > timing.commitStall()
+        || commitLag.behindFor(now) > timing.commitLag()) {
       // For longer than its followers do: the rest may be unable to win without one of those.
-      member.standAside(2 * member.timing().aside(), now);
-      return stepDown("a majority answers, but its entries do not commit");
+      roster.standAside(2 * timing.aside(), now);
+      return stepDown("a majority answers, but its entries do not commit", now);
     }
-    String successor = succession.advance(now);
+    String successor = transfer.advance(now);
     if (successor != null) {
-      return stepDown("it has handed over to " + successor);
+      return stepDown("it has handed over to " + successor, now);
     }
-    if (!succession.handingOver()) {
+    if (!transfer.handingOver()) {
       admitBoots();
+      reconfiguration.advance(now);
     }
-    rounds.sendIfDue(now);
+    heartbeats.sendIfDue(now);
     if (replicator.send(now)) {
-      rounds.onAnnounced(now);
+      heartbeats.onAnnounced(now);
     }
     return this;
   }
 
   /** Only an entry of its own term is committed by counting copies (Raft 5.4.2). */
   private void commit(long now) {
-    long held = followers.majority(member.standing().durable().seqno(), Progress::durable);
-    if (held >= firstSeqno && held > log.committed().seqno()) {
+    long held = followers.majority(state.durable().seqno(), Progress::durable);
+    if (held >= firstSeqno) {
       log.commit(held);
-      progressedAt = now;
-    } else if (log.committed().equals(log.last())) {
+    }
+    // Working off a predecessor's backlog is progress too, though nothing commits until its end.
+    if (held > heldByMajority || log.committed().equals(log.last())) {
+      heldByMajority = Math.max(heldByMajority, held);
       progressedAt = now;
     }
   }
@@ -103,70 +150,67 @@ final class Leader implements Role {
         byte[] name = follower.name().getBytes(UTF_8);
         var payload = ByteBuffer.allocate(1 + Long.BYTES + name.length);
         payload.put(BOOT_ENTRY_VERSION).putLong(follower.boot()).put(name);
-        append(Entry.Kind.BOOT, payload.array());
+        log.appendOwn(term, Entry.Kind.BOOT, payload.array());
         follower.admitAt(log.last().seqno());
       }
     }
   }
 
-  private void append(Entry.Kind kind, byte[] payload) {
-    log.append(new Entry(term, log.last().seqno() + 1, 1, kind, payload));
-  }
-
-  private Role stepDown(String reason) {
-    member.host().note("steps down: " + reason);
+  private Role stepDown(String reason, long now) {
+    host.note("steps down: " + reason);
     // Whatever went wrong may go wrong again, so let every other member try first.
-    long lastTurn = member.settings().members().size() * member.timing().stagger();
-    return new Waiting(member, member.timing().promise() + lastTurn);
+    long lastTurn = log.membership().voters().size() * timing.stagger();
+    return next.unattached(now + timing.promise() + lastTurn);
   }
 
-  boolean canPropose() {
-    return member.now() < leaseUntilNanos() && !succession.handingOver() && !diskIsBehind();
+  boolean canPropose(long now) {
+    return now < leaseUntilNanos()
+        && !transfer.handingOver()
+        && !diskIsBehind()
+        && !isBacklogged(now);
+  }
+
+  /** More entries would only wait longer, and a successor would have to work them all off. */
+  private boolean isBacklogged(long now) {
+    return commitLag.behindFor(now) > timing.backlog();
   }
 
   private boolean diskIsBehind() {
-    return log.unsyncedBytes() > 4L * member.settings().inFlightBytes();
+    return log.unsyncedBytes() > 4L * settings.inFlightBytes();
   }
 
   long beginRead() {
-    return rounds.beginRead();
+    return heartbeats.beginRead();
   }
 
   long confirmedRead() {
-    return rounds.confirmedRead();
+    return heartbeats.confirmedRead();
   }
 
-  boolean transferTo(String name) {
-    return succession.request(name, member.now());
+  boolean transferTo(String name, long now) {
+    return transfer.request(name, now);
   }
 
-  void giveWay() {
-    succession.giveWay();
-  }
-
-  long durableAt(String name) {
-    return followers.get(name).durable();
-  }
-
-  long neededAfter() {
-    long now = member.now();
-    long needed = log.committed().seqno();
-    for (Progress follower : followers.all()) {
-      if (follower.heardWithin(member.timing().probation(), now)) {
-        needed = Math.min(needed, follower.durable());
-      }
+  boolean change(MemberChange change, long now) {
+    if (transfer.handingOver() || !reconfiguration.request(change, now)) {
+      return false;
     }
-    return needed;
+    transfer.cancelRequest();
+    return true;
+  }
+
+  @Nullable Progress progressOf(NodeId node) {
+    return followers.get(node);
   }
 
   @Override
   public long leaseUntilNanos() {
-    return rounds.leaseUntil();
+    return heartbeats.leaseUntil();
   }
 
   @Override
   public String leader() {
-    return member.settings().self();
+    return settings.self().name();
   }
 
   @Override
@@ -175,15 +219,18 @@ final class Leader implements Role {
   }
 
   @Override
-  public @Nullable String waitingFor() {
+  public @Nullable String waitingFor(long now) {
     if (log.committed().seqno() < firstSeqno) {
       return "a majority to hold its first entry";
     }
-    if (member.now() >= leaseUntilNanos()) {
+    if (now >= leaseUntilNanos()) {
       return "a majority to renew its lease";
     }
-    if (succession.handingOver()) {
+    if (transfer.handingOver()) {
       return "its successor to catch up";
+    }
+    if (isBacklogged(now)) {
+      return "a majority to take its backlog";
     }
     return diskIsBehind() ? "its own disk" : null;
   }

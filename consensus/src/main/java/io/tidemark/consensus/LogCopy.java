@@ -1,6 +1,6 @@
 package io.tidemark.consensus;
 
-import static io.tidemark.consensus.Consensus.NEVER;
+import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.CopyReply;
@@ -8,20 +8,33 @@ import io.tidemark.consensus.message.Message.CopyRequest;
 
 /** Copies the most advanced log that a roll call found, one message at a time. */
 final class LogCopy {
-  private final Member member;
+  private final Settings settings;
+  private final Timing timing;
+  private final HardState state;
   private final ReplicatedLog log;
+  private final Host host;
   private final String source;
   private final TxId target;
   private final CheckpointNeed checkpoint;
   private long askedAt = NEVER;
   private long progressedAt;
 
-  LogCopy(Member member, String source, TxId target, long now) {
-    this.member = member;
+  LogCopy(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      Host host,
+      String source,
+      TxId target,
+      long now) {
+    this.settings = settings;
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.host = host;
     this.source = source;
     this.target = target;
-    log = member.log();
-    checkpoint = new CheckpointNeed(member);
+    checkpoint = new CheckpointNeed(settings, log, host);
     progressedAt = now;
   }
 
@@ -31,12 +44,11 @@ final class LogCopy {
 
   /** Asks for more if that is due. Returns false once the source has stopped helping. */
   boolean advance(long now) {
-    if (now - askedAt >= member.timing().poll()
-        && log.unsyncedBytes() < member.settings().inFlightBytes()) {
+    if (now - askedAt >= timing.poll() && log.unsyncedBytes() < settings.inFlightBytes()) {
       askedAt = now;
-      member.host().send(source, new CopyRequest(member.origin(), target, log.last()));
+      host.send(source, new CopyRequest(state.origin(), target, log.last()));
     }
-    return now - progressedAt < 2 * member.timing().patience();
+    return now - progressedAt < 2 * timing.patience();
   }
 
   void onReply(CopyReply reply, long now) {

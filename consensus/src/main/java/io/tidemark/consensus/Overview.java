@@ -1,7 +1,12 @@
 package io.tidemark.consensus;
 
 import io.tidemark.api.TxId;
+import io.tidemark.log.Membership;
+import io.tidemark.log.Membership.Suffrage;
+import io.tidemark.log.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,15 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role {@code leader}, {@code follower}, {@code candidate}, {@code waiting} or {@code
  *     roll-call}
+ * @param stalled whether this node's disk has stopped taking writes
  * @param waitingFor what keeps this node from taking its full part, or null if nothing does
- * @param spareMembers how many more confirmed members can be lost; negative without a majority
- * @param members all members in name order, this one included
+ * @param spareMembers how many more working voters can be lost; negative without a majority
+ * @param members those of this node's log, in name order
  */
 public record Overview(
     String role,
     long term,
     @Nullable String leader,
     boolean confirmed,
+    boolean stalled,
     TxId last,
     TxId durable,
     TxId committed,
@@ -31,8 +38,73 @@ public record Overview(
    *
    * @param lag how many versions it is behind this node's log. The leader counts what is on the
    *     member's disk; others go by a report that may be a quarter of a second old
+   * @param stalled whether its disk has stopped taking writes
+   * @param couldLead whether it is a voter that has caught up and is warm. Only a leader knows
    * @param roundTrip the shortest of the last minutes, or null if it is not reachable
    */
   public record Member(
-      String name, boolean reachable, boolean confirmed, long lag, @Nullable Duration roundTrip) {}
+      NodeId node,
+      Suffrage suffrage,
+      boolean reachable,
+      boolean confirmed,
+      boolean stalled,
+      boolean couldLead,
+      long lag,
+      @Nullable Duration roundTrip) {
+    public String name() {
+      return node.name();
+    }
+
+    /** Whether it can be one of a majority now. */
+    public boolean counts() {
+      return suffrage == Suffrage.VOTER && reachable && confirmed && !stalled;
+    }
+  }
+
+  static Overview of(
+      Role role, HardState state, ReplicatedLog log, Roster roster, Health health, long now) {
+    Membership membership = log.membership();
+    long last = log.last().seqno();
+    var members = new ArrayList<Member>();
+    NodeId self = state.origin().node();
+    if (membership.contains(self)) {
+      members.add(
+          new Member(
+              self,
+              membership.suffrageOf(self),
+              true,
+              state.confirmed(),
+              health.stalled(),
+              role instanceof Leader,
+              role instanceof Leader ? last - state.durable().seqno() : 0,
+              Duration.ZERO));
+    }
+    for (Contact contact : roster.others()) {
+      Progress progress = role instanceof Leader leader ? leader.progressOf(contact.node()) : null;
+      boolean reachable = contact.reachable(now);
+      members.add(
+          new Member(
+              contact.node(),
+              membership.suffrageOf(contact.node()),
+              reachable,
+              contact.confirmed(),
+              reachable && contact.stalled(),
+              progress != null && progress.couldLead(now),
+              Math.max(0, last - (progress != null ? progress.durable() : contact.lastSeqno())),
+              reachable ? Duration.ofNanos(contact.roundTrip(now)) : null));
+    }
+    members.sort(Comparator.comparing(Member::node));
+    return new Overview(
+        role.name(),
+        state.term(),
+        role.leader(),
+        state.confirmed(),
+        health.stalled(),
+        log.last(),
+        state.durable(),
+        log.committed(),
+        role.waitingFor(now),
+        (int) members.stream().filter(Member::counts).count() - membership.quorum(),
+        List.copyOf(members));
+  }
 }

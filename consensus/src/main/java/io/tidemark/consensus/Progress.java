@@ -1,35 +1,51 @@
 package io.tidemark.consensus;
 
-import static io.tidemark.consensus.Consensus.NEVER;
+import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.api.Check;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Grant;
+import io.tidemark.log.Membership.Suffrage;
+import io.tidemark.log.NodeId;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What one follower has told this leader. All of it belongs to one boot, and goes with that. */
 final class Progress {
+  /** A member that falls this far behind has been away from heavy traffic, and so is cold. */
+  private static final long COLD_VERSIONS = 20_000;
+
+  /** How many leases it then takes for clients to return to it, and for their work to warm it. */
+  private static final int WARMING_LEASES = 8;
+
   private final Contact contact;
   private final ReplicatedLog log;
-  private final Pipeline pipeline;
-  private final Ration ration;
+  private final Inflights inflights;
+  private final CatchUpLimit catchUp;
+  private final Detour detour;
+  private final Timing timing;
   private final LagTimer lag;
+  private final LagTimer applyLag;
 
+  private Suffrage suffrage = Suffrage.NONVOTER;
   private @Nullable Ack latest;
   private long heardAt = NEVER;
+  private long coldAt = NEVER;
   private long durable;
   private long bootEntry;
   private long anchorTerm;
 
   /** Starts from the guess that the follower holds exactly what the new leader does. */
-  Progress(Contact contact, Member member, long now) {
+  Progress(Contact contact, Settings settings, long term, ReplicatedLog log, long now) {
     this.contact = contact;
-    log = member.log();
-    lag = new LagTimer(member.timing().heartbeat());
-    pipeline = new Pipeline(log.last().seqno(), member.settings().inFlightBytes(), now);
-    ration = new Ration(member.settings(), member.timing(), now);
-    anchorTerm = member.standing().term() - 1;
+    this.log = log;
+    timing = settings.timing();
+    applyLag = new LagTimer(timing.heartbeat());
+    lag = new LagTimer(timing.heartbeat());
+    inflights = new Inflights(contact.name(), log.last().seqno(), settings, now);
+    catchUp = new CatchUpLimit(settings, timing);
+    detour = new Detour(timing);
+    anchorTerm = term - 1;
   }
 
   /** Takes an acknowledgement of this term, unless a later one has overtaken it. */
@@ -46,15 +62,22 @@ final class Progress {
       if (!sameBoot) {
         durable = 0;
         bootEntry = 0;
-        pipeline.forget();
+        inflights.forget();
       }
+    }
+    if (ack.round() > round()) {
+      contact.measure(now - ack.round());
     }
     latest = ack;
     heardAt = now;
     if (ack.aligned()) {
       Check.that(log.contains(ack.last()), "an aligned log is a prefix", ack, log.last());
       durable = Math.max(durable, ack.durable());
+      if (log.committed().seqno() - ack.applied() > COLD_VERSIONS && !hasCaughtUp(now)) {
+        coldAt = now;
+      }
       lag.update(durable, log.last().seqno(), now);
+      applyLag.update(ack.applied(), log.last().seqno(), now);
     } else {
       anchorTerm = ack.last().term();
     }
@@ -83,16 +106,36 @@ final class Progress {
     return contact.name();
   }
 
+  NodeId node() {
+    return contact.node();
+  }
+
+  Suffrage suffrage() {
+    return suffrage;
+  }
+
+  void setSuffrage(Suffrage listed) {
+    suffrage = listed;
+  }
+
+  boolean isVoter() {
+    return suffrage == Suffrage.VOTER;
+  }
+
   Contact contact() {
     return contact;
   }
 
-  Pipeline pipeline() {
-    return pipeline;
+  Inflights inflights() {
+    return inflights;
   }
 
-  Ration ration() {
-    return ration;
+  Detour detour() {
+    return detour;
+  }
+
+  CatchUpLimit catchUp() {
+    return catchUp;
   }
 
   long boot() {
@@ -130,8 +173,28 @@ final class Progress {
     return now - heardAt < nanos;
   }
 
-  /** Whether it could take over: confirmed, and with a disk at most {@code nanos} behind. */
+  /** Whether it is confirmed, and with a disk at most {@code nanos} behind. */
   boolean keepsUp(long nanos, long now) {
     return confirmed() && lag.behindFor(now) < nanos;
+  }
+
+  boolean stalled() {
+    return latest != null && latest.stalled();
+  }
+
+  /** Whether its disk and its store both work, and are less than a lease behind. */
+  boolean hasCaughtUp(long now) {
+    return keepsUp(timing.lease(), now) && applyLag.behindFor(now) < timing.lease() && !stalled();
+  }
+
+  /** Whether it would be worth pausing writes to hand over to it: it has caught up, and is warm. */
+  boolean couldLead(long now) {
+    return isVoter() && hasCaughtUp(now) && now - coldAt >= WARMING_LEASES * timing.lease();
+  }
+
+  /** Whether it has synced and applied the whole log. */
+  boolean hasAll() {
+    long last = log.last().seqno();
+    return latest != null && latest.confirmed() && durable == last && latest.applied() == last;
   }
 }

@@ -6,20 +6,30 @@ import io.tidemark.consensus.message.Message.Anchor;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.MemberHistory;
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The local log with its watermark, and the rules for comparing it with another member's. */
 final class ReplicatedLog {
   private final Log log;
   private final int messageBytes;
   private final Host host;
+  private final Membership founders;
   private TxId committed;
+  private TxId incarnation;
+  private MemberHistory examined = MemberHistory.EMPTY;
+  private boolean outgoingVoter;
 
-  ReplicatedLog(Log log, TxId committed, int messageBytes, Host host) {
+  ReplicatedLog(Log log, TxId committed, Settings settings, Host host) {
     this.log = log;
-    this.messageBytes = messageBytes;
+    messageBytes = settings.messageBytes();
+    founders = settings.founders();
+    incarnation = log.terms().incarnation();
     this.host = host;
     Check.that(contains(committed), "the engine's position is in the log", committed, log.last());
     log.release(committed.seqno());
@@ -32,6 +42,49 @@ final class ReplicatedLog {
 
   TxId committed() {
     return committed;
+  }
+
+  /** Where this log's history was last restored, or null while it is empty and so fits any. */
+  @Nullable TxId incarnation() {
+    return last().seqno() == 0 ? null : incarnation;
+  }
+
+  MemberHistory members() {
+    return log.members();
+  }
+
+  /** The members now: those of the latest entry that names any, committed or not. */
+  Membership membership() {
+    List<MemberHistory.Step> steps = log.members().steps();
+    return steps.isEmpty() ? founders : steps.getLast().membership();
+  }
+
+  /** The version of the protocol in the latest list that is committed. */
+  int committedProtocol() {
+    return log.members().truncateAfter(committed.seqno()).latest().orElse(founders).protocol();
+  }
+
+  /** The last one or two lists, the later last. The earlier one is certainly committed. */
+  List<Membership> latestMemberships() {
+    List<MemberHistory.Step> steps = log.members().steps();
+    if (steps.isEmpty()) {
+      return List.of(founders);
+    }
+    return steps.subList(Math.max(0, steps.size() - 2), steps.size()).stream()
+        .map(MemberHistory.Step::membership)
+        .toList();
+  }
+
+  /** Whether a roll call would still wait for a node that the latest entry has removed. */
+  @SuppressWarnings("ReferenceEquality") // A leader asks at every step.
+  boolean hasOutgoingVoter() {
+    if (examined != log.members()) {
+      examined = log.members();
+      List<NodeId> staying = membership().votersAndStaging();
+      outgoingVoter =
+          latestMemberships().stream().anyMatch(m -> !staying.containsAll(m.votersAndStaging()));
+    }
+    return outgoingVoter;
   }
 
   /** Entries after this one can be sent. */
@@ -66,6 +119,11 @@ final class ReplicatedLog {
     log.append(entry);
   }
 
+  /** Appends one of a leader's own entries, which takes one ID and writes nothing to the store. */
+  void appendOwn(long term, Entry.Kind kind, byte[] payload) {
+    append(new Entry(term, last().seqno() + 1, 1, kind, payload));
+  }
+
   /** Raises the watermark to an entry's end, if that is higher. */
   void commit(long seqno) {
     if (seqno > committed.seqno()) {
@@ -80,6 +138,7 @@ final class ReplicatedLog {
     Check.that(id.seqno() > committed.seqno(), "checkpoints agree with the log", id, committed);
     log.reset(checkpoint);
     committed = id;
+    incarnation = checkpoint.terms().incarnation();
   }
 
   /** What a member whose last entry is of {@code term} needs in order to find where we fork. */

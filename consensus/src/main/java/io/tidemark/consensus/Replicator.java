@@ -1,38 +1,51 @@
 package io.tidemark.consensus;
 
+import io.tidemark.consensus.Inflights.Flight;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Append;
-import io.tidemark.consensus.message.Message.Gap;
+import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Entry;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Ships a leader's entries without waiting for acknowledgements. Followers that are at the same
  * place share one message; one that has fallen out of memory is served from disk, by itself.
  *
- * <p>The bulk lane reorders and may be slow, so nothing is sent twice merely for being late. When a
- * follower stops advancing, the gaps that it reports get one more copy. If it reports none, the
- * last message is repeated, which exposes any. Only after a long wait does all of it go again.
+ * <p>{@link Paths} says how each message travels, and which are overdue and must go again.
  *
- * <p>While commits go on without a follower, it catches up on a {@link Ration}.
+ * <p>While commits go on without a follower, it catches up on a {@link CatchUpLimit}.
  */
 final class Replicator {
-  /** The most messages that one acknowledgement causes to be sent again. */
-  private static final int REPAIR_MESSAGES = 32;
-
-  private final Member member;
+  private final Timing timing;
+  private final HardState state;
   private final ReplicatedLog log;
+  private final DiskReads reads;
+  private final Host host;
   private final Followers followers;
+  private final Paths paths;
   private long newestSent;
   private long writtenBytes;
   private long committed;
-  private long committedAt = Consensus.NEVER;
+  private long committedAt = Timing.NEVER;
 
-  Replicator(Member member, Followers followers) {
-    this.member = member;
+  Replicator(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      DiskReads reads,
+      Host host,
+      Followers followers) {
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.reads = reads;
+    this.host = host;
     this.followers = followers;
-    log = member.log();
+    paths = new Paths(settings, followers);
   }
 
   /** Sends what there is room for, and says whether that included the newest entry. */
@@ -41,25 +54,41 @@ final class Replicator {
       committed = log.committed().seqno();
       committedAt = now;
     }
+    repeat(paths.overdue(now), now);
     boolean newest = false;
     for (Progress follower : followers.all()) {
-      Pipeline pipeline = follower.pipeline();
-      while (pipeline.hasRoom() && pipeline.sent() < log.last().seqno() && isDue(follower, now)) {
-        if (!log.inMemoryAfter(pipeline.sent())) {
-          readFromDisk(follower, pipeline.sent(), now);
+      Inflights inflights = follower.inflights();
+      while (inflights.hasRoom() && inflights.sent() < log.last().seqno() && isDue(follower, now)) {
+        if (inflights.sent() >= newestSent && majorityIsBusy()) {
           break;
         }
-        sendToAllAt(pipeline.sent(), now);
-        newest |= pipeline.sent() == log.last().seqno();
+        if (!log.inMemoryAfter(inflights.sent())) {
+          readFromDisk(follower, inflights.sent(), now);
+          break;
+        }
+        sendToAllAt(inflights.sent(), now);
+        newest |= inflights.sent() == log.last().seqno();
       }
     }
     return newest;
   }
 
+  /**
+   * New entries wait while a majority has half of its room taken. Nothing could commit sooner if
+   * the nearest ran ahead, and the others would each need a copy of their own later.
+   */
+  private boolean majorityIsBusy() {
+    int ready = 1;
+    for (Progress follower : followers.all()) {
+      ready += follower.isVoter() && !follower.inflights().isHalfFull() ? 1 : 0;
+    }
+    return ready < followers.quorum();
+  }
+
   private boolean isDue(Progress follower, long now) {
-    return follower.pipeline().sent() >= committed
-        || now - committedAt > member.timing().heartbeat()
-        || follower.ration().allows(writtenBytes, now)
+    return follower.inflights().sent() >= committed
+        || now - committedAt > timing.heartbeat()
+        || follower.catchUp().allows(writtenBytes, now)
         || isMissed(follower, now);
   }
 
@@ -68,94 +97,110 @@ final class Replicator {
    * One that was away for long has too much to catch up on to be given it all at once.
    */
   private boolean isMissed(Progress follower, long now) {
-    Timing timing = member.timing();
     if (!follower.keepsUp(timing.commitStall(), now)) {
       return false;
     }
     long near = followers.majorityTrip(_ -> true, now) + timing.ackSlack();
     return follower.contact().roundTrip(now) < near
-        && followers.majorityTrip(other -> other.pipeline().sent() >= committed, now) > near;
+        && followers.majorityTrip(other -> other.inflights().sent() >= committed, now) > near;
   }
 
-  private void noteSent(Progress follower, List<Entry> entries, long now) {
-    if (follower.pipeline().sent() < committed) {
-      follower.ration().spend(Pipeline.weight(entries));
+  private void noteSent(Progress follower, List<Entry> entries, Route route, long now) {
+    if (follower.inflights().sent() < committed) {
+      follower.catchUp().spend(Inflights.weight(entries), now);
     }
-    follower.pipeline().onSent(entries, now);
-    if (follower.pipeline().sent() > newestSent) {
-      newestSent = follower.pipeline().sent();
-      writtenBytes += Pipeline.weight(entries);
+    follower.inflights().onSent(entries, route, now);
+    if (follower.inflights().sent() > newestSent) {
+      newestSent = follower.inflights().sent();
+      writtenBytes += Inflights.weight(entries);
     }
   }
 
   private void sendToAllAt(long seqno, long now) {
-    List<Entry> entries = log.messageAfter(seqno);
-    var to = new ArrayList<String>(followers.all().size());
+    var to = new ArrayList<Progress>(followers.all().size());
     for (Progress follower : followers.all()) {
-      if (follower.pipeline().hasRoom() && follower.pipeline().sent() == seqno) {
-        noteSent(follower, entries, now);
-        to.add(follower.name());
+      if (follower.inflights().hasRoom() && follower.inflights().sent() == seqno) {
+        to.add(follower);
       }
     }
-    ship(to, entries);
+    sendNew(to, log.messageAfter(seqno), now);
+  }
+
+  private void sendNew(List<Progress> to, List<Entry> entries, long now) {
+    Route route = paths.to(to, now);
+    for (Progress follower : to) {
+      noteSent(follower, entries, route, now);
+    }
+    ship(route, entries);
   }
 
   void onRead(Progress follower, List<Entry> entries, long now) {
-    Pipeline pipeline = follower.pipeline();
+    Inflights inflights = follower.inflights();
     long after = entries.getFirst().firstSeqno() - 1;
-    if (after == pipeline.sent() && pipeline.hasRoom()) {
-      noteSent(follower, entries, now);
-      ship(List.of(follower.name()), entries);
-    } else if (after < pipeline.sent() && after >= pipeline.repaired()) {
-      pipeline.onRepaired(resend(follower, entries, pipeline.sent()));
+    if (after == inflights.sent() && inflights.hasRoom()) {
+      sendNew(List.of(follower), entries, now);
+    } else if (after < inflights.sent() && after >= inflights.received()) {
+      List<Entry> again = through(inflights.sent(), entries);
+      // Unless later entries have overtaken these, the first copy may only be queued.
+      if (inflights.wasOvertakenAfter(after) || inflights.tryRepeat(Inflights.weight(again), now)) {
+        ship(paths.to(List.of(follower), now), again);
+      }
+      // One read for each timeout would take minutes over a long gap.
+      long end = entries.getLast().lastSeqno();
+      if (inflights.wasOvertakenAfter(end) && !log.inMemoryAfter(end)) {
+        readFromDisk(follower, end, now);
+      }
     }
   }
 
   void onAck(Progress follower, Ack ack, long now) {
-    Pipeline pipeline = follower.pipeline();
-    Timing timing = member.timing();
-    pipeline.onAck(ack.last().seqno(), ack.durable(), now);
-    if (pipeline.timeOut(ack.round(), timing.patience(), now)) {
+    Inflights inflights = follower.inflights();
+    inflights.onAck(ack, now);
+    if (inflights.isStuck(timing.patience(), paths.isQueued(follower, now))) {
+      // Those that wait for the same entry start over with it, and so share the new copies.
+      long stuckAt = inflights.received();
+      for (Progress other : followers.all()) {
+        if (other.inflights().received() == stuckAt && other.inflights().sent() > stuckAt) {
+          other.inflights().startOver(now);
+        }
+      }
+    }
+  }
+
+  /** Followers that lack the same message share its next copy too. */
+  private void repeat(Map<Flight, Progress> overdue, long now) {
+    if (overdue.isEmpty()) {
       return;
     }
-    long stuck = pipeline.stuckFor(ack.round());
-    // TCP mends a lost packet in about one round trip, so wait for longer than that.
-    if (stuck > timing.heartbeat()
-        && stuck
-            > timing.heartbeat() + Math.min(follower.contact().roundTrip(now), timing.poll())) {
-      if (ack.gaps().isEmpty()) {
-        pipeline
-            .probe()
-            .filter(last -> log.inMemoryAfter(last.after()))
-            .ifPresent(last -> resend(follower, log.messageAfter(last.after()), last.through()));
-      } else {
-        repair(follower, ack.gaps(), now);
-      }
-    }
+    var byMessage = new TreeMap<Long, Map<Progress, Flight>>();
+    overdue.forEach(
+        (flight, follower) ->
+            byMessage
+                .computeIfAbsent(flight.after, _ -> new LinkedHashMap<>())
+                .put(follower, flight));
+    byMessage.forEach(
+        (after, flights) -> {
+          if (!log.inMemoryAfter(after)) {
+            // An older copy may have brought the start of the message since.
+            for (Progress follower : flights.keySet()) {
+              readFromDisk(follower, Math.max(after, follower.inflights().received()), now);
+            }
+            return;
+          }
+          flights
+              .entrySet()
+              .removeIf(e -> !e.getKey().inflights().tryRepeat(e.getValue().bytes, now));
+          if (!flights.isEmpty()) {
+            Route route = paths.to(List.copyOf(flights.keySet()), now);
+            flights.forEach((follower, flight) -> follower.inflights().onCopy(flight, route, now));
+            long end = flights.values().stream().mapToLong(f -> f.through).min().orElseThrow();
+            ship(route, through(end, log.messageAfter(after)));
+          }
+        });
   }
 
-  private void repair(Progress follower, List<Gap> gaps, long now) {
-    Pipeline pipeline = follower.pipeline();
-    int messagesLeft = REPAIR_MESSAGES;
-    for (Gap gap : gaps) {
-      long after = Math.max(gap.after(), pipeline.repaired());
-      long through = Math.min(gap.through(), pipeline.sent());
-      while (after < through && messagesLeft-- > 0) {
-        if (!log.inMemoryAfter(after)) {
-          readFromDisk(follower, after, now);
-          return;
-        }
-        after = resend(follower, log.messageAfter(after), through);
-        pipeline.onRepaired(after);
-      }
-    }
-  }
-
-  /** Sends those of the entries again that begin by {@code through}, and returns where they end. */
-  private long resend(Progress follower, List<Entry> entries, long through) {
-    List<Entry> missing = entries.stream().takeWhile(e -> e.firstSeqno() <= through).toList();
-    ship(List.of(follower.name()), missing);
-    return missing.getLast().lastSeqno();
+  private static List<Entry> through(long seqno, List<Entry> entries) {
+    return entries.stream().takeWhile(entry -> entry.firstSeqno() <= seqno).toList();
   }
 
   /**
@@ -163,12 +208,12 @@ final class Replicator {
    */
   private void readFromDisk(Progress follower, long after, long now) {
     if (after >= log.base()) {
-      member.reads().start(follower.name(), after, now);
+      reads.start(follower.name(), after, now);
     }
   }
 
-  private void ship(List<String> to, List<Entry> entries) {
-    long term = member.standing().term();
-    member.host().sendBulk(to, new Append(member.origin(), term, log.committed().seqno(), entries));
+  private void ship(Route route, List<Entry> entries) {
+    long term = state.term();
+    host.sendBulk(route, new Append(state.origin(), term, log.committed().seqno(), entries));
   }
 }

@@ -1,11 +1,11 @@
 package io.tidemark.consensus;
 
-import static io.tidemark.consensus.Consensus.NEVER;
+import static io.tidemark.consensus.Timing.NEVER;
 
 import org.jspecify.annotations.Nullable;
 
 /** What a member is doing. {@link Roles} lists the transitions. */
-sealed interface Role permits Waiting, RollCall, Candidate, Leader, Follower {
+sealed interface Role permits Unattached, RollCall, Candidate, Leader, Follower {
   /** Fires timers and sends what is due. Returns the next role, which is usually this one. */
   Role advance(long now);
 
@@ -13,7 +13,7 @@ sealed interface Role permits Waiting, RollCall, Candidate, Leader, Follower {
   String name();
 
   /** What keeps the member from taking its full part, if anything does. */
-  @Nullable String waitingFor();
+  @Nullable String waitingFor(long now);
 
   default @Nullable String leader() {
     return null;

@@ -7,6 +7,7 @@ import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Append;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.CopyRequest;
+import io.tidemark.consensus.message.Message.GapRequest;
 import io.tidemark.consensus.message.Message.Handover;
 import io.tidemark.consensus.message.Message.Heartbeat;
 import io.tidemark.consensus.message.Message.Hello;
@@ -19,67 +20,126 @@ import io.tidemark.consensus.message.Message.VoteRequest;
 import io.tidemark.log.Entry;
 import io.tidemark.log.LogPosition;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Holds the current role, hands each message to its owner, and applies the rules about terms.
  *
  * <pre>
- * Waiting   -> RollCall   it is unconfirmed
- * RollCall  -> Waiting    it is confirmed
- * Waiting   -> Candidate  its turn has come
- * Candidate -> Leader     a majority voted for it
- * Candidate -> Waiting    the poll timed out
- * Leader    -> Waiting    it hears no majority, commits nothing, or has handed over
- * Follower  -> Waiting    the leader is silent
- * Follower  -> Candidate  the leader has handed over to it
- * any       -> Follower   a leader of this term or a later one speaks
- * any       -> Waiting    a later term has begun, or a checkpoint replaced the log
+ * Unattached -> RollCall    it is unconfirmed
+ * RollCall   -> Unattached  it is confirmed
+ * Unattached -> Candidate   it is a voter, and its turn has come
+ * Candidate  -> Leader      a majority voted for it
+ * Candidate  -> Unattached  the poll timed out
+ * Leader     -> Unattached  it hears no majority, commits nothing, or has handed over
+ * Follower   -> Unattached  the leader is silent
+ * Follower   -> Candidate   the leader has handed over to it
+ * any        -> Follower    a leader of this term or a later one speaks
+ * any        -> Unattached  a later term has begun, or a checkpoint replaced the log
  * </pre>
  */
-final class Roles {
-  private final Member member;
-  private final Standing standing;
-  private final Voter voter;
+final class Roles implements Transitions {
+  private final Settings settings;
+  private final Timing timing;
+  private final HardState state;
+  private final ReplicatedLog log;
+  private final Roster roster;
+  private final Health health;
+  private final DiskReads reads;
+  private final Host host;
+  private final LongSupplier clock;
+  private final Ballots ballots;
   private final CopySource copySource;
   private Role current;
   private long lastFollowedTerm;
 
-  Roles(Member member) {
-    this.member = member;
-    standing = member.standing();
-    voter = new Voter(member);
-    copySource = new CopySource(member);
-    current = new Waiting(member, member.timing().promise() + member.turn());
+  Roles(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      Roster roster,
+      Health health,
+      DiskReads reads,
+      Host host,
+      LongSupplier clock) {
+    this.settings = settings;
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.roster = roster;
+    this.health = health;
+    this.reads = reads;
+    this.host = host;
+    this.clock = clock;
+    ballots = new Ballots(state, log, host);
+    copySource = new CopySource(state, log, reads, host);
+    current = unattachedAfter(timing.promise());
   }
 
   Role current() {
     return current;
   }
 
+  @Override
+  public Role unattached(long standAt) {
+    return new Unattached(settings, state, log, roster, this, standAt);
+  }
+
+  @Override
+  public Role rollCall(long now) {
+    return new RollCall(settings, state, log, roster, host, this, now);
+  }
+
+  @Override
+  public Role candidate(Poll poll, boolean pinned, long now) {
+    return new Candidate(settings, state, log, roster, host, this, poll, pinned, now);
+  }
+
+  @Override
+  public Role leader(boolean pinned, long now) {
+    return new Leader(settings, state, log, roster, health, reads, host, this, pinned, now);
+  }
+
+  private Role unattachedAfter(long nanos) {
+    long now = clock.getAsLong();
+    return unattached(now + nanos + roster.turn(now));
+  }
+
   void advance() {
-    standing.observeDisk();
-    member.roster().advance(member.now());
-    voter.advance();
+    state.observeDisk();
+    long now = clock.getAsLong();
+    health.update(state.durable().seqno(), log.last().seqno(), now);
+    roster.advance(now);
+    ballots.advance();
     Role before;
     do {
       before = current;
-      current = before.advance(member.now());
+      current = before.advance(clock.getAsLong());
     } while (current != before);
   }
 
   void receive(Message message) {
-    String from = message.from().member();
-    if (from.equals(member.settings().self()) || !member.settings().members().contains(from)) {
+    Origin from = message.from();
+    if (from.member().equals(settings.self().name())) {
+      return;
+    }
+    if (!from.sharesHistoryWith(state.origin())) {
+      roster.onStranger(from);
       return;
     }
     // Read after the message arrived: promises and stamps must never be dated before their cause.
-    long now = member.now();
+    long now = clock.getAsLong();
     switch (message) {
       case Append append -> onAppend(append, now);
       case Heartbeat heartbeat -> onHeartbeat(heartbeat, now);
       case Ack ack -> {
-        if (current instanceof Leader leader && ack.term() == standing.term()) {
+        if (current instanceof Leader leader && ack.term() == state.term()) {
           leader.onAck(ack, now);
+        }
+      }
+      case GapRequest request -> {
+        if (current instanceof Follower follower && request.term() == state.term()) {
+          follower.onGapRequest(request, now);
         }
       }
       case LaterTerm later -> enter(later.term());
@@ -90,7 +150,12 @@ final class Roles {
         }
       }
       case Handover handover -> onHandover(handover, now);
-      case Hello hello -> member.roster().answer(hello, now);
+      case Hello hello -> {
+        roster.answer(hello, now);
+        if (current instanceof RollCall rollCall) {
+          rollCall.onHello(hello);
+        }
+      }
       case Report report -> onReport(report, now);
       case CopyRequest request -> copySource.onRequest(request, now);
       case CopyReply reply -> {
@@ -104,20 +169,20 @@ final class Roles {
   void logRead(LogRead read, List<Entry> entries) {
     copySource.onRead(read, entries);
     if (current instanceof Leader leader) {
-      leader.onRead(read, entries);
+      leader.onRead(read, entries, clock.getAsLong());
     }
   }
 
   void install(LogPosition checkpoint) {
-    standing.enter(checkpoint.id().term());
-    member.log().reset(checkpoint);
-    standing.observeDisk();
-    member.host().note("installed the checkpoint at " + checkpoint.id());
-    current = new Waiting(member, member.timing().promise() + member.turn());
+    state.enter(checkpoint.id().term());
+    log.reset(checkpoint);
+    state.observeDisk();
+    host.note("installed the checkpoint at " + checkpoint.id());
+    current = unattachedAfter(timing.promise());
   }
 
   private void onAppend(Append append, long now) {
-    if (append.term() < standing.term()) {
+    if (append.term() < state.term()) {
       return;
     }
     // Entries may overtake a new leader's first heartbeat. But those that trickle in from a leader
@@ -126,12 +191,12 @@ final class Roles {
       follow(append.from(), append.term(), now);
     }
     if (current instanceof Follower follower) {
-      follower.onAppend(append);
+      follower.onAppend(append, now);
     }
   }
 
   private void onHeartbeat(Heartbeat heartbeat, long now) {
-    if (heartbeat.term() < standing.term()) {
+    if (heartbeat.term() < state.term()) {
       tellTerm(heartbeat.from());
     } else {
       follow(heartbeat.from(), heartbeat.term(), now).onHeartbeat(heartbeat, now);
@@ -140,46 +205,48 @@ final class Roles {
 
   private Follower follow(Origin leader, long term, long now) {
     String known = current.leader();
-    if (term == standing.term() && known != null) {
+    if (term == state.term() && known != null) {
       Check.that(known.equals(leader.member()), "a term has one leader", known, leader);
       if (current instanceof Follower follower) {
         return follower;
       }
     }
-    standing.enter(term);
+    state.enter(term);
     lastFollowedTerm = term;
-    member.host().note("follows " + leader.member() + " in term " + term);
-    var follower = new Follower(member, leader.member(), now);
+    host.note("follows " + leader.member() + " in term " + term);
+    var follower =
+        new Follower(settings, state, log, roster, health, host, this, leader.member(), now);
     current = follower;
     return follower;
   }
 
   private void onVoteRequest(VoteRequest request, long now) {
-    long theirTerm = request.poll() == Poll.TRIAL ? request.term() - 1 : request.term();
-    if (theirTerm < standing.term()) {
+    long theirTerm = request.poll() == Poll.PRE_VOTE ? request.term() - 1 : request.term();
+    if (theirTerm < state.term()) {
       tellTerm(request.from());
-    } else if (voter.listensTo(request, now)) {
-      if (request.poll() != Poll.TRIAL) {
+    } else if (ballots.listensTo(request, now)) {
+      if (request.poll() != Poll.PRE_VOTE) {
         enter(request.term());
       }
-      if (voter.grant(request) && current instanceof Waiting waiting) {
-        waiting.giveWay(now);
+      if (ballots.grant(request) && current instanceof Unattached unattached) {
+        unattached.giveWay(now);
       }
     }
   }
 
   private void onHandover(Handover handover, long now) {
-    if (handover.term() == standing.term()
+    if (handover.term() == state.term()
         && isThisBoot(handover.toBoot())
-        && standing.confirmed()
-        && !standing.justStarted(now)) {
-      current = Candidate.successor(member, handover.pinned(), now);
+        && state.confirmed()
+        && log.membership().isVoter(settings.self())
+        && !state.justStarted(now)) {
+      current = candidate(Poll.HANDOVER, handover.pinned(), now);
     }
   }
 
   private void onReport(Report report, long now) {
     if (isThisBoot(report.toBoot())) {
-      member.roster().contact(report.from().member()).record(report, now);
+      roster.onReport(report, now);
       if (current instanceof RollCall rollCall) {
         rollCall.onReport(report);
       }
@@ -187,20 +254,20 @@ final class Roles {
   }
 
   private void enter(long term) {
-    if (term > standing.term()) {
+    if (term > state.term()) {
       if (current instanceof Leader) {
-        member.host().note("steps down: term " + term + " has begun");
+        host.note("steps down: term " + term + " has begun");
       }
-      standing.enter(term);
-      current = new Waiting(member, member.timing().stagger() + member.turn());
+      state.enter(term);
+      current = unattachedAfter(timing.stagger());
     }
   }
 
   private void tellTerm(Origin behind) {
-    member.host().send(behind.member(), new LaterTerm(member.origin(), standing.term()));
+    host.send(behind.member(), new LaterTerm(state.origin(), state.term()));
   }
 
   private boolean isThisBoot(long boot) {
-    return boot == member.origin().boot();
+    return boot == state.origin().boot();
   }
 }

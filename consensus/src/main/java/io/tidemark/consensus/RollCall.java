@@ -1,53 +1,95 @@
 package io.tidemark.consensus;
 
-import static io.tidemark.consensus.Consensus.NEVER;
+import static io.tidemark.consensus.Timing.NEVER;
+import static java.util.stream.Collectors.joining;
 
-import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.Hello;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.log.NodeId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms a member when there is no leader to do so: in a new cluster, or after all lost power.
  *
- * <p>It asks <em>all</em> members for their term and last entry, adopts the highest term, counts as
+ * <p>It asks <em>all</em> voters for their term and last entry, adopts the highest term, counts as
  * having voted in it, and copies the most advanced log. It then knows at least as much as any
- * earlier boot of it can have promised.
+ * earlier boot of it can have promised. {@link Roll} says who must answer, and when that is enough.
  *
  * <p>Answers come at different times, and in between a commit could move from members not yet asked
  * to members already asked. So the roll is called until two passes in a row find the same boots:
  * those all ran at one moment between the passes, and whichever held a commit then still does.
  */
 final class RollCall implements Role {
-  private final Member member;
-  private final Standing standing;
-  private final Map<String, Report> answers = new TreeMap<>();
+  private final Settings settings;
+  private final Timing timing;
+  private final HardState state;
+  private final ReplicatedLog log;
+  private final Roster roster;
+  private final Host host;
+  private final Transitions next;
+
+  /** Each node's latest answer, of whichever pass. */
+  private final Map<NodeId, Report> answers = new TreeMap<>();
+
+  /** Those that have greeted this node. It may know of no present member but them. */
+  private final Set<String> callers = new TreeSet<>();
+
   private @Nullable List<Origin> previousPass;
   private long passBeganAt;
   private long askedAt = NEVER;
+  private @Nullable String obstacle;
   private @Nullable LogCopy copy;
 
-  RollCall(Member member, long now) {
-    this.member = member;
-    standing = member.standing();
+  RollCall(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      Roster roster,
+      Host host,
+      Transitions next,
+      long now) {
+    this.settings = settings;
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.roster = roster;
+    this.host = host;
+    this.next = next;
     passBeganAt = now;
   }
 
+  void onHello(Hello hello) {
+    callers.add(hello.from().member());
+  }
+
   void onReport(Report report) {
-    if (report.stamp() >= passBeganAt && copy == null) {
-      answers.put(report.from().member(), report);
-    }
+    answers.merge(report.from().node(), report, (a, b) -> b.stamp() >= a.stamp() ? b : a);
   }
 
   void onCopy(CopyReply reply, long now) {
     if (copy != null) {
       copy.onReply(reply, now);
     }
+  }
+
+  /** See {@link Consensus#recover}. */
+  Set<String> giveUpOnTheSilent(long now) {
+    Roll roll = rollSince(now - timing.patience(), now);
+    if (!roll.hasMajority()) {
+      throw new IllegalArgumentException(
+          "a majority must be left; start empty nodes in place of the lost ones first");
+    }
+    state.recoverWithout(roll.absent());
+    var names = new TreeSet<String>();
+    roll.absent().forEach(node -> names.add(node.name()));
+    return names;
   }
 
   @Override
@@ -59,56 +101,56 @@ final class RollCall implements Role {
       return this;
     }
     if (!copy.complete()) {
-      return copy.advance(now) ? this : new RollCall(member, now);
+      return copy.advance(now) ? this : next.rollCall(now);
     }
-    if (!standing.allIsDurable()) {
+    state.abstain();
+    if (!state.allIsDurable()) {
       return this;
     }
-    standing.confirm("a roll call, in term " + standing.term());
-    return new Waiting(member, member.timing().heartbeat() + member.turn());
+    state.confirm("a roll call, in term " + state.term());
+    return next.unattached(now + timing.heartbeat() + roster.turn(now));
   }
 
   private void call(long now) {
-    if (absent().isEmpty()) {
-      endPass(now);
+    Roll roll = rollSince(passBeganAt, now);
+    if (roll.absent().stream().allMatch(state::isGivenUp)) {
+      endPass(roll, now);
     }
-    if (copy == null && now - askedAt >= member.timing().heartbeat()) {
+    if (copy == null && now - askedAt >= timing.heartbeat()) {
       askedAt = now;
-      var hello = new Hello(member.origin(), now);
-      absent().forEach(name -> member.host().send(name, hello));
+      var hello = new Hello(state.origin(), now);
+      var asked = new TreeSet<>(callers);
+      asked.addAll(roll.othersToAsk());
+      asked.forEach(name -> host.send(name, hello));
     }
   }
 
-  private void endPass(long now) {
-    List<Report> reports =
-        answers.values().stream().filter(r -> !standing.isExcused(r.from().member())).toList();
-    List<Origin> boots = reports.stream().map(Report::from).toList();
-    if (!boots.equals(previousPass)) {
-      previousPass = boots;
-      answers.clear();
-      passBeganAt = now;
-      askedAt = NEVER;
+  private void endPass(Roll roll, long now) {
+    String found = roll.obstacle(state.isRecovering());
+    if (found != null && !found.equals(obstacle)) {
+      host.note("waits for " + found);
+    }
+    obstacle = found;
+    List<Origin> boots = roll.boots();
+    if (found == null && boots.equals(previousPass)) {
+      state.adoptRollCall(roll.highestTerm());
+      Report best = roll.best();
+      copy = new LogCopy(settings, state, log, host, best.from().member(), best.last(), now);
       return;
     }
-    String source = member.settings().self();
-    TxId target = member.log().last();
-    long highestTerm = 0;
-    for (Report report : reports) {
-      highestTerm = Math.max(highestTerm, report.term());
-      if (report.last().compareTo(target) > 0) {
-        source = report.from().member();
-        target = report.last();
-      }
+    previousPass = boots;
+    passBeganAt = now;
+    if (found == null) {
+      askedAt = NEVER;
     }
-    standing.adoptRollCall(highestTerm);
-    copy = new LogCopy(member, source, target, now);
   }
 
-  private List<String> absent() {
-    return member.roster().others().stream()
-        .map(Contact::name)
-        .filter(name -> !answers.containsKey(name) && !standing.isExcused(name))
-        .toList();
+  private Roll rollSince(long stamp, long now) {
+    return new Roll(
+        roster.report(state.origin(), now, now),
+        answers.values().stream()
+            .filter(report -> report.stamp() >= stamp && !state.isGivenUp(report.from().node()))
+            .toList());
   }
 
   @Override
@@ -117,9 +159,15 @@ final class RollCall implements Role {
   }
 
   @Override
-  public String waitingFor() {
-    return copy != null
-        ? copy.waitingFor()
-        : "a leader, or an answer to its roll call from " + String.join(", ", absent());
+  public String waitingFor(long now) {
+    if (copy != null) {
+      return copy.waitingFor();
+    }
+    List<NodeId> silent = rollSince(now - timing.patience(), now).absent();
+    if (silent.isEmpty()) {
+      return obstacle != null ? obstacle : "its roll call to finish";
+    }
+    return "a leader, or an answer to its roll call from "
+        + silent.stream().map(roster::describe).collect(joining(", "));
   }
 }

@@ -1,74 +1,163 @@
 package io.tidemark.consensus;
 
-import static io.tidemark.consensus.Consensus.NEVER;
+import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.consensus.message.Message.Hello;
+import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
-import java.util.Arrays;
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
 import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Says hello to every other member now and then, and so knows who is there and how far away. */
+/**
+ * Says hello to every other member now and then, and so knows who is there, how far away, and in
+ * which order they should stand.
+ */
 final class Roster {
   private final Settings settings;
+  private final NodeId self;
   private final Timing timing;
-  private final Standing standing;
+  private final HardState state;
   private final ReplicatedLog log;
+  private final Health health;
   private final Host host;
-  private final List<Contact> others;
+  private final RandomGenerator random;
+
+  private @Nullable Membership listed;
+  private List<Contact> others = List.of();
+  private List<Contact> otherVoters = List.of();
   private long greetedAt = NEVER;
+  private long asideUntil = NEVER;
   private long withdrawnUntil = NEVER;
 
-  Roster(Settings settings, Timing timing, Standing standing, ReplicatedLog log, Host host) {
+  Roster(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      Health health,
+      Host host,
+      RandomGenerator random) {
     this.settings = settings;
-    this.timing = timing;
-    this.standing = standing;
+    self = settings.self();
+    timing = settings.timing();
+    this.state = state;
     this.log = log;
+    this.health = health;
     this.host = host;
-    others =
-        settings.members().stream()
-            .filter(name -> !name.equals(settings.self()))
-            .map(name -> new Contact(name, timing))
-            .toList();
+    this.random = random;
   }
 
-  /** The other members, in name order. */
+  /** The other members of the log's latest list, in name order. */
   List<Contact> others() {
+    takeUpMembership();
     return others;
   }
 
-  Contact contact(String name) {
-    for (Contact contact : others) {
-      if (contact.name().equals(name)) {
-        return contact;
-      }
+  List<Contact> otherVoters() {
+    takeUpMembership();
+    return otherVoters;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It runs at every step, and an equal list does no harm.
+  private void takeUpMembership() {
+    Membership membership = log.membership();
+    if (membership != listed) {
+      listed = membership;
+      others =
+          membership.members().keySet().stream()
+              .filter(node -> !node.name().equals(self.name()))
+              .map(node -> Objects.requireNonNullElse(find(node), new Contact(node, timing)))
+              .toList();
+      otherVoters = others.stream().filter(c -> membership.isVoter(c.node())).toList();
     }
-    throw new IllegalArgumentException(name + " is not another member");
+  }
+
+  private @Nullable Contact find(NodeId node) {
+    return others.stream().filter(contact -> contact.node().equals(node)).findAny().orElse(null);
   }
 
   void advance(long now) {
     if (now - greetedAt >= timing.hello()) {
       greetedAt = now;
-      var hello = new Hello(standing.origin(), now);
-      others.forEach(contact -> host.send(contact.name(), hello));
+      var hello = new Hello(state.origin(), now);
+      others().forEach(contact -> host.send(contact.name(), hello));
     }
   }
 
-  /** Reports this member as badly placed for a while, since round trips do not show slow links. */
-  void withdraw(long now) {
+  void answer(Hello hello, long now) {
+    host.send(hello.from().member(), report(hello.from(), hello.stamp(), now));
+  }
+
+  /** What this member says of itself. */
+  Report report(Origin to, long stamp, long now) {
+    return new Report(
+        state.origin(),
+        to.boot(),
+        stamp,
+        state.term(),
+        log.last(),
+        state.durable().seqno(),
+        state.confirmed(),
+        state.diskState(),
+        health.stalled(),
+        now < withdrawnUntil || health.unfitToLead() ? Contact.FAR : distance(now),
+        log.latestMemberships(),
+        log.members().changedAt() > 0,
+        settings.region(),
+        settings.protocol());
+  }
+
+  void onReport(Report report, long now) {
+    Contact contact = find(report.from().node());
+    if (contact != null) {
+      contact.record(report, now);
+    }
+  }
+
+  /** Takes note of a node that is being ignored, because its log is of another history. */
+  void onStranger(Origin stranger) {
+    Contact contact = find(stranger.node());
+    if (contact != null && contact.holdsOtherHistory(stranger)) {
+      host.note("ignores " + describe(contact.node()));
+    }
+  }
+
+  /** A node's name, with what is known of why it is not heard. */
+  String describe(NodeId node) {
+    Contact contact = find(node);
+    return contact == null ? node.toString() : contact.toString();
+  }
+
+  /** Members that are catching up need the log after this sequence number. */
+  long neededAfter(long now) {
+    return others().stream()
+        .filter(contact -> contact.advances(now) && contact.durableSeqno() >= log.base())
+        .mapToLong(Contact::durableSeqno)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Lets others stand first for a while, and reports this member as badly placed for longer. One
+   * that holds a backlog which its leader could not get to a majority is probably behind the same
+   * slow links, which round trips do not show, and its long log would win every vote.
+   */
+  void standAside(long nanos, long now) {
+    asideUntil = Math.max(asideUntil, now + nanos);
     withdrawnUntil = now + timing.withdrawal();
   }
 
-  void answer(Hello hello, long now) {
-    host.send(
-        hello.from().member(),
-        new Report(
-            standing.origin(),
-            hello.from().boot(),
-            hello.stamp(),
-            standing.term(),
-            log.last(),
-            standing.confirmed(),
-            now < withdrawnUntil ? Contact.FAR : distance(now)));
+  boolean standsAside(long now) {
+    return now < asideUntil;
+  }
+
+  /** How long to let better placed members go first when no leader has set an order. */
+  long turn(long now) {
+    long own = health.unfitToLead() ? Contact.FAR : distance(now);
+    return rank(self.name(), own, now) * timing.stagger() + random.nextLong(timing.stagger());
   }
 
   /**
@@ -77,10 +166,11 @@ final class Roster {
    * in favour of the larger region.
    */
   long distance(long now) {
-    long[] roundTrips = new long[others.size()];
-    Arrays.setAll(roundTrips, i -> others.get(i).roundTrip(now));
-    Arrays.sort(roundTrips);
-    int needed = settings.quorum() - 1;
+    if (!log.membership().isVoter(self)) {
+      return Contact.FAR;
+    }
+    long[] roundTrips = otherVoters().stream().mapToLong(c -> c.roundTrip(now)).sorted().toArray();
+    int needed = Membership.majorityOf(roundTrips.length + 1) - 1;
     long distance = needed == 0 ? 0 : roundTrips[needed - 1];
     for (int i = 0; i < needed; i++) {
       distance += roundTrips[i];
@@ -88,11 +178,10 @@ final class Roster {
     return Math.min(distance, Contact.FAR);
   }
 
-  /** How many of the other members should stand before {@code name} does. */
-  int rank(String name, long now) {
-    long distance = name.equals(settings.self()) ? distance(now) : contact(name).distance(now);
+  /** How many of the other voters should stand before the one of this name and distance. */
+  int rank(String name, long distance, long now) {
     int rank = 0;
-    for (Contact other : others) {
+    for (Contact other : otherVoters()) {
       long theirs = other.distance(now);
       boolean nearer =
           theirs < distance || (theirs == distance && other.name().compareTo(name) < 0);
@@ -105,12 +194,15 @@ final class Roster {
 
   /** Says why no election can succeed, if the hellos show it. */
   String obstacle(long now) {
+    if (others().stream().anyMatch(contact -> contact.hasDropped(self, log.last()))) {
+      return "an operator: this machine has been removed or replaced";
+    }
     List<String> missing =
-        others.stream()
+        otherVoters().stream()
             .filter(contact -> !contact.reachable(now) || !contact.confirmed())
-            .map(c -> c.name() + (c.reachable(now) ? " is unconfirmed" : " is unreachable"))
+            .map(c -> c + (c.reachable(now) ? " is unconfirmed" : " is unreachable"))
             .toList();
-    return settings.members().size() - missing.size() >= settings.quorum()
+    return log.membership().voters().size() - missing.size() >= log.membership().quorum()
         ? "an election"
         : "a majority of confirmed members: " + String.join(", ", missing);
   }

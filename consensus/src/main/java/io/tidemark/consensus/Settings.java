@@ -1,43 +1,68 @@
 package io.tidemark.consensus;
 
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
 import java.time.Duration;
-import java.util.List;
 
 /**
- * Who the members are, and the two bounds that the rest is derived from. Every member must have the
- * same list and the same lease.
+ * Who this member is, and the two bounds that the rest is derived from. Every member must have the
+ * same lease.
  *
+ * @param protocol the newest version of the peer protocol that this build speaks
+ * @param founders the members for as long as the log names none
+ * @param mayFound whether this node has its founding permit: it has never been confirmed, and so an
+ *     empty disk has lost nothing
  * @param lease how long a round that a majority acknowledged keeps others from being elected. A
  *     lost leader is replaced after about this long, and a shorter pause causes no election
  * @param inFlightBytes the most that is sent to one follower and not yet on its disk
+ * @param hubs whether, as leader, it has its neighbours send entries on to the other regions
  */
-public record Settings(String self, List<String> members, Duration lease, int inFlightBytes) {
+public record Settings(
+    NodeId self,
+    String region,
+    int protocol,
+    Membership founders,
+    boolean mayFound,
+    Duration lease,
+    int inFlightBytes,
+    boolean hubs) {
   public static final Duration DEFAULT_LEASE = Duration.ofMillis(400);
   public static final int DEFAULT_IN_FLIGHT_BYTES = 32 << 20;
-  public static final int MAX_MEMBERS = 63;
+
+  /**
+   * {@code -Dtidemark.hubs=false} saves a commit one hop inside the leader's region. It is not the
+   * default, because the leader then sends each entry three times rather than once. Use it where
+   * that hop is long and the rate is low. See journal/routes.md.
+   */
+  private static final boolean HUBS = !"false".equals(System.getProperty("tidemark.hubs"));
+
+  /**
+   * Sets another lease, in milliseconds. It is for local clusters, whose nodes share a machine with
+   * other work and may all wait for a core for longer than the default. It is no setting of a real
+   * node, because a node with a shorter lease than its leader's could elect a second one.
+   */
+  public static final String LEASE_PROPERTY = "tidemark.local.lease";
 
   public Settings {
-    members = members.stream().sorted().toList();
-    if (!members.contains(self)
-        || members.size() > MAX_MEMBERS
-        || members.stream().distinct().count() != members.size()) {
-      throw new IllegalArgumentException(
-          "the members must be at most %d different names, %s among them: %s"
-              .formatted(MAX_MEMBERS, self, members));
-    }
     if (lease.toMillis() < 10 || inFlightBytes < 1) {
       throw new IllegalArgumentException("the lease must be at least 10 ms, and the bytes above 0");
     }
   }
 
   /** The default lease and bytes in flight. */
-  public static Settings of(String self, List<String> members) {
-    return new Settings(self, members, DEFAULT_LEASE, DEFAULT_IN_FLIGHT_BYTES);
+  public static Settings of(
+      NodeId self, String region, int protocol, Membership founders, boolean mayFound) {
+    return new Settings(
+        self, region, protocol, founders, mayFound, chosenLease(), DEFAULT_IN_FLIGHT_BYTES, HUBS);
   }
 
-  /** The size of a majority. */
-  public int quorum() {
-    return members.size() / 2 + 1;
+  /** The default, unless this process was started with {@link #LEASE_PROPERTY}. */
+  public static Duration chosenLease() {
+    return Duration.ofMillis(Long.getLong(LEASE_PROPERTY, DEFAULT_LEASE.toMillis()));
+  }
+
+  Timing timing() {
+    return new Timing(lease.toNanos());
   }
 
   /** The most entry bytes in one message, unless a single entry is larger. */

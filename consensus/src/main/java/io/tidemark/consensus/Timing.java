@@ -5,6 +5,9 @@ package io.tidemark.consensus;
  * values for the default of 400 ms. Only {@link #promise} and {@link #discount} matter to safety.
  */
 record Timing(long lease) {
+  /** A time before every clock reading. */
+  static final long NEVER = Long.MIN_VALUE / 4;
+
   /** How long an acknowledgement keeps a member from voting: the lease, on clocks 2% apart. */
   long promise() {
     return lease + lease / 40;
@@ -35,12 +38,19 @@ record Timing(long lease) {
     return lease / 100;
   }
 
+  /** A gap that stays open for this long is taken for a lost packet: 4 ms. */
+  long reordering() {
+    return lease / 100;
+  }
+
   /** A follower this much nearer or farther than the nearest majority can be lazy: 12 ms. */
   long ackSlack() {
     return 3 * lazyAck();
   }
 
-  /** Between the candidacies of successive ranks, enough for a trial and a vote nearby: 60 ms. */
+  /**
+   * Between the candidacies of successive ranks, enough for a pre-vote and a vote nearby: 60 ms.
+   */
   long stagger() {
     return lease * 3 / 20;
   }
@@ -65,12 +75,19 @@ record Timing(long lease) {
     return lease * 5 / 2;
   }
 
-  /** A leader whose disk is this far behind hands over: 2 s. */
+  /** A member whose disk is this far behind has stalled, and hands over: 2 s. */
   long diskStall() {
     return lease * 5;
   }
 
-  /** A leader that has entries pending and commits none for this long steps down: 10 s. */
+  /** A leader issues no more IDs while an entry has waited this long for a majority: 5 s. */
+  long backlog() {
+    return commitStall() / 2;
+  }
+
+  /**
+   * A leader that has entries pending and gets none to a majority for this long steps down: 10 s.
+   */
   long commitStall() {
     return lease * 25;
   }

@@ -9,7 +9,8 @@
  *
  * <ul>
  *   <li>A term has at most one leader, and a leader's log holds every committed entry.
- *   <li>Only confirmed members vote, stand, or count toward a commit or a lease.
+ *   <li>Only confirmed members vote or stand. A vote, a commit or a lease counts only the voters of
+ *       the log's latest list, each in its generation.
  *   <li>No vote or acknowledgement is sent before what it promises is on disk and in the witness.
  *   <li>No leader is elected while an earlier one's lease runs, unless that one has handed over
  *       with all of its entries committed.

@@ -16,7 +16,8 @@ class EarlyEntriesTest {
     early.add(entry(21));
 
     assertThat(early.takeAfter(0)).isNull();
-    assertThat(early.gapsAfter(0)).containsExactly(new Gap(0, 10), new Gap(30, 40));
+    assertThat(early.gapsAfter(0))
+        .containsExactly(new Gap(0, 10), new Gap(30, 40), new Gap(50, Long.MAX_VALUE));
     assertThat(early.takeAfter(10)).isEqualTo(entry(11));
     assertThat(early.takeAfter(20)).isEqualTo(entry(21));
     assertThat(early.takeAfter(30)).isNull();
@@ -24,7 +25,7 @@ class EarlyEntriesTest {
 
   @Test
   void pastItsBoundItKeepsTheEntriesThatAreNeededFirst() {
-    var early = new EarlyEntries(Pipeline.weight(entry(1)));
+    var early = new EarlyEntries(Inflights.weight(entry(1)));
     for (long firstSeqno = 91; firstSeqno > 0; firstSeqno -= 10) {
       early.add(entry(firstSeqno));
     }

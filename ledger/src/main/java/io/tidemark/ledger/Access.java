@@ -1,16 +1,21 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.ledger.Grant.Level;
 import org.jspecify.annotations.Nullable;
 
-/** Who may spend and read what. An owner is recognised by name, so its requests read no grant. */
+/**
+ * Who may spend and read what. An owner is recognised by name, so its requests read no grant. A
+ * grant ends when its owner is revoked, since the owner can then no longer withdraw it.
+ */
 final class Access {
   private static final Bytes READ = new Encoder().finish("read");
   private static final Bytes SPEND = new Encoder().finish("spend");
@@ -24,6 +29,17 @@ final class Access {
       throw TidemarkException.forbidden("only a member may grant, and only what is its own");
     }
     Bytes key = grantKey(owner.name(), grant.grantee(), account);
+    Bytes wide = grantKey(owner.name(), grant.grantee(), null);
+    if (account == null && grant.level() == Level.NONE) {
+      KeyRange onAccounts = KeyRange.prefix(wide.concat(Bytes.utf8("/")));
+      for (Row narrow : tx.scan(Tables.GRANTS, onAccounts, Integer.MAX_VALUE)) {
+        tx.delete(Tables.GRANTS, narrow.key());
+      }
+    } else if (account != null
+        && grant.level() != Level.SPEND
+        && SPEND.equals(tx.get(Tables.GRANTS, wide))) {
+      throw Declines.WIDER_GRANT;
+    }
     switch (grant.level()) {
       case NONE -> tx.delete(Tables.GRANTS, key);
       case READ -> tx.put(Tables.GRANTS, key, READ);
@@ -38,6 +54,12 @@ final class Access {
   /** Whether the caller acts for the network rather than for a bank. */
   static boolean runsNetwork(Principal caller) {
     return caller.role() == Role.ADMIN || caller.role() == Role.OPERATOR;
+  }
+
+  static void requireRunsNetwork(Transaction tx, String what) {
+    if (!runsNetwork(tx.caller())) {
+      throw forbidden(tx, what + ": only an operator or an admin may");
+    }
   }
 
   static boolean spends(Transaction tx, String account) {
@@ -70,10 +92,6 @@ final class Access {
             || readsBank(caller, Keys.segment(key, payer.length() + 1), reader));
   }
 
-  static boolean readsNetting(Principal caller, Bytes key, Reader reader) {
-    return caller.role() == Role.OPERATOR || readsKey(caller, key, reader);
-  }
-
   static TidemarkException forbidden(Transaction tx, String what) {
     return TidemarkException.forbidden(tx.caller().name() + " may not " + what);
   }
@@ -97,7 +115,8 @@ final class Access {
       return false;
     }
     Bytes level = reader.get(Tables.GRANTS, grantKey(bank, caller.name(), account));
-    return SPEND.equals(level) || (needed == Level.READ && READ.equals(level));
+    return (SPEND.equals(level) || (needed == Level.READ && READ.equals(level)))
+        && !reader.isRevoked(bank);
   }
 
   private static Bytes grantKey(String owner, String grantee, @Nullable String account) {

@@ -4,8 +4,10 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Transaction;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Opens accounts and amends their details. */
+/** Opens accounts, and sets their details and their credit. */
 final class Accounts {
   private Accounts() {}
 
@@ -24,17 +26,26 @@ final class Accounts {
     return new Open.Result(opened, open.accounts().size() - opened);
   }
 
+  static Open.Check check(Transaction tx, Open open) {
+    List<Integer> conflicts = new ArrayList<>();
+    for (int i = 0; i < open.accounts().size(); i++) {
+      Open.NewAccount wanted = open.accounts().get(i);
+      requireMayOpen(tx, wanted);
+      Bytes stored = tx.get(Tables.ACCOUNTS, Bytes.utf8(wanted.account()));
+      if (stored != null && !matches(Account.decode(stored), wanted)) {
+        conflicts.add(i);
+      }
+    }
+    return new Open.Check(conflicts);
+  }
+
   static void amend(Transaction tx, Amend amend) {
     for (Amend.Change change : amend.changes()) {
       if (tx.caller().role() != Role.ADMIN) {
         Access.requireSpend(tx, change.account());
       }
       Bytes key = Bytes.utf8(change.account());
-      Bytes stored = tx.get(Tables.ACCOUNTS, key);
-      if (stored == null) {
-        throw Declines.NO_SUCH_ACCOUNT;
-      }
-      Account old = Account.decode(stored);
+      Account old = find(tx, change.account());
       Long expected = change.ifRevision();
       if (expected != null && expected != old.revision()) {
         throw Declines.STALE_REVISION;
@@ -43,6 +54,34 @@ final class Accounts {
           new Account(old.currency(), old.openingBalance(), old.revision() + 1, change.details());
       tx.put(Tables.ACCOUNTS, key, amended.encode());
     }
+  }
+
+  static void limit(Transaction tx, Limit limit) {
+    Access.requireRunsNetwork(tx, "give credit");
+    Bytes key = Keys.balance(limit.account(), find(tx, limit.account()).currency());
+    long before = Credit.decode(tx.get(Tables.CREDIT, key)).credit();
+    tx.add(Tables.AVAILABLE, key, limit.credit() - before, Bound.NONE);
+    long available = Tables.counter(tx.get(Tables.AVAILABLE, key));
+    Credit credit = new Credit(limit.credit(), Math.max(0, -available));
+    if (credit.equals(Credit.NONE)) {
+      tx.delete(Tables.CREDIT, key);
+    } else {
+      tx.put(Tables.CREDIT, key, credit.encode());
+    }
+  }
+
+  /** Counts money that enters the network, or leaves it if the amount is negative. */
+  static void addFunded(Transaction tx, String bank, String currency, long amount) {
+    tx.add(Tables.FUNDED, Keys.position(bank, currency), amount, Bound.NONE);
+    tx.add(Tables.SUPPLY, Bytes.utf8(currency), amount, Bound.NONE);
+  }
+
+  static Account find(Transaction tx, String name) {
+    Bytes stored = tx.get(Tables.ACCOUNTS, Bytes.utf8(name));
+    if (stored == null) {
+      throw Declines.NO_SUCH_ACCOUNT;
+    }
+    return Account.decode(stored);
   }
 
   private static void requireMayOpen(Transaction tx, Open.NewAccount wanted) {
@@ -69,7 +108,6 @@ final class Accounts {
     Account account = new Account(currency, balance, 1, wanted.details());
     tx.put(Tables.ACCOUNTS, Bytes.utf8(name), account.encode());
     tx.put(Tables.AVAILABLE, Keys.balance(name, currency), Bytes.ofLong(balance));
-    tx.add(Tables.FUNDED, Keys.position(Keys.bankOf(name), currency), balance, Bound.NONE);
-    tx.add(Tables.SUPPLY, Bytes.utf8(currency), balance, Bound.NONE);
+    addFunded(tx, Keys.bankOf(name), currency, balance);
   }
 }

@@ -7,15 +7,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the books balance, given every row of the tables in {@link #BALANCES} at one version,
- * in any order. Given those in {@link #HISTORY} too, it also checks that the recorded payments and
- * nettings explain each account's balance, so that none was lost or paid twice.
+ * in any order. Given those in {@link #HISTORY} too, it also checks that the recorded payments,
+ * nettings and fundings explain each account's balance, so that none was lost or paid twice.
  *
- * <p>Memory grows with banks and open holds, not with accounts or payments. Not thread-safe.
+ * <p>Memory grows with banks, open holds and accounts beyond their credit, not with other accounts
+ * or with payments. Not thread-safe.
  */
 public final class Books {
   public static final List<Table> BALANCES =
@@ -23,12 +25,15 @@ public final class Books {
           Tables.SUPPLY,
           Tables.FUNDED,
           Tables.POSITIONS,
+          Tables.CLOSED_POSITIONS,
+          Tables.CYCLES,
+          Tables.CREDIT,
           Tables.HOLDS,
           Tables.HELD,
           Tables.AVAILABLE);
 
   public static final List<Table> HISTORY =
-      List.of(Tables.ACCOUNTS, Tables.PAYMENTS, Tables.NETTINGS);
+      List.of(Tables.ACCOUNTS, Tables.PAYMENTS, Tables.NETTINGS, Tables.FUNDINGS);
 
   private static final int MAX_FAULTS = 100;
 
@@ -39,12 +44,22 @@ public final class Books {
   /** The held amount less the open holds, by balance key. Accounts that agree are left out. */
   private final Map<Bytes, Long> heldWithoutHold = new TreeMap<>();
 
-  private final List<String> overdrawn = new ArrayList<>();
+  /** The available amounts that are below zero, and how far below each may be, by balance key. */
+  private final Map<Bytes, Long> belowZero = new TreeMap<>();
+
+  private final Map<Bytes, Long> excess = new HashMap<>();
+  private final List<String> cycleFaults = new ArrayList<>();
   private Bytes lastPosition = Bytes.EMPTY;
   private @Nullable Book lastBook;
 
   /** One currency across all banks. */
-  public record Total(String currency, long supply, long available, long held, long accounts) {}
+  public record Total(
+      String currency, long supply, long available, long held, long credit, long accounts) {
+    /** The sum of all balances. */
+    public long balances() {
+      return available + held - credit;
+    }
+  }
 
   /** The totals, and up to 100 faults in words. The books balance if there is no fault. */
   public record Report(List<Total> totals, List<String> faults) {}
@@ -55,7 +70,10 @@ public final class Books {
     long position;
     long available;
     long held;
+    long credit;
     long accounts;
+    long closedPosition;
+    long gainedInCycles;
 
     /**
      * The sum, over accounts, of a hash of the name times the part of the balance that no record
@@ -79,22 +97,30 @@ public final class Books {
       Book book = addBalance(key, value.asLong());
       book.available += value.asLong();
       book.accounts++;
-    } else if (table.equals(Tables.PAYMENTS)) {
-      Payment payment = Payment.decode(key, value);
-      explain(payment.from(), payment.currency(), -payment.amount());
-      explain(payment.to(), payment.currency(), payment.amount());
+      if (value.asLong() < 0) {
+        belowZero.put(key, value.asLong());
+      }
+    } else if (table.layout() == Table.Layout.RECORD) {
+      total(table, key, value, this::addTotal);
     } else if (table.equals(Tables.HELD)) {
       addBalance(key, value.asLong()).held += value.asLong();
       addHeld(key, value.asLong());
+    } else if (table.equals(Tables.CREDIT)) {
+      Credit credit = Credit.decode(value);
+      addBalance(key, -credit.credit()).credit += credit.credit();
+      if (credit.excess() > 0) {
+        excess.put(key, credit.excess());
+      }
+    } else if (table.equals(Tables.CYCLES)) {
+      addCycle(key, Cycle.decode(value));
+    } else if (table.equals(Tables.CLOSED_POSITIONS)) {
+      book(key).closedPosition = value.asLong();
     } else if (table.equals(Tables.HOLDS)) {
       Hold hold = Hold.decode(key, value);
       addHeld(Keys.balance(hold.from(), hold.currency()), -hold.amount());
     } else if (table.equals(Tables.ACCOUNTS)) {
       Account account = Account.decode(value);
-      explain(key.asUtf8(), account.currency(), account.openingBalance());
-    } else if (table.equals(Tables.NETTINGS)) {
-      NettingShare share = NettingShare.decode(key, value);
-      share.legs().forEach(leg -> explain(leg.account(), share.currency(), leg.amount()));
+      explain(key.asUtf8(), account.currency(), account.openingBalance(), this::addTotal);
     } else if (table.equals(Tables.POSITIONS)) {
       book(key).position = value.asLong();
     } else if (table.equals(Tables.FUNDED)) {
@@ -106,17 +132,46 @@ public final class Books {
     }
   }
 
+  /** Takes one of a period's totals, in place of the rows of a record table that make it up. */
+  public void addTotal(String name, long amount) {
+    book(Bytes.utf8(name)).unexplained -= amount;
+  }
+
+  /**
+   * Adds what a row explains to the total of each bank and currency: for each account that it
+   * moves, a hash of the name times the amount. Periods store these, so the hash cannot change.
+   */
+  static void total(Table table, Bytes key, Bytes value, ObjLongConsumer<String> totals) {
+    if (table.equals(Tables.PAYMENTS)) {
+      Payment payment = Payment.decode(key, value);
+      explain(payment.from(), payment.currency(), -payment.amount(), totals);
+      explain(payment.to(), payment.currency(), payment.amount(), totals);
+    } else if (table.equals(Tables.NETTINGS)) {
+      NettingShare share = NettingShare.decode(key, value);
+      share.legs().forEach(leg -> explain(leg.account(), share.currency(), leg.amount(), totals));
+    } else if (table.equals(Tables.FUNDINGS)) {
+      Funding funding = Funding.decode(key, value);
+      explain(funding.account(), funding.currency(), funding.amount(), totals);
+    }
+  }
+
   public Report report() {
     List<String> faults = new ArrayList<>();
     List<Total> totals = totals();
     for (Total total : totals) {
-      if (total.available() + total.held() != total.supply()) {
+      if (total.balances() != total.supply()) {
         faults.add(
             "%s is not conserved: accounts have %d of a supply of %d"
-                .formatted(total.currency(), total.available() + total.held(), total.supply()));
+                .formatted(total.currency(), total.balances(), total.supply()));
       }
     }
-    faults.addAll(overdrawn);
+    belowZero.forEach(
+        (key, available) -> {
+          if (available < -excess.getOrDefault(key, 0L)) {
+            faults.add("%s is overdrawn: %d".formatted(key.asUtf8(), available));
+          }
+        });
+    faults.addAll(cycleFaults);
     new TreeMap<>(books).forEach((key, book) -> checkBank(key.asUtf8(), book, faults));
     heldWithoutHold.forEach(
         (key, excess) ->
@@ -127,11 +182,11 @@ public final class Books {
   private List<Total> totals() {
     Map<String, Total> totals = new TreeMap<>();
     supply.forEach(
-        (currency, amount) -> totals.put(currency, new Total(currency, amount, 0, 0, 0)));
+        (currency, amount) -> totals.put(currency, new Total(currency, amount, 0, 0, 0, 0)));
     books.forEach(
         (key, book) -> {
           String currency = Keys.currencyOf(key);
-          Total sum = totals.getOrDefault(currency, new Total(currency, 0, 0, 0, 0));
+          Total sum = totals.getOrDefault(currency, new Total(currency, 0, 0, 0, 0, 0));
           totals.put(
               currency,
               new Total(
@@ -139,27 +194,30 @@ public final class Books {
                   sum.supply(),
                   sum.available() + book.available,
                   sum.held() + book.held,
+                  sum.credit() + book.credit,
                   sum.accounts() + book.accounts));
         });
     return List.copyOf(totals.values());
   }
 
   private void checkBank(String name, Book book, List<String> faults) {
-    long gained = book.available + book.held - book.funded;
+    long gained = book.available + book.held - book.credit - book.funded;
     if (gained != book.position) {
       faults.add(
           "%s has a position of %d, but its accounts gained %d"
               .formatted(name, book.position, gained));
     }
+    if (book.gainedInCycles != book.closedPosition) {
+      faults.add(
+          "%s had a position of %d at the last close, but its cycles add up to %d"
+              .formatted(name, book.closedPosition, book.gainedInCycles));
+    }
     if (withHistory && book.unexplained != 0) {
-      faults.add(name + " has a balance that its payments and nettings do not explain");
+      faults.add(name + " has a balance that its payments, nettings and fundings do not explain");
     }
   }
 
   private Book addBalance(Bytes key, long amount) {
-    if (amount < 0 && overdrawn.size() < MAX_FAULTS) {
-      overdrawn.add("%s is overdrawn: %d".formatted(key.asUtf8(), amount));
-    }
     if (withHistory) {
       return weigh(Keys.accountOf(key), Keys.currencyOf(key), amount);
     }
@@ -171,14 +229,32 @@ public final class Books {
     return lastBook;
   }
 
+  private void addCycle(Bytes name, Cycle cycle) {
+    Map<String, Long> sums = new TreeMap<>();
+    cycle
+        .gains()
+        .forEach(
+            (position, gain) -> {
+              book(Bytes.utf8(position)).gainedInCycles += gain;
+              sums.merge(Keys.localPart(position), gain, Long::sum);
+            });
+    sums.forEach(
+        (currency, sum) -> {
+          if (sum != 0) {
+            cycleFaults.add("the gains of cycle %s add up to %d %s".formatted(name, sum, currency));
+          }
+        });
+  }
+
   private void addHeld(Bytes key, long amount) {
     if (amount != 0) {
       heldWithoutHold.merge(key, amount, (a, b) -> a + b == 0 ? null : a + b);
     }
   }
 
-  private void explain(String account, String currency, long amount) {
-    weigh(account, currency, -amount);
+  private static void explain(
+      String account, String currency, long amount, ObjLongConsumer<String> totals) {
+    totals.accept(Keys.bankOf(account) + '/' + currency, weight(account) * amount);
   }
 
   private Book weigh(String account, String currency, long amount) {
@@ -188,7 +264,7 @@ public final class Books {
   }
 
   private Book book(Bytes positionKey) {
-    return books.computeIfAbsent(positionKey, _ -> new Book());
+    return books.computeIfAbsent(positionKey, absent -> new Book());
   }
 
   /** Odd, so that no amount times it is zero. */

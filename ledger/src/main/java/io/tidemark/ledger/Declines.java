@@ -15,6 +15,24 @@ public final class Declines {
   /** The account's details have changed since the revision that the caller named. */
   public static final Decline STALE_REVISION = new Decline("stale_revision");
 
+  /** No account has that bank's name. */
+  public static final Decline NO_SUCH_BANK = new Decline("no_such_bank");
+
+  /** The paying bank is frozen. */
+  public static final Decline BANK_FROZEN = new Decline("bank_frozen");
+
+  /** The bank to be paid has been revoked. */
+  public static final Decline BANK_REVOKED = new Decline("bank_revoked");
+
+  /** The grantee would go on spending from the account, under its grant on the whole bank. */
+  public static final Decline WIDER_GRANT = new Decline("wider_grant");
+
+  /** A cycle of that name was closed before. */
+  public static final Decline CYCLE_CLOSED = new Decline("cycle_closed");
+
+  public static final Decline NO_SUCH_CYCLE = new Decline("no_such_cycle");
+
+  /** A hold of that name is open, or has been. */
   public static final Decline HOLD_EXISTS = new Decline("hold_exists");
 
   /** The hold is closed, never existed, or is none of the caller's business. */

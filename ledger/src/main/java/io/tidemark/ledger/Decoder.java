@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.Bytes;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link Encoder} wrote, in the same order. */
@@ -12,11 +13,15 @@ final class Decoder {
   private int position;
 
   Decoder(Bytes value) {
+    this(value, Encoder.FORMAT);
+  }
+
+  Decoder(Bytes value, int expected) {
     bytes = value.array();
     int format = next();
-    if (format != Encoder.FORMAT) {
+    if (format != expected) {
       throw new IllegalArgumentException(
-          "this ledger reads format " + Encoder.FORMAT + ", but the record has format " + format);
+          "this ledger reads format " + expected + ", but the record has format " + format);
     }
   }
 
@@ -24,6 +29,12 @@ final class Decoder {
     int length = next();
     position += length;
     return new String(bytes, position - length, length, US_ASCII);
+  }
+
+  Bytes bytes() {
+    int length = next();
+    position += length;
+    return Bytes.wrap(Arrays.copyOfRange(bytes, position - length, position));
   }
 
   long number() {

@@ -10,11 +10,27 @@ import org.jspecify.annotations.Nullable;
 final class Encoder {
   static final byte FORMAT = 1;
 
+  /** The format of a record whose value starts with its {@link Origin}. */
+  static final byte RECORD_FORMAT = 2;
+
   private byte[] bytes = new byte[64];
   private int size;
 
   Encoder() {
-    put(FORMAT);
+    this(FORMAT);
+  }
+
+  Encoder(byte format) {
+    put(format);
+  }
+
+  /** At most 255 bytes, after their length. */
+  Encoder bytes(Bytes value) {
+    put(value.length());
+    for (byte octet : value.array()) {
+      put(octet);
+    }
+    return this;
   }
 
   /** At most 255 ASCII characters, after their length. */

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sets what another member may do with what the caller owns.
  *
- * @param account one of the caller's accounts, or null for everything of the caller's
+ * @param account one of the caller's accounts, or null for everything of the caller's. Then {@link
+ *     Level#NONE} also withdraws the grants on single accounts
  */
 public record Grant(String grantee, Level level, @Nullable String account) {
   public Grant {

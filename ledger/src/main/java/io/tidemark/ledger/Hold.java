@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Money set aside for a payee: the request to place a hold, and the stored hold with what is left.
  *
- * @param hold {@code PAYER_BANK/NAME}, chosen by the caller and unique among open holds
+ * @param hold {@code PAYER_BANK/NAME}, chosen by the caller and not used within the request
+ *     retention
  * @param expiresAtMs when it can no longer be captured, in milliseconds since 1970; null for never
  * @param message goes with each capture that brings none of its own
  */
@@ -59,6 +60,10 @@ public record Hold(
 
   Hold less(long captured) {
     return new Hold(hold, from, to, amount - captured, currency, expiresAtMs, message);
+  }
+
+  Hold withoutMessage() {
+    return new Hold(hold, from, to, amount, currency, expiresAtMs, null);
   }
 
   boolean expiredAt(Instant now) {

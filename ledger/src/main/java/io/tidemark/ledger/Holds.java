@@ -3,22 +3,40 @@ package io.tidemark.ledger;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
 import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Sweep;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.ledger.EndedHold.How;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** A hold's life: placed, captured in parts or whole, and released or expired. */
+/** A hold's life: placed, captured in parts or whole, and released, expired or lapsed. */
 final class Holds {
+  /**
+   * For this long a hold that lapsed answers as one that has only expired: a capture is told why it
+   * fails, and a release succeeds. So a party's answer does not depend on a race with the sweep.
+   */
+  private static final Duration REMEMBERED = Duration.ofDays(1);
+
   private Holds() {}
 
   static void place(Transaction tx, Hold hold) {
     Access.requireSpend(tx, hold.from());
     Bytes key = Bytes.utf8(hold.hold());
-    if (tx.get(Tables.HOLDS, key) != null) {
+    // A name stays taken, or a late capture of the old hold would be paid from the new one.
+    if (tx.get(Tables.HOLDS, key) != null
+        || tx.get(Tables.LAPSED_HOLDS, key) != null
+        || tx.remembers(Tables.HOLDS, key)) {
       throw Declines.HOLD_EXISTS;
     }
     if (hold.expiredAt(tx.now())) {
       throw Declines.HOLD_EXPIRED;
     }
+    Banks.requireMayPay(tx, Keys.bankOf(hold.from()));
+    Banks.requireMayBePaid(tx, Keys.bankOf(hold.to()));
     Settlement.addAvailable(tx, hold.from(), hold.currency(), -hold.amount());
     // Adding nothing proves that the payee exists, where a read would race with its payments.
     Settlement.addAvailable(tx, hold.to(), hold.currency(), 0);
@@ -27,7 +45,11 @@ final class Holds {
   }
 
   static void capture(Transaction tx, Capture capture) {
-    Hold hold = find(tx, capture.hold(), false);
+    Hold hold = find(tx, Tables.HOLDS, capture.hold(), false);
+    if (hold == null) {
+      boolean lapsed = find(tx, Tables.LAPSED_HOLDS, capture.hold(), false) != null;
+      throw lapsed ? Declines.HOLD_EXPIRED : Declines.NO_SUCH_HOLD;
+    }
     if (hold.expiredAt(tx.now())) {
       throw Declines.HOLD_EXPIRED;
     }
@@ -39,7 +61,7 @@ final class Holds {
     Settlement.pay(
         tx, new Transfer(hold.from(), hold.to(), amount, hold.currency(), message), hold.hold());
     if (amount == hold.amount() || Objects.equals(capture.releaseRest(), true)) {
-      close(tx, hold, hold.amount() - amount);
+      close(tx, hold, hold.amount() - amount, How.CAPTURED);
     } else {
       addHeld(tx, hold, -amount);
       tx.put(Tables.HOLDS, Bytes.utf8(hold.hold()), hold.less(amount).encode());
@@ -47,40 +69,84 @@ final class Holds {
   }
 
   static void release(Transaction tx, Release release) {
-    Hold hold = find(tx, release.hold(), false);
-    close(tx, hold, hold.amount());
+    giveBack(tx, release.hold(), How.RELEASED);
   }
 
   static void expire(Transaction tx, Release release) {
-    Hold hold = find(tx, release.hold(), Access.runsNetwork(tx.caller()));
-    if (!hold.expiredAt(tx.now())) {
-      throw Declines.HOLD_NOT_EXPIRED;
-    }
-    close(tx, hold, hold.amount());
+    giveBack(tx, release.hold(), How.EXPIRED);
   }
 
-  /** To a stranger, a hold that exists looks like one that does not. */
-  private static Hold find(Transaction tx, String name, boolean anyHold) {
+  /** The leader's two sweeps, which call {@link #lapse}. */
+  static List<Sweep> sweeps() {
+    return List.of(sweep(Tables.HOLDS, Duration.ZERO), sweep(Tables.LAPSED_HOLDS, REMEMBERED));
+  }
+
+  /** Ends an open hold whose time has passed, or forgets one that lapsed long enough ago. */
+  static void lapse(Transaction tx, Release release) {
+    Access.requireRunsNetwork(tx, "make a hold lapse");
+    Bytes key = Bytes.utf8(release.hold());
+    Hold open = find(tx, Tables.HOLDS, release.hold(), true);
+    if (open != null) {
+      giveBack(tx, open.hold(), How.EXPIRED);
+      tx.put(Tables.LAPSED_HOLDS, key, open.withoutMessage().encode());
+      return;
+    }
+    Hold lapsed = find(tx, Tables.LAPSED_HOLDS, release.hold(), true);
+    if (lapsed == null || !lapsed.expiredAt(tx.now().minus(REMEMBERED))) {
+      throw Declines.NO_SUCH_HOLD;
+    }
+    tx.delete(Tables.LAPSED_HOLDS, key);
+  }
+
+  private static Sweep sweep(Table table, Duration afterExpiry) {
+    return new Sweep(
+        table,
+        Ledger.LAPSE,
+        row -> {
+          Long expiresAtMs = Hold.decode(row.key(), row.value()).expiresAtMs();
+          return expiresAtMs == null ? null : Instant.ofEpochMilli(expiresAtMs).plus(afterExpiry);
+        },
+        row -> new Release(row.key().asUtf8()));
+  }
+
+  private static void giveBack(Transaction tx, String name, How how) {
+    boolean anyHold = Access.runsNetwork(tx.caller());
+    Hold hold = find(tx, Tables.HOLDS, name, anyHold);
+    if (hold == null) {
+      if (find(tx, Tables.LAPSED_HOLDS, name, anyHold) == null) {
+        throw Declines.NO_SUCH_HOLD;
+      }
+      tx.delete(Tables.LAPSED_HOLDS, Bytes.utf8(name));
+    } else if (how == How.EXPIRED && !hold.expiredAt(tx.now())) {
+      throw Declines.HOLD_NOT_EXPIRED;
+    } else {
+      close(tx, hold, hold.amount(), how);
+    }
+  }
+
+  /** Null if there is none. To a stranger, a hold that exists looks like one that does not. */
+  private static @Nullable Hold find(Transaction tx, Table table, String name, boolean anyHold) {
     if (!anyHold && tx.caller().role() != Role.MEMBER) {
-      throw Access.forbidden(tx, "capture or release holds");
+      throw Access.forbidden(tx, "act for the payer or the payee of a hold");
     }
     Bytes key = Bytes.utf8(name);
-    Bytes stored = tx.get(Tables.HOLDS, key);
-    if (stored != null) {
-      Hold hold = Hold.decode(key, stored);
-      if (anyHold || Access.spends(tx, hold.from()) || Access.spends(tx, hold.to())) {
-        return hold;
-      }
+    Bytes stored = tx.get(table, key);
+    if (stored == null) {
+      return null;
     }
-    throw Declines.NO_SUCH_HOLD;
+    Hold hold = Hold.decode(key, stored);
+    return anyHold || Access.spends(tx, hold.from()) || Access.spends(tx, hold.to()) ? hold : null;
   }
 
-  private static void close(Transaction tx, Hold hold, long returned) {
+  private static void close(Transaction tx, Hold hold, long returned, How how) {
     addHeld(tx, hold, -hold.amount());
     if (returned > 0) {
       Settlement.addAvailable(tx, hold.from(), hold.currency(), returned);
     }
-    tx.delete(Tables.HOLDS, Bytes.utf8(hold.hold()));
+    Bytes key = Bytes.utf8(hold.hold());
+    tx.delete(Tables.HOLDS, key);
+    tx.remember(Tables.HOLDS, key);
+    EndedHold.append(tx, hold, how, returned);
   }
 
   private static void addHeld(Transaction tx, Hold hold, long delta) {

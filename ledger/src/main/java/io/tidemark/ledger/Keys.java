@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Tuple;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ public final class Keys {
 
   /** The prefix of all that a bank owns, and its key in the index of holds by payee. */
   public static Bytes bank(String bank) {
-    return Bytes.utf8(bank + '/');
+    return Tuple.of(bank).key();
   }
 
   /**
@@ -30,9 +31,9 @@ public final class Keys {
     return Bytes.utf8(bank + '/' + currency);
   }
 
-  /** The prefix of the payments from one bank to another. They follow in order of time. */
+  /** The prefix of the payments from one bank to another. They follow in commit order. */
   public static Bytes payments(String payerBank, String payeeBank) {
-    return Bytes.utf8(payerBank + '/' + payeeBank + '/');
+    return Tuple.of(payerBank).name(payeeBank).key();
   }
 
   /** The bank in {@code BANK/NAME}. */

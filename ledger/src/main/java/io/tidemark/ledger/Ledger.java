@@ -1,16 +1,23 @@
 package io.tidemark.ledger;
 
+import io.tidemark.api.Row;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 
 /** The ledger application, and the names by which its procedures are called. */
 public final class Ledger implements Application {
   /** Takes {@link Open} and returns {@link Open.Result}. */
   public static final String OPEN = "ledger.open";
+
+  /** Reads only: takes {@link Open} and returns {@link Open.Check}. */
+  public static final String CHECK_OPEN = "ledger.check_open";
 
   /** Takes {@link Amend}. */
   public static final String AMEND = "ledger.amend";
@@ -30,11 +37,38 @@ public final class Ledger implements Application {
   /** Takes {@link Release}, and releases the hold only if its time has run out. */
   public static final String EXPIRE = "ledger.expire";
 
+  /** Takes {@link Release}. The leader calls it for each hold whose time has run out. */
+  public static final String LAPSE = "ledger.lapse";
+
+  /** Reads only: takes {@link Netting} and returns {@link Netting.Check}. */
+  public static final String CHECK_NET = "ledger.check_net";
+
   /** Takes {@link Netting}. */
   public static final String NET = "ledger.net";
 
   /** Takes {@link Grant}. */
   public static final String GRANT = "ledger.grant";
+
+  /** Takes {@link Batch}. */
+  public static final String BATCH = "ledger.batch";
+
+  /** Takes {@link Fund}. */
+  public static final String FUND = "ledger.fund";
+
+  /** Takes {@link Fund}. */
+  public static final String DEFUND = "ledger.defund";
+
+  /** Takes {@link Limit}. */
+  public static final String LIMIT = "ledger.limit";
+
+  /** Takes {@link Freeze}. */
+  public static final String FREEZE = "ledger.freeze";
+
+  /** Takes {@link Close}. */
+  public static final String CLOSE = "ledger.close";
+
+  /** Reads only: takes {@link Cycles.Query} and returns {@link Cycles.Closed}. */
+  public static final String CYCLE = "ledger.cycle";
 
   /** Reads only: takes {@link Queries.OfAccount} and returns {@link Queries.Statement}. */
   public static final String ACCOUNT = "ledger.account";
@@ -45,8 +79,26 @@ public final class Ledger implements Application {
   /** Reads only: takes {@link Queries.Between} and returns {@link Queries.Payments}. */
   public static final String PAYMENTS = "ledger.payments";
 
+  /** Reads only: takes {@link Queries.OfParty} and returns {@link Queries.Nettings}. */
+  public static final String NETTINGS = "ledger.nettings";
+
   /** Reads only: takes {@link Queries.OfBank} and returns {@link Queries.OpenHolds}. */
   public static final String HOLDS = "ledger.holds";
+
+  /** Reads only: takes {@link Holdings.Query} and returns {@link Holdings.PlacedHolds}. */
+  public static final String PLACED_HOLDS = "ledger.placed_holds";
+
+  /** Reads only: takes {@link Holdings.Query} and returns {@link Holdings.Balances}. */
+  public static final String BALANCES = "ledger.balances";
+
+  /** Reads only: takes {@link Queries.OfPair} and returns {@link Queries.EndedHolds}. */
+  public static final String ENDED_HOLDS = "ledger.ended_holds";
+
+  /** Reads only: takes {@link Statements.Query} and returns {@link Statements.Page}. */
+  public static final String STATEMENT = "ledger.statement";
+
+  /** Reads only: takes {@link Queries.All} and returns {@link Queries.BankList}. */
+  public static final String BANKS = "ledger.banks";
 
   @Override
   public String name() {
@@ -59,21 +111,51 @@ public final class Ledger implements Application {
   }
 
   @Override
+  public List<Sweep> sweeps() {
+    return Holds.sweeps();
+  }
+
+  @Override
   public List<Procedure<?>> procedures() {
-    return List.of(
-        new Procedure<>(OPEN, Open.class, Accounts::open),
-        write(AMEND, Amend.class, Accounts::amend),
-        write(TRANSFER, Transfer.class, Settlement::transfer),
-        write(HOLD, Hold.class, Holds::place),
-        write(CAPTURE, Capture.class, Holds::capture),
-        write(RELEASE, Release.class, Holds::release),
-        write(EXPIRE, Release.class, Holds::expire),
-        write(NET, Netting.class, Settlement::net),
-        write(GRANT, Grant.class, Access::grant),
-        new Procedure<>(ACCOUNT, Queries.OfAccount.class, Queries::account),
-        new Procedure<>(POSITIONS, Queries.OfBank.class, Queries::positions),
-        new Procedure<>(PAYMENTS, Queries.Between.class, Queries::payments),
-        new Procedure<>(HOLDS, Queries.OfBank.class, Queries::holds));
+    List<Procedure<?>> batchable =
+        List.of(
+            new Procedure<>(OPEN, Open.class, Accounts::open),
+            write(AMEND, Amend.class, Accounts::amend),
+            write(TRANSFER, Transfer.class, Settlement::transfer),
+            write(HOLD, Hold.class, Holds::place),
+            write(CAPTURE, Capture.class, Holds::capture),
+            write(RELEASE, Release.class, Holds::release),
+            write(EXPIRE, Release.class, Holds::expire),
+            write(NET, Netting.class, Settlement::net),
+            write(GRANT, Grant.class, Access::grant),
+            write(FUND, Fund.class, Settlement::fund),
+            write(DEFUND, Fund.class, Settlement::defund),
+            write(LIMIT, Limit.class, Accounts::limit),
+            write(FREEZE, Freeze.class, Banks::freeze));
+    List<Procedure<?>> others =
+        List.of(
+            write(BATCH, Batch.class, (tx, batch) -> batch.run(tx, batchable)),
+            write(CLOSE, Close.class, Cycles::close),
+            Procedure.query(CYCLE, Cycles.Query.class, Cycles::closed),
+            new Procedure<>(CHECK_OPEN, Open.class, Accounts::check),
+            Procedure.query(ACCOUNT, Queries.OfAccount.class, Queries::account),
+            Procedure.query(POSITIONS, Queries.OfBank.class, Queries::positions),
+            Procedure.query(PAYMENTS, Queries.Between.class, Queries::payments),
+            Procedure.query(NETTINGS, Queries.OfParty.class, Queries::nettings),
+            Procedure.query(BANKS, Queries.All.class, (tx, all) -> Queries.banks(tx)),
+            write(LAPSE, Release.class, Holds::lapse),
+            Procedure.query(CHECK_NET, Netting.class, Settlement::check),
+            Procedure.query(STATEMENT, Statements.Query.class, Statements::page),
+            Procedure.query(ENDED_HOLDS, Queries.OfPair.class, Queries::endedHolds),
+            Procedure.query(PLACED_HOLDS, Holdings.Query.class, Holdings::placedHolds),
+            Procedure.query(BALANCES, Holdings.Query.class, Holdings::balances),
+            Procedure.query(HOLDS, Queries.OfBank.class, Queries::holds));
+    return Stream.concat(batchable.stream(), others.stream()).toList();
+  }
+
+  @Override
+  public void total(Table table, Row row, ObjLongConsumer<String> totals) {
+    Books.total(table, row.key(), row.value(), totals);
   }
 
   /** A result is stored and replicated with its request ID, so a plain "yes" has none. */

@@ -1,5 +1,7 @@
 package io.tidemark.ledger;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.api.Shortfall;
 import io.tidemark.api.TidemarkException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,19 @@ public record Netting(String currency, List<Leg> legs, @Nullable String message)
     }
   }
 
+  /**
+   * What a netting would come to now.
+   *
+   * @param reason why it would be declined
+   * @param account the first account that gives that reason, unless the reason is a lack of funds
+   * @param shortfalls the accounts that would lack funds, as in a decline
+   */
+  public record Check(
+      boolean settles,
+      @Nullable String reason,
+      @Nullable String account,
+      @JsonProperty("short") List<Shortfall> shortfalls) {}
+
   /** Once debits and credits each fit in 64 bits, so does the sum of any of the legs. */
   private static void requireBalanced(List<Leg> legs) {
     long credits = 0;
@@ -37,7 +52,7 @@ public record Netting(String currency, List<Leg> legs, @Nullable String message)
         credits = Math.addExact(credits, Math.max(leg.amount(), 0));
         debits = Math.subtractExact(debits, Math.min(leg.amount(), 0));
       }
-    } catch (ArithmeticException _) {
+    } catch (ArithmeticException e) {
       throw TidemarkException.badRequest("the legs overflow 64 bits");
     }
     if (credits != debits) {

@@ -3,36 +3,69 @@ package io.tidemark.ledger;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One party's record of a netting. Each bank has its own legs and sees no others. The sender has
- * the message, and a share even if it has no legs.
+ * One party's record of a netting. Each bank has its own legs and sees no others. The sender has a
+ * share even if it has no legs.
+ *
+ * @param message every party has a member's message, which goes with its payment. An operator's may
+ *     be about any of the banks, and stays with the operator
+ * @param txid the netting's transaction, in a listing. Elsewhere the row has it
  */
 public record NettingShare(
     Origin origin,
     String party,
     String currency,
     List<Netting.Leg> legs,
-    @Nullable String message) {
+    @Nullable String message,
+    @Nullable TxId txid) {
+
+  /** With the longest names and message, this many legs still fit in one result as JSON. */
+  private static final int ROW_LEGS = 64;
 
   /** Reads a row of {@link Tables#NETTINGS}. */
   public static NettingShare decode(Bytes key, Bytes value) {
+    return decode(key, value, null);
+  }
+
+  static NettingShare decode(Bytes key, Bytes value, @Nullable TxId txid) {
     String party = requireNonNull(Keys.segment(key, 0));
-    Decoder in = new Decoder(value);
+    Decoder in = Origin.decoder(value);
+    Origin origin = Origin.decode(key, party.length() + 1, in);
     String currency = in.name();
     List<Netting.Leg> legs = new ArrayList<>();
     for (long left = in.number(); left > 0; left--) {
       legs.add(new Netting.Leg(party + '/' + in.name(), in.number()));
     }
-    Origin origin = Origin.decode(key, party.length() + 1, party);
-    return new NettingShare(origin, party, currency, List.copyOf(legs), in.rest());
+    return new NettingShare(origin, party, currency, List.copyOf(legs), in.rest(), txid);
   }
 
-  static Bytes encode(String currency, List<Netting.Leg> legs, @Nullable String message) {
-    Encoder out = new Encoder().name(currency).number(legs.size());
+  /** Records a party's legs, in several rows if they are many. The first has the message. */
+  static void append(
+      Transaction tx,
+      String party,
+      String currency,
+      List<Netting.Leg> legs,
+      @Nullable String message) {
+    for (int from = 0; from == 0 || from < legs.size(); from += ROW_LEGS) {
+      List<Netting.Leg> some = legs.subList(from, Math.min(from + ROW_LEGS, legs.size()));
+      Bytes value = encode(tx, party, currency, some, from == 0 ? message : null);
+      tx.append(Tables.NETTINGS, Keys.bank(party), value);
+    }
+  }
+
+  private static Bytes encode(
+      Transaction tx,
+      String party,
+      String currency,
+      List<Netting.Leg> legs,
+      @Nullable String message) {
+    Encoder out = Origin.encode(tx, party).name(currency).number(legs.size());
     for (Netting.Leg leg : legs) {
       out = out.localPart(leg.account()).number(leg.amount());
     }

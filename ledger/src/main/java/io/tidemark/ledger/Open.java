@@ -30,6 +30,14 @@ public record Open(List<NewAccount> accounts) {
     }
   }
 
+  /**
+   * What stands in the way of opening the accounts.
+   *
+   * @param conflicts the places in the list, from 0, of those that are open with another currency
+   *     or opening balance
+   */
+  public record Check(List<Integer> conflicts) {}
+
   /** How many accounts were opened, and how many were open already. */
   public record Result(int opened, int existing) {}
 }

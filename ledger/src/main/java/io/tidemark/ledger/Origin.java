@@ -1,51 +1,69 @@
 package io.tidemark.ledger;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.RequestId;
+import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Transaction;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The request behind a stored payment or netting, which also ends its key.
+ * The request behind a payment, a netting or a funding. It starts the record's value. Version 0.1.0
+ * kept it in the key instead, after the owner, and those rows are still read.
  *
- * <p>A request ID alone would not do, as it may be used again once its retention has passed. With
- * the time in front, a key is new without being looked up, and keys sort by time.
- *
- * @param atMs the transaction's wall-clock time, in milliseconds since 1970
+ * @param atMs when the request arrived, in milliseconds since 1970. Records are in commit order,
+ *     which is only roughly the order of these times
  * @param sender who sent the request
+ * @param requestId its ID, if that is text
+ * @param requestIdBase64 its ID otherwise
  */
-public record Origin(long atMs, String sender, String requestId) {
-  private static final int TIME_BYTES = 6;
+public record Origin(
+    long atMs, String sender, @Nullable String requestId, @Nullable Bytes requestIdBase64) {
+  private static final int KEY_TIME_BYTES = 6;
 
-  /** The prefix, the time, the sender unless it is {@code owner}, a slash and the request ID. */
-  static Bytes key(Bytes prefix, String owner, Transaction tx) {
+  /** Starts the value of a record. The sender is left out if it is the key's first bank. */
+  static Encoder encode(Transaction tx, String bank) {
     String sender = tx.caller().name();
-    byte[] other = sender.equals(owner) ? Bytes.EMPTY.array() : sender.getBytes(US_ASCII);
-    byte[] requestId = tx.requestId().array();
-    ByteBuffer key =
-        ByteBuffer.allocate(prefix.length() + TIME_BYTES + other.length + 1 + requestId.length);
-    putTime(key.put(prefix.array()), tx.now().toEpochMilli());
-    return Bytes.wrap(key.put(other).put((byte) '/').put(requestId).array());
+    return new Encoder(Encoder.RECORD_FORMAT)
+        .number(tx.now().toEpochMilli())
+        .name(sender.equals(bank) ? "" : sender)
+        .bytes(RequestId.pack(tx.requestId()));
   }
 
-  /** Sorts before the keys under the prefix that were written at this time or later. */
-  static Bytes firstKeyAt(Bytes prefix, long atMs) {
-    ByteBuffer key = ByteBuffer.allocate(prefix.length() + TIME_BYTES).put(prefix.array());
-    putTime(key, Math.clamp(atMs, 0, (1L << (TIME_BYTES * Byte.SIZE)) - 1));
-    return Bytes.wrap(key.array());
+  /** A decoder for the value of a record, in either format. */
+  static Decoder decoder(Bytes value) {
+    boolean first = value.byteAt(0) == Encoder.FORMAT;
+    return new Decoder(value, first ? Encoder.FORMAT : Encoder.RECORD_FORMAT);
   }
 
-  static Origin decode(Bytes key, int prefixLength, String owner) {
-    ByteBuffer time = ByteBuffer.wrap(key.array(), prefixLength, TIME_BYTES);
+  /** Reads a record's origin, and leaves its {@link #decoder} at what follows. */
+  static Origin decode(Bytes key, int ownerLength, Decoder in) {
+    String bank = requireNonNull(Keys.segment(key, 0));
+    if (key.byteAt(ownerLength) == RecordKey.MARK) {
+      return of(in.number(), in.name(), bank, RequestId.unpack(in.bytes()));
+    }
+    ByteBuffer time = ByteBuffer.wrap(key.array(), ownerLength, KEY_TIME_BYTES);
     long atMs = ((long) time.getChar() << Integer.SIZE) | Integer.toUnsignedLong(time.getInt());
-    String sender = requireNonNull(Keys.segment(key, prefixLength + TIME_BYTES));
-    Bytes requestId = key.slice(prefixLength + TIME_BYTES + sender.length() + 1, key.length());
-    return new Origin(atMs, sender.isEmpty() ? owner : sender, requestId.asUtf8());
+    int senderAt = ownerLength + KEY_TIME_BYTES;
+    String sender = requireNonNull(Keys.segment(key, senderAt));
+    return of(atMs, sender, bank, key.slice(senderAt + sender.length() + 1, key.length()));
   }
 
-  private static void putTime(ByteBuffer key, long atMs) {
-    key.putChar((char) (atMs >>> Integer.SIZE)).putInt((int) atMs);
+  /** Sorts before the owner's rows of 0.1.0 from this time on, and before all its later ones. */
+  static Bytes firstKeyAt(Bytes owner, long atMs) {
+    long time = Math.min(Math.max(0, atMs), 1L << (KEY_TIME_BYTES * Byte.SIZE - 1));
+    ByteBuffer key = ByteBuffer.allocate(owner.length() + KEY_TIME_BYTES).put(owner.array());
+    return Bytes.wrap(key.putChar((char) (time >>> Integer.SIZE)).putInt((int) time).array());
+  }
+
+  private static Origin of(long atMs, String sender, String bank, Bytes requestId) {
+    String text = requestId.asUtf8();
+    boolean isText = Arrays.equals(text.getBytes(UTF_8), requestId.array());
+    return new Origin(
+        atMs, sender.isEmpty() ? bank : sender, isText ? text : null, isText ? null : requestId);
   }
 }

@@ -3,12 +3,15 @@ package io.tidemark.ledger;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The record of a transfer or a capture.
  *
  * @param hold the hold that was captured, or null for a transfer
+ * @param txid the transaction that paid, in a listing that is followed. Elsewhere the row has it
  */
 public record Payment(
     Origin origin,
@@ -17,31 +20,38 @@ public record Payment(
     long amount,
     String currency,
     @Nullable String hold,
-    @Nullable String message) {
+    @Nullable String message,
+    @Nullable TxId txid) {
 
   /** Reads a row of {@link Tables#PAYMENTS}. */
   public static Payment decode(Bytes key, Bytes value) {
+    return decode(key, value, null);
+  }
+
+  static Payment decode(Bytes key, Bytes value, @Nullable TxId txid) {
     String payer = requireNonNull(Keys.segment(key, 0));
     String payee = requireNonNull(Keys.segment(key, payer.length() + 1));
-    Decoder in = new Decoder(value);
+    Decoder in = Origin.decoder(value);
+    Origin origin = Origin.decode(key, payer.length() + payee.length() + 2, in);
     String from = payer + '/' + in.name();
     String to = payee + '/' + in.name();
     long amount = in.number();
     String currency = in.name();
     String hold = in.name();
     return new Payment(
-        Origin.decode(key, payer.length() + payee.length() + 2, payer),
+        origin,
         from,
         to,
         amount,
         currency,
         hold.isEmpty() ? null : payer + '/' + hold,
-        in.rest());
+        in.rest(),
+        txid);
   }
 
   /** Leaves out the banks, which the key names. */
-  static Bytes encode(Transfer paid, @Nullable String hold) {
-    return new Encoder()
+  static Bytes encode(Transaction tx, Transfer paid, @Nullable String hold) {
+    return Origin.encode(tx, Keys.bankOf(paid.from()))
         .localPart(paid.from())
         .localPart(paid.to())
         .number(paid.amount())

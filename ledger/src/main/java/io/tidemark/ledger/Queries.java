@@ -1,23 +1,26 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.ReadRule;
+import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The procedures that only read, which show the ledger's compact records as JSON. */
 public final class Queries {
-  private static final int PAGE_ROWS = 100;
+  static final int PAGE_ROWS = 100;
 
   /** Leaves room in a result for the fields around the list. */
   private static final int PAGE_BYTES = Limits.RESULT_BYTES - 1024;
@@ -41,18 +44,40 @@ public final class Queries {
   /**
    * Asks for the payments from one bank to another.
    *
-   * @param sinceMs leaves out older payments
+   * @param sinceMs starts at the first payment from about that time
    * @param cursor the {@code next} of the page before
+   * @param follow true to get each payment's ID, and a {@code next} even on the last page, from
+   *     which a later call gets all that has committed since
    */
   public record Between(
-      String payer, String payee, @Nullable Long sinceMs, @Nullable Bytes cursor) {
+      String payer,
+      String payee,
+      @Nullable Long sinceMs,
+      @Nullable Bytes cursor,
+      @Nullable Boolean follow) {
+    public Between(String payer, String payee, @Nullable Long sinceMs, @Nullable Bytes cursor) {
+      this(payer, payee, sinceMs, cursor, null);
+    }
+
     public Between {
       Require.name("payer", payer);
       Require.name("payee", payee);
     }
   }
 
-  /** An account as it stands. Its balance is what is available plus what is held. */
+  /** Asks for a bank's shares of nettings. The other fields are as in {@link Between}. */
+  public record OfParty(String bank, @Nullable Long sinceMs, @Nullable Bytes cursor) {
+    public OfParty {
+      Require.name("bank", bank);
+    }
+  }
+
+  /**
+   * An account as it stands. Its balance is what is available plus what is held, less its credit.
+   *
+   * @param credit null if it has none
+   * @param frozen true if its bank is, and otherwise null
+   */
   public record Statement(
       String account,
       String currency,
@@ -60,38 +85,68 @@ public final class Queries {
       long available,
       long held,
       long revision,
-      @Nullable String details) {}
+      @Nullable String details,
+      @Nullable Long credit,
+      @Nullable Boolean frozen) {}
 
   /** A bank's net position in each currency that it has exchanged with other banks. */
   public record Positions(String bank, Map<String, Long> positions) {}
 
-  /** A page of payments, oldest first. The last page has no {@code next}. */
-  public record Payments(List<Payment> payments, @Nullable Bytes next) {}
+  /**
+   * A page of payments, in commit order.
+   *
+   * @param next null on the last page, unless the listing is followed
+   * @param more null unless it is followed
+   */
+  public record Payments(List<Payment> payments, @Nullable Bytes next, @Nullable Boolean more) {}
+
+  /** A page of a bank's shares of nettings, in commit order. */
+  public record Nettings(List<NettingShare> nettings, Bytes next, boolean more) {}
 
   /** The first open holds in a bank's favour. If there are more, read the index in pages. */
   public record OpenHolds(List<Hold> holds, boolean more) {}
+
+  /** Asks how one bank's holds in favour of another ended. The fields are as in {@link Between}. */
+  public record OfPair(String payer, String payee, @Nullable Long sinceMs, @Nullable Bytes cursor) {
+    public OfPair {
+      Require.name("payer", payer);
+      Require.name("payee", payee);
+    }
+  }
+
+  /** A page of holds, in the order in which they ended. */
+  public record EndedHolds(List<EndedHold> holds, Bytes next, boolean more) {}
+
+  /** Takes no argument. */
+  public record All() {}
+
+  /** The banks that have accounts, whose names a payee needs to list what it was paid. */
+  public record BankList(List<String> banks) {}
+
+  static BankList banks(Reader reader) {
+    List<Row> funded = reader.scan(Tables.FUNDED, KeyRange.ALL, Integer.MAX_VALUE);
+    return new BankList(
+        funded.stream().map(row -> Keys.bankOf(row.key().asUtf8())).distinct().toList());
+  }
 
   static Statement account(Transaction tx, OfAccount query) {
     String name = query.account();
     if (!Access.readsAccount(tx, name)) {
       throw Access.forbidden(tx, "read " + name);
     }
-    Bytes stored = tx.get(Tables.ACCOUNTS, Bytes.utf8(name));
-    if (stored == null) {
-      throw Declines.NO_SUCH_ACCOUNT;
-    }
-    Account account = Account.decode(stored);
+    Account account = Accounts.find(tx, name);
     Bytes key = Keys.balance(name, account.currency());
-    long available = counter(tx.get(Tables.AVAILABLE, key));
-    long held = counter(tx.get(Tables.HELD, key));
+    var funds = Holdings.balance(tx, key, Tables.counter(tx.get(Tables.AVAILABLE, key)));
     return new Statement(
         name,
         account.currency(),
-        available + held,
-        available,
-        held,
+        funds.balance(),
+        funds.available(),
+        funds.held(),
         account.revision(),
-        account.details());
+        account.details(),
+        funds.credit(),
+        Banks.isFrozen(tx, Keys.bankOf(name)) ? true : null);
   }
 
   static Positions positions(Transaction tx, OfBank query) {
@@ -106,51 +161,68 @@ public final class Queries {
   static Payments payments(Transaction tx, Between query) {
     Bytes prefix =
         readable(tx, Tables.PAYMENTS.readRule(), Keys.payments(query.payer(), query.payee()));
-    Bytes cursor = query.cursor();
-    Bytes from =
-        cursor != null
-            ? prefix.concat(cursor)
-            : Origin.firstKeyAt(prefix, Objects.requireNonNullElse(query.sinceMs(), 0L));
-    List<Row> rows =
-        tx.scan(Tables.PAYMENTS, new KeyRange(from, KeyRange.prefix(prefix).to()), PAGE_ROWS + 1);
-    List<Payment> page = page(rows, Payment::decode);
-    if (page.size() == rows.size()) {
-      return new Payments(page, null);
-    }
-    Bytes next = rows.get(page.size()).key();
-    return new Payments(page, next.slice(prefix.length(), next.length()));
+    boolean follow = Objects.equals(query.follow(), true);
+    Function<Row, Payment> decoder =
+        row -> Payment.decode(row.key(), row.value(), follow ? row.version() : null);
+    var page =
+        new Listing<>(tx, Tables.PAYMENTS, prefix, decoder).page(query.cursor(), query.sinceMs());
+    return follow
+        ? new Payments(page.records(), page.next(), page.more())
+        : new Payments(page.records(), page.more() ? page.next() : null, null);
+  }
+
+  static Nettings nettings(Transaction tx, OfParty query) {
+    Bytes prefix = readable(tx, Tables.NETTINGS.readRule(), Keys.bank(query.bank()));
+    Function<Row, NettingShare> decoder =
+        row -> NettingShare.decode(row.key(), row.value(), row.version());
+    var page =
+        new Listing<>(tx, Tables.NETTINGS, prefix, decoder).page(query.cursor(), query.sinceMs());
+    return new Nettings(page.records(), page.next(), page.more());
   }
 
   static OpenHolds holds(Transaction tx, OfBank query) {
     Bytes payee = readable(tx, Tables.HOLDS_BY_PAYEE.readRule(), Keys.bank(query.bank()));
     List<Row> rows = tx.lookup(Tables.HOLDS, Tables.HOLDS_BY_PAYEE, payee, PAGE_ROWS + 1);
-    List<Hold> page = page(rows, Hold::decode);
+    List<Hold> page = page(rows, row -> Hold.decode(row.key(), row.value()));
     return new OpenHolds(page, page.size() < rows.size());
   }
 
+  static EndedHolds endedHolds(Transaction tx, OfPair query) {
+    Bytes prefix =
+        readable(tx, Tables.ENDED_HOLDS.readRule(), Keys.payments(query.payer(), query.payee()));
+    Function<Row, EndedHold> decoder =
+        row -> EndedHold.decode(row.key(), row.value(), row.version());
+    var page =
+        new Listing<>(tx, Tables.ENDED_HOLDS, prefix, decoder)
+            .page(query.cursor(), query.sinceMs());
+    return new EndedHolds(page.records(), page.next(), page.more());
+  }
+
   /** As many of the rows as fit in one result. */
-  private static <T> List<T> page(List<Row> rows, BiFunction<Bytes, Bytes, T> decoder) {
+  static <T> List<T> page(List<Row> rows, Function<Row, T> decoder) {
     List<T> page = new ArrayList<>();
     int bytes = 0;
     for (Row row : rows) {
-      T item = decoder.apply(row.key(), row.value());
+      T item = decoder.apply(row);
       bytes += Json.write(item).length() + 1;
       if (page.size() == PAGE_ROWS || bytes > PAGE_BYTES) {
         break;
       }
       page.add(item);
     }
+    if (page.isEmpty() && !rows.isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.TOO_LARGE,
+          "the record of %s is too large for a result; read it from its table"
+              .formatted(rows.get(0).version()));
+    }
     return page;
   }
 
-  private static Bytes readable(Transaction tx, ReadRule rule, Bytes prefix) {
+  static Bytes readable(Transaction tx, ReadRule rule, Bytes prefix) {
     if (!tx.caller().readsEverything() && !rule.allows(tx.caller(), prefix, tx)) {
       throw Access.forbidden(tx, "read under " + prefix);
     }
     return prefix;
-  }
-
-  private static long counter(@Nullable Bytes value) {
-    return value == null ? 0 : value.asLong();
   }
 }

@@ -38,6 +38,14 @@ final class Require {
     Names.require(field, present(field, value));
   }
 
+  static void cycle(@Nullable String value) {
+    if (!present("cycle", value).matches("[!-~]{1," + Limits.NAME_CHARS + "}")) {
+      throw TidemarkException.badRequest(
+          "cycle must be 1 to %s printable ASCII characters with no space, not %s"
+              .formatted(Limits.NAME_CHARS, Bytes.utf8(present("cycle", value))));
+    }
+  }
+
   static void currency(@Nullable String value) {
     String code = present("currency", value);
     boolean valid = code.length() == 3;

@@ -2,7 +2,9 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
+import io.tidemark.api.Shortfall;
 import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,12 +13,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves money. An owner's transfer reads nothing: funds, currency and the existence of both
- * accounts are bounds on its adds, so it cannot lose a race, however hot the accounts.
+ * Moves money. An owner's transfer reads nothing but settings: funds, currency and the existence of
+ * both accounts are bounds on its adds, so it cannot lose a race, however hot the accounts.
  */
 final class Settlement {
-  private static final Bound COVERED =
-      Bound.atLeast(0, Declines.INSUFFICIENT_FUNDS).mustExist(Declines.NO_SUCH_ACCOUNT);
+  private static final Bound COVERED = atLeast(0);
+
+  /** An account whose credit was cut may be below zero, and can be paid all the same. */
+  private static final Bound EXISTS = Bound.NONE.mustExist(Declines.NO_SUCH_ACCOUNT);
 
   private Settlement() {}
 
@@ -31,24 +35,87 @@ final class Settlement {
     addAvailable(tx, paid.to(), paid.currency(), paid.amount());
     String payer = Keys.bankOf(paid.from());
     String payee = Keys.bankOf(paid.to());
+    Banks.requireMayPay(tx, payer);
+    Banks.requireMayBePaid(tx, payee);
     if (!payer.equals(payee)) {
       addPosition(tx, payer, paid.currency(), -paid.amount());
       addPosition(tx, payee, paid.currency(), paid.amount());
     }
-    Bytes key = Origin.key(Keys.payments(payer, payee), payer, tx);
-    tx.put(Tables.PAYMENTS, key, Payment.encode(paid, hold));
+    tx.append(Tables.PAYMENTS, Keys.payments(payer, payee), Payment.encode(tx, paid, hold));
   }
 
-  static void net(Transaction tx, Netting netting) {
-    String sender = tx.caller().name();
-    Map<String, List<Netting.Leg>> shares = new LinkedHashMap<>();
-    shares.put(sender, new ArrayList<>());
+  /**
+   * Tries a netting, with the rights that it would need. It goes on past a fault to see who is
+   * short.
+   */
+  static Netting.Check check(Transaction tx, Netting netting) {
+    List<Shortfall> shortfalls = new ArrayList<>();
+    Map<String, Decline> faults = new LinkedHashMap<>();
+    Map<String, Long> sums = sums(tx, netting);
+    // As in the netting itself, every bank is looked at before any account.
+    sums.forEach(
+        (account, sum) -> {
+          try {
+            requireMayTakePart(tx, account, sum);
+          } catch (Decline decline) {
+            faults.put(account, decline);
+          }
+        });
+    sums.forEach(
+        (account, sum) -> {
+          Bytes key = Keys.balance(account, netting.currency());
+          Bytes available = tx.get(Tables.AVAILABLE, key);
+          if (available == null) {
+            faults.putIfAbsent(account, Declines.NO_SUCH_ACCOUNT);
+            return;
+          }
+          try {
+            long left = Math.addExact(available.asLong(), sum);
+            if (sum < 0 && left < 0 && shortfalls.size() < Shortfall.MOST) {
+              shortfalls.add(new Shortfall(key.asUtf8(), Math.negateExact(left)));
+            }
+          } catch (ArithmeticException e) {
+            faults.putIfAbsent(account, Bound.OVERFLOW);
+          }
+        });
+    if (!faults.isEmpty()) {
+      var first = faults.entrySet().iterator().next();
+      return new Netting.Check(false, first.getValue().reason(), first.getKey(), shortfalls);
+    }
+    return shortfalls.isEmpty()
+        ? new Netting.Check(true, null, null, shortfalls)
+        : new Netting.Check(false, Declines.INSUFFICIENT_FUNDS.reason(), null, shortfalls);
+  }
+
+  /** What a netting does to each account, if the caller may debit them. */
+  private static Map<String, Long> sums(Transaction tx, Netting netting) {
+    Map<String, Long> sums = new LinkedHashMap<>();
     for (Netting.Leg leg : netting.legs()) {
       if (leg.amount() < 0 && tx.caller().role() != Role.OPERATOR) {
         Access.requireSpend(tx, leg.account());
       }
-      addAvailable(tx, leg.account(), netting.currency(), leg.amount());
-      shares.computeIfAbsent(Keys.bankOf(leg.account()), _ -> new ArrayList<>()).add(leg);
+      sums.merge(leg.account(), leg.amount(), Long::sum);
+    }
+    return sums;
+  }
+
+  private static void requireMayTakePart(Transaction tx, String account, long sum) {
+    if (sum < 0) {
+      Banks.requireMayPay(tx, Keys.bankOf(account));
+    } else {
+      Banks.requireMayBePaid(tx, Keys.bankOf(account));
+    }
+  }
+
+  static void net(Transaction tx, Netting netting) {
+    Map<String, Long> sums = sums(tx, netting);
+    sums.forEach((account, sum) -> requireMayTakePart(tx, account, sum));
+    sums.forEach((account, sum) -> addAvailable(tx, account, netting.currency(), sum));
+    String sender = tx.caller().name();
+    Map<String, List<Netting.Leg>> shares = new LinkedHashMap<>();
+    shares.put(sender, new ArrayList<>());
+    for (Netting.Leg leg : netting.legs()) {
+      shares.computeIfAbsent(Keys.bankOf(leg.account()), absent -> new ArrayList<>()).add(leg);
     }
     shares.forEach(
         (party, legs) -> {
@@ -59,17 +126,43 @@ final class Settlement {
           if (net != 0) {
             addPosition(tx, party, netting.currency(), net);
           }
-          String message = party.equals(sender) ? netting.message() : null;
-          tx.put(
-              Tables.NETTINGS,
-              Origin.key(Keys.bank(party), party, tx),
-              NettingShare.encode(netting.currency(), legs, message));
+          boolean told = party.equals(sender) || tx.caller().role() == Role.MEMBER;
+          NettingShare.append(tx, party, netting.currency(), legs, told ? netting.message() : null);
         });
   }
 
-  /** Declines the transaction unless the account exists in the currency and stays covered. */
+  static void fund(Transaction tx, Fund fund) {
+    Access.requireRunsNetwork(tx, "bring money in");
+    addAvailable(tx, fund.account(), fund.currency(), fund.amount());
+    changeSupply(tx, fund, fund.amount());
+  }
+
+  /** Only an account's own money can leave: neither its credit nor what is held. */
+  static void defund(Transaction tx, Fund fund) {
+    Access.requireRunsNetwork(tx, "take money out");
+    Banks.requireMayPay(tx, Keys.bankOf(fund.account()));
+    Bytes key = Keys.balance(fund.account(), fund.currency());
+    long credit = Credit.decode(tx.get(Tables.CREDIT, key)).credit();
+    tx.add(Tables.AVAILABLE, key, -fund.amount(), atLeast(credit));
+    changeSupply(tx, fund, -fund.amount());
+  }
+
+  private static void changeSupply(Transaction tx, Fund fund, long amount) {
+    String bank = Keys.bankOf(fund.account());
+    Accounts.addFunded(tx, bank, fund.currency(), amount);
+    tx.append(Tables.FUNDINGS, Keys.bank(bank), Funding.encode(tx, fund, amount));
+  }
+
+  /** Declines the transaction unless the account exists in the currency and covers a debit. */
   static void addAvailable(Transaction tx, String account, String currency, long delta) {
-    tx.add(Tables.AVAILABLE, Keys.balance(account, currency), delta, COVERED);
+    tx.add(Tables.AVAILABLE, Keys.balance(account, currency), delta, delta < 0 ? COVERED : EXISTS);
+  }
+
+  /** Whoever may debit an account may also know how short it is. */
+  private static Bound atLeast(long available) {
+    return Bound.atLeast(available, Declines.INSUFFICIENT_FUNDS)
+        .mustExist(Declines.NO_SUCH_ACCOUNT)
+        .namingShortfall();
   }
 
   private static void addPosition(Transaction tx, String bank, String currency, long delta) {

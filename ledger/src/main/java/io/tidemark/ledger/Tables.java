@@ -1,9 +1,12 @@
 package io.tidemark.ledger;
 
+import static java.util.Map.entry;
+
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Table.Layout;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -17,7 +20,7 @@ public final class Tables {
   /** {@code BANK/ACCOUNT} to an {@link Account}. Payments never touch it. */
   public static final Table ACCOUNTS = granted("l.acc", Layout.LARGE);
 
-  /** {@code BANK/ACCOUNT,CURRENCY} to a counter: what the account may spend. */
+  /** {@code BANK/ACCOUNT,CURRENCY} to a counter: what it may spend, its credit included. */
   public static final Table AVAILABLE = granted("l.av", Layout.SMALL);
 
   /** {@code BANK/ACCOUNT,CURRENCY} to a counter: the account's open holds. Absent means zero. */
@@ -27,10 +30,11 @@ public final class Tables {
   public static final Table POSITIONS =
       Table.of("l.po", Layout.SMALL).readableBy(Access::readsPosition);
 
-  /** {@code BANK/CURRENCY} to a counter: the opening balances of the bank's accounts. */
-  public static final Table FUNDED = granted("l.funded", Layout.SMALL);
+  /** {@code BANK/CURRENCY} to a counter: opening balances and fundings, less defundings. */
+  public static final Table FUNDED =
+      Table.of("l.funded", Layout.SMALL).readableBy(Access::readsPosition);
 
-  /** {@code CURRENCY} to a counter: all opening balances. */
+  /** {@code CURRENCY} to a counter: the same over all banks. */
   public static final Table SUPPLY = Table.of("l.supply", Layout.SMALL);
 
   /** Open holds under {@code PAYEE_BANK/}, which {@link Keys#bank} builds. */
@@ -43,44 +47,91 @@ public final class Tables {
   /** {@code PAYER_BANK/NAME} to an open {@link Hold}. A hold is deleted when it closes. */
   public static final Table HOLDS = granted("l.ho", Layout.SMALL).withIndex(HOLDS_BY_PAYEE);
 
-  /** {@code PAYER_BANK/PAYEE_BANK/} and an {@link Origin} to a {@link Payment}. */
+  /** Each {@link Payment}, under {@code PAYER_BANK/PAYEE_BANK/}. */
   public static final Table PAYMENTS =
-      Table.of("l.pa", Layout.APPEND).readableBy(Access::readsPayment);
+      Table.of("l.pa", Layout.RECORD).readableBy(Access::readsPayment);
 
-  /** {@code PARTY/} and an {@link Origin} to a {@link NettingShare}. */
+  /** Each {@link EndedHold}, under {@code PAYER_BANK/PAYEE_BANK/}. */
+  public static final Table ENDED_HOLDS =
+      Table.of("l.he", Layout.RECORD).readableBy(Access::readsPayment);
+
+  /** {@code PAYER_BANK/NAME} to a {@link Hold} that lapsed within the last day. */
+  public static final Table LAPSED_HOLDS = granted("l.hl", Layout.SMALL);
+
+  /** Each {@link NettingShare}, under {@code PARTY/}. */
   public static final Table NETTINGS =
-      Table.of("l.ne", Layout.APPEND).readableBy(Access::readsNetting);
+      Table.of("l.ne", Layout.RECORD).readableBy(Access::readsPosition);
+
+  /** Each {@link Funding}, under {@code BANK/}. */
+  public static final Table FUNDINGS =
+      Table.of("l.fu", Layout.RECORD).readableBy(Access::readsPosition);
 
   /** {@code OWNER/GRANTEE}, with {@code /ACCOUNT} if for one account, to a {@link Grant.Level}. */
   public static final Table GRANTS = Table.of("l.grant", Layout.SMALL);
 
-  static final List<Table> ALL =
-      List.of(
-          ACCOUNTS, AVAILABLE, HELD, POSITIONS, FUNDED, SUPPLY, HOLDS, PAYMENTS, NETTINGS, GRANTS);
+  /** {@code BANK/ACCOUNT,CURRENCY} to a {@link Credit}. Absent means none. */
+  public static final Table CREDIT = granted("l.credit", Layout.SMALL);
 
-  private static final Map<String, BiFunction<Bytes, Bytes, Object>> DECODERS =
-      Map.of(
-          ACCOUNTS.name(), (key, value) -> Account.decode(value),
-          AVAILABLE.name(), Tables::counter,
-          HELD.name(), Tables::counter,
-          POSITIONS.name(), Tables::counter,
-          FUNDED.name(), Tables::counter,
-          SUPPLY.name(), Tables::counter,
-          HOLDS.name(), Hold::decode,
-          PAYMENTS.name(), Payment::decode,
-          NETTINGS.name(), NettingShare::decode,
-          GRANTS.name(), (key, value) -> String.valueOf(new Decoder(value).rest()));
+  /** {@code BANK/}, for each bank that is frozen. */
+  public static final Table FROZEN = Table.settings("l.frozen").readableBy(Access::readsPosition);
+
+  /** A closed cycle's name to its {@link Cycle}. Members read their part by a query. */
+  public static final Table CYCLES =
+      Table.of("l.cycle", Layout.APPEND)
+          .readableBy((caller, key, state) -> Access.runsNetwork(caller));
+
+  /** One row: the name of the cycle that closed last. */
+  public static final Table LAST_CYCLE =
+      Table.of("l.cycle-last", Layout.SMALL).readableBy(CYCLES.readRule());
+
+  /** {@code BANK/CURRENCY} to a counter: the position when the last cycle closed. */
+  public static final Table CLOSED_POSITIONS =
+      Table.of("l.po-closed", Layout.SMALL).readableBy(Access::readsPosition);
+
+  /** Every table, with what turns a row's key and value into a record, a number or a word. */
+  private static final Map<Table, BiFunction<Bytes, Bytes, Object>> DECODERS =
+      Map.ofEntries(
+          entry(ACCOUNTS, (key, value) -> Account.decode(value)),
+          entry(AVAILABLE, (key, value) -> value.asLong()),
+          entry(HELD, (key, value) -> value.asLong()),
+          entry(POSITIONS, (key, value) -> value.asLong()),
+          entry(FUNDED, (key, value) -> value.asLong()),
+          entry(SUPPLY, (key, value) -> value.asLong()),
+          entry(HOLDS, Hold::decode),
+          entry(LAPSED_HOLDS, Hold::decode),
+          entry(ENDED_HOLDS, EndedHold::decode),
+          entry(LAST_CYCLE, (key, value) -> word(value)),
+          entry(PAYMENTS, Payment::decode),
+          entry(NETTINGS, NettingShare::decode),
+          entry(FUNDINGS, Funding::decode),
+          entry(GRANTS, (key, value) -> word(value)),
+          entry(CREDIT, (key, value) -> Credit.decode(value)),
+          entry(FROZEN, (key, value) -> word(value)),
+          entry(CYCLES, (key, value) -> Cycle.decode(value)),
+          entry(CLOSED_POSITIONS, (key, value) -> value.asLong()));
+
+  static final List<Table> ALL =
+      DECODERS.keySet().stream().sorted(Comparator.comparing(Table::name)).toList();
 
   private Tables() {}
 
   /** A stored value as a record or a number, for display. Null if the table is not the ledger's. */
   public static @Nullable Object decode(String table, Bytes key, Bytes value) {
-    BiFunction<Bytes, Bytes, Object> decoder = DECODERS.get(table);
-    return decoder == null ? null : decoder.apply(key, value);
+    for (var decoder : DECODERS.entrySet()) {
+      if (decoder.getKey().name().equals(table)) {
+        return decoder.getValue().apply(key, value);
+      }
+    }
+    return null;
   }
 
-  private static Object counter(Bytes key, Bytes value) {
-    return value.asLong();
+  /** A counter that is absent is zero. */
+  static long counter(@Nullable Bytes value) {
+    return value == null ? 0 : value.asLong();
+  }
+
+  private static String word(Bytes value) {
+    return String.valueOf(new Decoder(value).rest());
   }
 
   private static Table granted(String name, Layout layout) {

@@ -3,8 +3,8 @@
  * io.tidemark.ledger.Ledger} for the procedures and {@link io.tidemark.ledger.Tables} for what they
  * store.
  *
- * <p>Money enters only when an account is opened. From then on, at every version, the available and
- * held amounts of a currency sum to its supply, and none is negative; {@link
+ * <p>Money enters and leaves only by an operator's opening, funding or defunding. At every version,
+ * a currency's balances sum to its supply, and none is beyond its credit; {@link
  * io.tidemark.ledger.Books} checks this and more. The supply fits in 64 bits, so no balance or
  * position can overflow.
  *

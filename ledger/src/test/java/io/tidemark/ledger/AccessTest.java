@@ -12,6 +12,8 @@ import io.tidemark.ledger.Grant.Level;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessTest extends LedgerFixture {
   private static final Transfer FROM_A = new Transfer("a/1", "c/1", 1, "EUR", null);
@@ -51,6 +53,31 @@ class AccessTest extends LedgerFixture {
   }
 
   @Test
+  void withdrawingEverythingAlsoWithdrawsGrantsOnSingleAccounts() {
+    store.call(A, Ledger.GRANT, new Grant("c", Level.SPEND, "a/1"));
+    store.call(A, Ledger.GRANT, new Grant("cc", Level.SPEND, "a/1"));
+    store.call(A, Ledger.GRANT, new Grant("c", Level.NONE, null));
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.TRANSFER, FROM_A);
+    assertThat(store.rows(Tables.GRANTS)).containsOnlyKeys(Bytes.utf8("a/cc/1"));
+  }
+
+  @Test
+  void aWithdrawalThatWouldLeaveTheGranteeSpendingIsDeclined() {
+    store.call(A, Ledger.GRANT, new Grant("c", Level.SPEND, null));
+    assertThat(store.call(A, Ledger.GRANT, new Grant("c", Level.NONE, "a/1")))
+        .isEqualTo("wider_grant");
+  }
+
+  @Test
+  void grantsEndWithTheirOwner() {
+    store.call(A, Ledger.GRANT, new Grant("c", Level.SPEND, null));
+    store.revoke("a");
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.TRANSFER, FROM_A);
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.NET, DEBIT_A);
+    assertThat(store.allows(C, Tables.AVAILABLE, Keys.bank("a"))).isFalse();
+  }
+
+  @Test
   void aGrantToReadDoesNotLetTheGranteeSpendOrGrant() {
     assertRefused(ErrorCode.FORBIDDEN, C, Ledger.ACCOUNT, new Queries.OfAccount("a/1"));
     assertThat(store.allows(C, Tables.AVAILABLE, Keys.bank("a"))).isFalse();
@@ -77,5 +104,28 @@ class AccessTest extends LedgerFixture {
         assertThat(store.allows(B, table, Bytes.utf8(prefix))).as(table.name() + prefix).isFalse();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'grantee':'c','level':2}",
+        "{'grantee':'c','level':'2'}",
+        "{'grantee':7,'level':'read'}",
+        "{'grantee':true,'level':'read'}",
+        "{'grantee':['c'],'level':'read'}",
+      })
+  void aGrantWithAValueOfAnotherTypeIsRefused(String json) {
+    assertRefused(ErrorCode.BAD_REQUEST, A, Ledger.GRANT, json.replace('\'', '"'));
+  }
+
+  @Test
+  void textIsStoredAsItWasSentOrRefused() {
+    String amend = "{\"changes\":[{\"account\":\"a/1\",\"details\":\"%s\"}]}";
+    for (String half : List.of("\\ud83d", "x\\ude00", "\\ude00\\ud83d")) {
+      assertRefused(ErrorCode.BAD_REQUEST, A, Ledger.AMEND, amend.formatted(half));
+    }
+    store.call(A, Ledger.AMEND, amend.formatted("\\ud83d\\ude00"));
+    assertThat(statement("a/1").details()).isEqualTo("😀");
   }
 }

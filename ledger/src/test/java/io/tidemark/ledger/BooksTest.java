@@ -29,11 +29,11 @@ class BooksTest extends LedgerFixture {
       String from = accounts.get(index);
       String to = accounts.get((index + 1 + random.nextInt(3)) % 4);
       Principal bank = new Principal(Keys.bankOf(from), Role.MEMBER);
-      String hold = bank.name() + "/h" + random.nextInt(3);
+      String hold = bank.name() + "/h" + (step / 40 + random.nextInt(3));
       long amount = random.nextLong(1, 61);
       var legs = List.of(new Netting.Leg(from, -amount), new Netting.Leg(to, amount));
       outcomes.add(
-          switch (random.nextInt(5)) {
+          switch (random.nextInt(9)) {
             case 0 -> transfer(bank, from, to, amount);
             case 1 ->
                 store.call(bank, Ledger.HOLD, new Hold(hold, from, to, amount, "EUR", null, null));
@@ -41,6 +41,10 @@ class BooksTest extends LedgerFixture {
                 store.call(
                     bank, Ledger.CAPTURE, new Capture(hold, amount, random.nextBoolean(), null));
             case 3 -> store.call(bank, Ledger.RELEASE, new Release(hold));
+            case 4 -> store.call(OPERATOR, Ledger.LIMIT, new Limit(from, random.nextInt(3) * 40L));
+            case 5 -> store.call(OPERATOR, Ledger.CLOSE, new Close("c" + step));
+            case 6 -> store.call(ADMIN, Ledger.FUND, new Fund(from, amount / 2 + 1, "EUR", "in"));
+            case 7 -> store.call(ADMIN, Ledger.DEFUND, new Fund(from, amount, "EUR", null));
             default -> store.call(OPERATOR, Ledger.NET, new Netting("EUR", legs, null));
           });
       assertThat(store.faults()).as("step " + step).isEmpty();
@@ -68,6 +72,22 @@ class BooksTest extends LedgerFixture {
   void aWrongPositionIsFound() {
     assertFault(
         "a/EUR has a position of 5", Tables.POSITIONS, Map.of(Keys.position("a", "EUR"), 5L));
+  }
+
+  @Test
+  void aCycleThatDoesNotMatchThePositionsAtItsCloseIsFound() {
+    transfer(A, "a/1", "b/1", 10);
+    store.call(OPERATOR, Ledger.CLOSE, new Close("monday"));
+    assertFault(
+        "its cycles add up to -10", Tables.CLOSED_POSITIONS, Map.of(Keys.position("a", "EUR"), 0L));
+  }
+
+  @Test
+  void aDebitBeyondACreditThatWasCutIsFound() {
+    store.call(OPERATOR, Ledger.LIMIT, new Limit("a/1", 50));
+    transfer(A, "a/1", "a/2", 130);
+    store.call(OPERATOR, Ledger.LIMIT, new Limit("a/1", 0));
+    assertFault("a/1,EUR is overdrawn", Tables.AVAILABLE, Map.of(A1, -31L, A2, 231L));
   }
 
   @Test

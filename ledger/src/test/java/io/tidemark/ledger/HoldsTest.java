@@ -1,10 +1,18 @@
 package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Sweep;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class HoldsTest extends LedgerFixture {
@@ -15,7 +23,7 @@ class HoldsTest extends LedgerFixture {
     assertThat(hold("a/other", 21, null)).isEqualTo("insufficient_funds");
     assertThat(hold("a/h", 1, null)).isEqualTo("hold_exists");
     assertThat(statement("a/1"))
-        .isEqualTo(new Queries.Statement("a/1", "EUR", 100, 20, 80, 1, null));
+        .isEqualTo(new Queries.Statement("a/1", "EUR", 100, 20, 80, 1, null, null, null));
   }
 
   @Test
@@ -47,6 +55,28 @@ class HoldsTest extends LedgerFixture {
   }
 
   @Test
+  void aLateCaptureCannotBePaidFromANewHoldOfTheSameName() {
+    hold("a/h", 10, null);
+    store.call(A, Ledger.RELEASE, new Release("a/h"));
+    assertThat(hold("a/h", 90, null)).isEqualTo("hold_exists");
+    assertThat(capture(B, null, null)).isEqualTo("no_such_hold");
+
+    hold("a/paid", 10, null);
+    store.call(B, Ledger.CAPTURE, new Capture("a/paid", null, null, null));
+    assertThat(hold("a/paid", 10, null)).isEqualTo("hold_exists");
+  }
+
+  @Test
+  void anOperatorReleasesTheHoldOfARevokedBankButCannotCaptureIt() {
+    hold("a/h", 80, null);
+    store.revoke("a");
+    assertRefused(
+        ErrorCode.FORBIDDEN, OPERATOR, Ledger.CAPTURE, new Capture("a/h", 1L, null, null));
+    assertThat(store.call(OPERATOR, Ledger.RELEASE, new Release("a/h"))).isEqualTo("ok");
+    assertThat(statement("a/1").available()).isEqualTo(100);
+  }
+
+  @Test
   void aHoldExpiresAtItsTimeAndNotBefore() {
     hold("a/h", 80, store.now.toEpochMilli() + 10);
     assertThat(store.call(OPERATOR, Ledger.EXPIRE, new Release("a/h")))
@@ -55,6 +85,75 @@ class HoldsTest extends LedgerFixture {
     assertThat(capture(B, null, null)).isEqualTo("hold_expired");
     assertThat(store.call(OPERATOR, Ledger.EXPIRE, new Release("a/h"))).isEqualTo("ok");
     assertThat(statement("a/1").available()).isEqualTo(100);
+  }
+
+  @Test
+  void aSweptHoldLapsesAndAnswersAsExpiredForADay() {
+    hold("a/h", 80, store.now.toEpochMilli() + 10);
+    hold("a/never", 5, null);
+    assertThat(sweep()).isEmpty();
+    assertThat(store.call(OPERATOR, Ledger.LAPSE, new Release("a/h")))
+        .isEqualTo("hold_not_expired");
+    store.now = store.now.plusMillis(10);
+    assertRefused(ErrorCode.FORBIDDEN, A, Ledger.LAPSE, new Release("a/h"));
+
+    assertThat(sweep()).containsExactly("ok");
+    assertThat(statement("a/1").available()).isEqualTo(95);
+    assertThat(capture(B, null, null)).isEqualTo("hold_expired");
+    assertThat(capture(C, null, null)).isEqualTo("no_such_hold");
+    assertThat(sweep()).isEmpty();
+
+    store.now = store.now.plus(Duration.ofDays(1));
+    assertThat(sweep()).containsExactly("ok");
+    assertThat(store.rows(Tables.LAPSED_HOLDS)).isEmpty();
+    assertThat(hold("a/h", 1, null)).isEqualTo("hold_exists");
+  }
+
+  @Test
+  void releasingAHoldThatHasLapsedSucceedsOnceAndGivesNothingBackAgain() {
+    hold("a/h", 80, store.now.toEpochMilli() + 10);
+    store.now = store.now.plusMillis(10);
+    sweep();
+    assertThat(store.call(A, Ledger.EXPIRE, new Release("a/h"))).isEqualTo("ok");
+    assertThat(store.call(A, Ledger.RELEASE, new Release("a/h"))).isEqualTo("no_such_hold");
+    assertThat(statement("a/1").available()).isEqualTo(100);
+  }
+
+  @Test
+  void bothPartiesAndNoOtherSeeHowEachHoldEnded() {
+    hold("a/h", 50, null);
+    hold("a/released", 20, null);
+    hold("a/lapsed", 7, store.now.toEpochMilli() + 10);
+    capture(B, 30L, true);
+    store.call(B, Ledger.RELEASE, new Release("a/released"));
+    store.now = store.now.plusMillis(10);
+    sweep();
+
+    var query = new Queries.OfPair("a", "b", null, null);
+    for (Principal party : List.of(A, B)) {
+      assertThat(((Queries.EndedHolds) store.call(party, Ledger.ENDED_HOLDS, query)).holds())
+          .extracting(EndedHold::hold, EndedHold::how, EndedHold::returned)
+          .containsExactly(
+              tuple("a/h", EndedHold.How.CAPTURED, 20L),
+              tuple("a/released", EndedHold.How.RELEASED, 20L),
+              tuple("a/lapsed", EndedHold.How.EXPIRED, 7L));
+    }
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.ENDED_HOLDS, query);
+  }
+
+  /** One round of the leader's sweeps, and the outcomes of their calls. */
+  private List<Object> sweep() {
+    List<Object> outcomes = new ArrayList<>();
+    for (Sweep sweep : new Ledger().sweeps()) {
+      for (var row : Map.copyOf(store.rows(sweep.table())).entrySet()) {
+        var found = new Row(row.getKey(), row.getValue(), TxId.ZERO);
+        Instant due = sweep.due().at(found);
+        if (due != null && !due.isAfter(store.now)) {
+          outcomes.add(store.call(OPERATOR, sweep.procedure(), sweep.arguments().apply(found)));
+        }
+      }
+    }
+    return outcomes;
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
@@ -11,25 +12,31 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /** Runs the ledger's procedures one at a time over sorted maps, as the procedure interface says. */
 final class ModelStore {
+  private static final Table REMEMBERED = Table.of("remembered", Table.Layout.SMALL);
+
   private record Add(Table table, Bytes key, long delta, Bound bound) {}
 
   private Map<String, TreeMap<Bytes, Bytes>> tables = new HashMap<>();
+  private final Map<List<Object>, TxId> versions = new HashMap<>();
   private int requests;
   Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
+  Bytes requestIdPrefix = Bytes.utf8("r");
   int readsOfLastCall;
 
   /** The result, the reason for a decline, or "ok". Arguments and results pass through JSON. */
@@ -55,6 +62,19 @@ final class ModelStore {
     return tables.computeIfAbsent(table.name(), _ -> new TreeMap<>());
   }
 
+  TxId version(Table table, Bytes key) {
+    return versions.getOrDefault(List.of(table.name(), key), TxId.ZERO);
+  }
+
+  /** As if every transaction had been rolled back, and one like it had taken its place. */
+  void moveToTerm(long term) {
+    versions.replaceAll((_, id) -> new TxId(term, id.seqno()));
+  }
+
+  void revoke(String name) {
+    rows(Table.REVOKED).put(Bytes.utf8("name/" + name), Bytes.EMPTY);
+  }
+
   boolean allows(Principal caller, Table table, Bytes key) {
     return table.readRule().allows(caller, key, new Tx(caller));
   }
@@ -74,11 +94,15 @@ final class ModelStore {
     final Map<String, TreeMap<Bytes, Bytes>> state = new HashMap<>();
     final List<Add> adds = new ArrayList<>();
     final Principal caller;
-    final Bytes requestId = Bytes.utf8("r" + ++requests);
+    final long seqno = ++requests;
+    final Bytes requestId = requestIdPrefix.concat(Bytes.utf8(Long.toString(seqno)));
+    int appends;
 
     Tx(Principal caller) {
       this.caller = caller;
       Tables.ALL.forEach(table -> state.put(table.name(), new TreeMap<>(rows(table))));
+      state.put(Table.REVOKED.name(), new TreeMap<>(rows(Table.REVOKED)));
+      state.put(REMEMBERED.name(), new TreeMap<>(rows(REMEMBERED)));
       readsOfLastCall = 0;
     }
 
@@ -123,6 +147,27 @@ final class ModelStore {
     @Override
     public void put(Table table, Bytes key, Bytes value) {
       state.get(table.name()).put(key, value);
+      versions.put(List.of(table.name(), key), new TxId(1, seqno));
+    }
+
+    @Override
+    public void remember(Table table, Bytes key) {
+      state.get(REMEMBERED.name()).put(Bytes.utf8(table.name() + ':').concat(key), Bytes.EMPTY);
+    }
+
+    @Override
+    public boolean remembers(Table table, Bytes key) {
+      return get(REMEMBERED, Bytes.utf8(table.name() + ':').concat(key)) != null;
+    }
+
+    @Override
+    public void append(Table table, Bytes owner, Bytes value) {
+      put(table, RecordKey.of(owner, seqno, appends++), value);
+    }
+
+    @Override
+    public Object call(String procedure, Object arguments) {
+      throw new UnsupportedOperationException("the ledger calls no other application");
     }
 
     @Override
@@ -137,26 +182,40 @@ final class ModelStore {
 
     @Override
     public Bytes get(Table table, Bytes key) {
-      readsOfLastCall++;
-      return state.get(table.name()).get(key);
+      if (!table.holdsSettings() && !table.equals(Table.REVOKED)) {
+        readsOfLastCall++;
+      }
+      Bytes value = state.get(table.name()).get(key);
+      for (Add add : adds) {
+        if (add.table().equals(table) && add.key().equals(key)) {
+          value = Bytes.ofLong(Tables.counter(value) + add.delta());
+        }
+      }
+      return value;
     }
 
     @Override
-    public List<Row> scan(Table table, KeyRange range, int limit) {
-      return matching(table, row -> range.contains(row.key()), limit);
+    public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
+      return matching(table, Row::key, range, order, null, limit);
     }
 
     @Override
-    public List<Row> lookup(Table table, Index index, Bytes indexKey, int limit) {
-      return matching(
-          table, row -> indexKey.equals(index.extractor().indexKey(row.key(), row.value())), limit);
+    public List<Row> scanIndex(
+        Table table, Index index, KeyRange indexKeys, Order order, Row after, int limit) {
+      Function<Row, Bytes> indexKey = row -> index.extractor().indexKey(row.key(), row.value());
+      return matching(table, indexKey, indexKeys, order, after, limit);
     }
 
-    private List<Row> matching(Table table, Predicate<Row> wanted, int limit) {
+    private List<Row> matching(
+        Table table, Function<Row, Bytes> by, KeyRange range, Order order, Row after, int limit) {
       readsOfLastCall++;
+      Comparator<Row> forward = Comparator.comparing(by).thenComparing(Row::key);
+      Comparator<Row> asked = order == Order.REVERSE ? forward.reversed() : forward;
       return state.get(table.name()).entrySet().stream()
-          .map(entry -> new Row(entry.getKey(), entry.getValue(), TxId.ZERO))
-          .filter(wanted)
+          .map(entry -> new Row(entry.getKey(), entry.getValue(), version(table, entry.getKey())))
+          .filter(row -> by.apply(row) != null && range.contains(by.apply(row)))
+          .filter(row -> after == null || asked.compare(row, after) > 0)
+          .sorted(asked)
           .limit(limit)
           .toList();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Shortfall;
 import io.tidemark.ledger.Netting.Leg;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,5 +129,41 @@ class SettlementTest extends LedgerFixture {
 
   private Object net(Leg... legs) {
     return store.call(OPERATOR, Ledger.NET, new Netting("EUR", List.of(legs), "close"));
+  }
+
+  @Test
+  void tryingANettingSaysWhatItWouldComeToAndChangesNothing() {
+    var tooMuch =
+        new Netting(
+            "EUR",
+            List.of(
+                new Netting.Leg("a/1", -130),
+                new Netting.Leg("c/1", -100),
+                new Netting.Leg("b/1", 230)),
+            null);
+    var covered =
+        new Netting("EUR", List.of(new Netting.Leg("a/1", -9), new Netting.Leg("b/1", 9)), null);
+    var nowhere =
+        new Netting("EUR", List.of(new Netting.Leg("a/1", -9), new Netting.Leg("b/usd", 9)), null);
+
+    assertThat(store.call(OPERATOR, Ledger.CHECK_NET, tooMuch))
+        .isEqualTo(
+            new Netting.Check(
+                false, "insufficient_funds", null, List.of(new Shortfall("a/1,EUR", 30))));
+    assertThat(store.call(A, Ledger.CHECK_NET, covered))
+        .isEqualTo(new Netting.Check(true, null, null, List.of()));
+    assertThat(store.call(A, Ledger.CHECK_NET, nowhere))
+        .isEqualTo(
+            new Netting.Check(
+                false, "no_such_account", nowhere.legs().getLast().account(), List.of()));
+    assertRefused(ErrorCode.FORBIDDEN, A, Ledger.CHECK_NET, tooMuch);
+    assertThat(statement("a/1").balance()).isEqualTo(100);
+
+    store.call(OPERATOR, Ledger.FREEZE, new Freeze("a", true));
+    assertThat(store.call(A, Ledger.CHECK_NET, covered))
+        .isEqualTo(new Netting.Check(false, "bank_frozen", "a/1", List.of()));
+    assertThat(store.call(OPERATOR, Ledger.CHECK_NET, tooMuch))
+        .isEqualTo(
+            new Netting.Check(false, "bank_frozen", "a/1", List.of(new Shortfall("a/1,EUR", 30))));
   }
 }

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -42,8 +43,10 @@ public final class DataFolder implements AutoCloseable {
 
   private final Path path;
   private final FileChannel lock;
+  private final String owner;
 
-  private DataFolder(Path path, FileChannel lock) {
+  private DataFolder(Path path, FileChannel lock, String owner) {
+    this.owner = owner;
     this.path = path;
     this.lock = lock;
   }
@@ -84,6 +87,7 @@ public final class DataFolder implements AutoCloseable {
                       name -> !name.equals(IDENTITY_FILE) && !ALLOWED_WHEN_NEW.contains(name))) {
             throw new RefusedException(path, "already holds state; restore into an empty one");
           }
+          folder.claimAfresh();
           disk.replace(RESTORING_FILE, ByteBuffer.allocate(0));
         });
   }
@@ -97,9 +101,9 @@ public final class DataFolder implements AutoCloseable {
   private static DataFolder open(
       Path path, String clusterId, String nodeName, Consumer<DataFolder> check) {
     var disk = new FileDisk(path);
-    DataFolder folder = lock(path);
+    DataFolder folder = lock(path, "node %s of cluster %s".formatted(nodeName, clusterId));
     try {
-      folder.claim(disk, "node %s of cluster %s".formatted(nodeName, clusterId));
+      folder.claim(disk);
       check.accept(folder);
       return folder;
     } catch (RuntimeException e) {
@@ -108,7 +112,7 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static synchronized DataFolder lock(Path path) {
+  private static synchronized DataFolder lock(Path path, String owner) {
     try {
       Path real = path.toRealPath();
       var channel =
@@ -117,7 +121,7 @@ public final class DataFolder implements AutoCloseable {
               : FileChannel.open(real.resolve(LOCK_FILE), CREATE, WRITE);
       if (channel != null && channel.tryLock() != null) {
         OPEN_HERE.add(real);
-        return new DataFolder(real, channel);
+        return new DataFolder(real, channel, owner);
       }
       if (channel != null) {
         channel.close();
@@ -128,15 +132,32 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private void claim(Disk disk, String owner) {
+  private void claim(Disk disk) {
     List<String> names = disk.list();
     if (!names.contains(IDENTITY_FILE) && !ALLOWED_WHEN_NEW.containsAll(names)) {
       throw new RefusedException(path, "is not empty and has no identity file; use an empty one");
     }
-    String found = recordOnce(disk, IDENTITY_FILE, IDENTITY, owner);
+    // A damaged one is left for requireIdentity, whose caller can set the data aside.
+    String found = recordOnce(disk, IDENTITY_FILE, IDENTITY, owner).orElse(owner);
     if (!found.equals(owner)) {
       throw new RefusedException(path, "belongs to %s, and this is %s".formatted(found, owner));
     }
+  }
+
+  /** Throws {@link DamagedLogException} if nothing shows any more that the data is this node's. */
+  public void requireIdentity() {
+    if (recordOnce(new FileDisk(path), IDENTITY_FILE, IDENTITY, owner).isEmpty()) {
+      throw damaged(IDENTITY_FILE);
+    }
+  }
+
+  /** Makes the folder this node's again. Call it only when it holds no log and no engine. */
+  public void claimAfresh() {
+    var disk = new FileDisk(path);
+    if (disk.list().contains(MEMBERS_FILE)) {
+      disk.delete(MEMBERS_FILE);
+    }
+    disk.replace(IDENTITY_FILE, IDENTITY.wrap(UTF_8.encode(owner)));
   }
 
   /**
@@ -145,29 +166,29 @@ public final class DataFolder implements AutoCloseable {
    */
   public void requireMembers(List<String> sortedNames) {
     String given = String.join(", ", sortedNames);
-    String found = recordOnce(new FileDisk(path), MEMBERS_FILE, MEMBERS, given);
+    String found =
+        recordOnce(new FileDisk(path), MEMBERS_FILE, MEMBERS, given)
+            .orElseThrow(() -> damaged(MEMBERS_FILE));
     if (!found.equals(given)) {
       throw new RefusedException(
           path,
-          "belongs to a cluster of %s, and the configuration lists %s; the members cannot change"
+          "belongs to a cluster of %s, and the configuration lists %s; keep the list until the upgraded cluster has had a leader"
               .formatted(found, given));
     }
   }
 
-  /** What the file says, which is {@code text} if it did not exist. */
-  private String recordOnce(Disk disk, String name, Envelope format, String text) {
+  /** What the file says, which is {@code text} if it did not exist; empty if it is damaged. */
+  private Optional<String> recordOnce(Disk disk, String name, Envelope format, String text) {
     if (!disk.list().contains(name)) {
       disk.replace(name, format.wrap(UTF_8.encode(text)));
     }
     try (Disk.File file = disk.open(name)) {
-      String damaged =
-          "has a damaged "
-              + name
-              + " file; move the folder away, and the node will copy its state from its peers";
-      return UTF_8
-          .decode(format.read(file).orElseThrow(() -> new RefusedException(path, damaged)))
-          .toString();
+      return format.read(file).map(body -> UTF_8.decode(body).toString());
     }
+  }
+
+  private DamagedLogException damaged(String name) {
+    return new DamagedLogException(path.resolve(name) + " is damaged");
   }
 
   public Path path() {

@@ -3,6 +3,8 @@ package io.tidemark.log;
 import io.tidemark.api.TxId;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +22,14 @@ public final class Entry {
   public enum Kind {
     /** A batch of write sets in the store's format. */
     DATA,
-    /** A new leader's first entry. */
+    /** A new leader's first entry, unless that is of one of the last two kinds. */
     LEADER,
     /** Names a member's boot, and so confirms it. */
-    BOOT;
+    BOOT,
+    /** A {@link Membership}, which holds from the moment that the entry is appended. */
+    MEMBERS,
+    /** The first entry of a leader after an operator's {@code recover}. Commits may be missing. */
+    RECOVERY;
 
     private static final Kind[] ALL = values();
 
@@ -46,6 +52,7 @@ public final class Entry {
   private final Kind kind;
   private final byte[] payload;
   private final int checksum;
+  private final Lock packing = new ReentrantLock();
   private volatile byte @Nullable [] packed;
 
   /** Checksums the payload on the calling thread. */
@@ -105,13 +112,19 @@ public final class Entry {
     return known != null ? known : packOnce();
   }
 
-  private synchronized byte[] packOnce() {
-    byte[] known = packed;
-    if (known == null) {
-      known = Packing.pack(payload);
-      packed = known;
+  /** A monitor would make the second thread spin for as long as the first one packs. */
+  private byte[] packOnce() {
+    packing.lock();
+    try {
+      byte[] known = packed;
+      if (known == null) {
+        known = Packing.pack(payload);
+        packed = known;
+      }
+      return known;
+    } finally {
+      packing.unlock();
     }
-    return known;
   }
 
   /** The CRC-32C of the payload. */

@@ -12,14 +12,20 @@ import java.util.zip.CRC32C;
  * itself never changes, so damage can be told from a version that this program does not know.
  *
  * @param magic four ASCII letters
+ * @param version the one that is written. Earlier ones are read from {@code oldestVersion} on
  * @param what names the structure in errors
  */
-public record Envelope(String magic, int version, String what) {
+public record Envelope(String magic, int oldestVersion, int version, String what) {
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
   private static final int LENGTH_OFFSET = 2 * Integer.BYTES;
 
   /** The bytes that wrapping adds to a body. */
   public static final int OVERHEAD_BYTES = PREFIX_BYTES + Integer.BYTES;
+
+  /** A format that has had one version only. */
+  public Envelope(String magic, int version, String what) {
+    this(magic, version, version, what);
+  }
 
   /** Wraps the remaining bytes of {@code body}. */
   public ByteBuffer wrap(ByteBuffer body) {
@@ -31,7 +37,7 @@ public record Envelope(String magic, int version, String what) {
   /**
    * The body of the envelope that starts {@code in}, or empty if that is damaged or something else.
    *
-   * @throws UnknownFormatException if it is intact and of another version
+   * @throws UnknownFormatException if it is intact and of a version that is not read
    */
   public Optional<ByteBuffer> unwrap(ByteBuffer in) {
     ByteBuffer bytes = in.slice();
@@ -45,7 +51,7 @@ public record Envelope(String magic, int version, String what) {
       return Optional.empty();
     }
     int found = bytes.getInt(Integer.BYTES);
-    if (found != version) {
+    if (found < oldestVersion || found > version) {
       throw new UnknownFormatException(what, found, version);
     }
     return Optional.of(bytes.slice(PREFIX_BYTES, length));

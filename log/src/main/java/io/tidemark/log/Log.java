@@ -17,6 +17,9 @@ public interface Log {
   /** The terms through {@link #last()}. */
   TermHistory terms();
 
+  /** The changes of members through {@link #last()}. */
+  MemberHistory members();
+
   /** The last vote saved, durable or not. */
   Vote vote();
 

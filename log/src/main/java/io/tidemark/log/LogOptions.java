@@ -1,23 +1,15 @@
 package io.tidemark.log;
 
-import java.time.Duration;
-
 /**
  * The log's sizes. Entries that the engine has not flushed are kept whatever the retention says.
  *
  * @param segmentBytes a segment is closed once it is this long
  * @param cacheBytes how much of the committed, durable log stays in memory
- * @param retention a segment is trimmed this long after it was closed
- * @param retentionBytes the oldest segments are trimmed sooner while the log is larger than this
+ * @param retentionBytes the oldest segments are trimmed while the log is larger than this
  */
-public record LogOptions(
-    int segmentBytes, long cacheBytes, Duration retention, long retentionBytes) {
+public record LogOptions(int segmentBytes, long cacheBytes, long retentionBytes) {
   public static final LogOptions DEFAULT =
-      new LogOptions(
-          64 << 20,
-          Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32),
-          Duration.ofMinutes(10),
-          1L << 30);
+      new LogOptions(64 << 20, Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32), 1L << 30);
 
   private static final int MAX_SEGMENT_BYTES = 1 << 30;
 
@@ -25,15 +17,14 @@ public record LogOptions(
     if (segmentBytes < 1 || segmentBytes > MAX_SEGMENT_BYTES) {
       throw new IllegalArgumentException("a segment is 1 byte to 1 GiB, not " + segmentBytes);
     }
-    if (cacheBytes < 0 || retention.isNegative() || retentionBytes < 0) {
+    if (cacheBytes < 0 || retentionBytes < 0) {
       throw new IllegalArgumentException("the log's cache and retention cannot be negative");
     }
   }
 
   /** Also shrinks the segments if need be, as the log is trimmed by whole ones. */
-  public LogOptions withRetention(Duration retention, long retentionBytes) {
+  public LogOptions withRetention(long retentionBytes) {
     long fitting = Math.max(1 << 20, retentionBytes / 16);
-    return new LogOptions(
-        (int) Math.min(segmentBytes, fitting), cacheBytes, retention, retentionBytes);
+    return new LogOptions((int) Math.min(segmentBytes, fitting), cacheBytes, retentionBytes);
   }
 }

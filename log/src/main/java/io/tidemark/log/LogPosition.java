@@ -8,8 +8,12 @@ import java.nio.ByteBuffer;
  *
  * @param hash the running hash of all entries through {@code id}
  * @param terms the term history through {@code id}
+ * @param members the changes of members through {@code id}
  */
-public record LogPosition(TxId id, long hash, TermHistory terms) {
+public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory members) {
+  /** Set in the stored sequence number if a member history follows the terms. */
+  private static final long HAS_MEMBERS = Long.MIN_VALUE;
+
   /** Where an empty log starts. */
   public static final LogPosition ORIGIN = new LogPosition(new TxId(0, 0), 0, TermHistory.EMPTY);
 
@@ -17,6 +21,11 @@ public record LogPosition(TxId id, long hash, TermHistory terms) {
     if (terms.lastTerm() != id.term() || terms.termAt(id.seqno()) != id.term()) {
       throw new IllegalArgumentException("term history %s does not end at %s".formatted(terms, id));
     }
+  }
+
+  /** A position that names no members, so that those of the configuration are taken. */
+  public LogPosition(TxId id, long hash, TermHistory terms) {
+    this(id, hash, terms, MemberHistory.EMPTY);
   }
 
   /** The position after {@code entry}, which must come next. */
@@ -28,7 +37,24 @@ public record LogPosition(TxId id, long hash, TermHistory terms) {
     next = mix(next, entry.lastSeqno());
     next = mix(next, (long) entry.payload().length << Byte.SIZE | entry.kind().code());
     next = mix(next, entry.checksum());
-    return new LogPosition(entry.lastId(), next, terms.with(entry.term(), entry.firstSeqno()));
+    return new LogPosition(
+        entry.lastId(),
+        next,
+        entry.kind() == Entry.Kind.RECOVERY
+            ? terms.afterGap(TermHistory.Gap.RECOVERY, entry.term(), entry.firstSeqno())
+            : terms.with(entry.term(), entry.firstSeqno()),
+        entry.kind() == Entry.Kind.MEMBERS
+            ? members.with(entry.lastSeqno(), Membership.decode(ByteBuffer.wrap(entry.payload())))
+            : members);
+  }
+
+  /** Another position of this log: an earlier one, or one with no new term or members between. */
+  LogPosition at(long seqno, long hashThere) {
+    return new LogPosition(
+        new TxId(terms.termAt(seqno), seqno),
+        hashThere,
+        terms.truncateAfter(seqno),
+        members.truncateAfter(seqno));
   }
 
   public long seqno() {
@@ -36,9 +62,11 @@ public record LogPosition(TxId id, long hash, TermHistory terms) {
   }
 
   public byte[] encode() {
-    var out = ByteBuffer.allocate(2 * Long.BYTES + terms.encodedBytes());
-    terms.encode(out.putLong(id.seqno()).putLong(hash));
-    return out.array();
+    boolean named = members.changedAt() > 0;
+    byte[] tail = named ? members.encode() : new byte[0];
+    var out = ByteBuffer.allocate(2 * Long.BYTES + terms.encodedBytes() + tail.length);
+    terms.encode(out.putLong(id.seqno() | (named ? HAS_MEMBERS : 0)).putLong(hash));
+    return out.put(tail).array();
   }
 
   /** Reads what {@link #encode} wrote, or throws {@link IllegalArgumentException}. */
@@ -49,7 +77,8 @@ public record LogPosition(TxId id, long hash, TermHistory terms) {
     long seqno = in.getLong();
     long hash = in.getLong();
     var terms = TermHistory.decode(in);
-    return new LogPosition(new TxId(terms.lastTerm(), seqno), hash, terms);
+    var members = seqno < 0 ? MemberHistory.decode(in) : MemberHistory.EMPTY;
+    return new LogPosition(new TxId(terms.lastTerm(), seqno & ~HAS_MEMBERS), hash, terms, members);
   }
 
   // A bijection in each argument, so two logs that differ in one entry differ ever after.

@@ -44,13 +44,18 @@ final class LogTail implements Log {
   }
 
   @Override
+  public MemberHistory members() {
+    return recent.end().members();
+  }
+
+  @Override
   public Vote vote() {
     return vote;
   }
 
   @Override
   public TxId base() {
-    TxId inMemory = recent.base().id();
+    TxId inMemory = recent.base();
     long durableTicket = durableTicket();
     for (Change.Cut cut : pendingCuts) {
       if (cut.reset() && cut.ticket() > durableTicket) {
@@ -106,6 +111,14 @@ final class LogTail implements Log {
     recent = new RecentEntries(checkpoint);
     released = checkpoint.seqno();
     cut(new Change.Cut(++ticket, checkpoint, true));
+  }
+
+  /**
+   * Has the writer begin a new segment, after which damage at the end of the last is no longer
+   * seen.
+   */
+  void closeSegment() {
+    cut(new Change.Cut(++ticket, recent.end(), false));
   }
 
   private void cut(Change.Cut cut) {

@@ -26,8 +26,17 @@ public interface LogWriter {
    *
    * @param flushed the engine's flushed position. Entries after it are always kept
    * @param wantedAfter other replicas want the entries after this. They are kept whatever the
-   *     retention, unless they are damaged or the log is larger than the free disk
-   * @param nowMillis wall-clock time, used only for the retention
+   *     budget, unless they are damaged or the log is larger than the free disk
    */
-  void maintain(long flushed, long wantedAfter, long nowMillis);
+  default void maintain(long flushed, long wantedAfter) {
+    maintain(flushed, wantedAfter, Long.MAX_VALUE);
+  }
+
+  /**
+   * The same, for a log that is archived.
+   *
+   * @param archived entries after this are kept however short the disk is. Only damage overrides
+   *     it, since a follower that needs a damaged entry gets a checkpoint only once that is trimmed
+   */
+  void maintain(long flushed, long wantedAfter, long archived);
 }

@@ -1,5 +1,6 @@
 package io.tidemark.log;
 
+import io.tidemark.api.TxId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,29 +12,34 @@ final class RecentEntries {
   /** Roughly what an entry costs in memory, and on the wire, beyond its payload. */
   private static final int OVERHEAD_BYTES = 128;
 
-  private record Slot(Entry entry, LogPosition end) {}
+  /** It holds no position, or each election in memory would keep its own copy of all terms. */
+  private record Slot(Entry entry, long hash) {}
 
   // Slots before `first` are null; they are removed in bulk, which keeps eviction O(1) on average.
   private final List<@Nullable Slot> slots = new ArrayList<>();
   private int first;
-  private LogPosition base;
+  private TxId base;
+  private long baseHash;
+  private LogPosition end;
   private long bytes;
 
   RecentEntries(LogPosition base) {
-    this.base = base;
+    this.base = base.id();
+    baseHash = base.hash();
+    end = base;
   }
 
-  LogPosition base() {
+  TxId base() {
     return base;
   }
 
   LogPosition end() {
-    return first == slots.size() ? base : slot(slots.size() - 1).end();
+    return end;
   }
 
   LogPosition add(Entry entry) {
-    LogPosition end = end().after(entry);
-    slots.add(new Slot(entry, end));
+    end = end.after(entry);
+    slots.add(new Slot(entry, end.hash()));
     bytes += cost(entry);
     return end;
   }
@@ -54,11 +60,18 @@ final class RecentEntries {
 
   Optional<LogPosition> positionAt(long seqno) {
     int next = firstEndingAfter(seqno);
-    LogPosition found = next == first ? base : slot(next - 1).end();
-    return found.seqno() == seqno ? Optional.of(found) : Optional.empty();
+    if (next == first) {
+      return base.seqno() == seqno ? Optional.of(end.at(seqno, baseHash)) : Optional.empty();
+    }
+    Slot found = slot(next - 1);
+    return found.entry().lastSeqno() == seqno
+        ? Optional.of(end.at(seqno, found.hash()))
+        : Optional.empty();
   }
 
+  /** Drops the entries after {@code seqno}, which must be an entry's end. */
   void truncateAfter(long seqno) {
+    end = positionAt(seqno).orElseThrow();
     for (int kept = firstEndingAfter(seqno); slots.size() > kept; slots.removeLast()) {
       bytes -= cost(slot(slots.size() - 1).entry());
     }
@@ -66,9 +79,10 @@ final class RecentEntries {
 
   /** Drops the oldest entries, none beyond {@code seqno}, until the rest fit in the budget. */
   void evictThrough(long seqno, long budgetBytes) {
-    while (bytes > budgetBytes && slot(first).end().seqno() <= seqno) {
+    while (bytes > budgetBytes && slot(first).entry().lastSeqno() <= seqno) {
       bytes -= cost(slot(first).entry());
-      base = slot(first).end();
+      base = slot(first).entry().lastId();
+      baseHash = slot(first).hash();
       slots.set(first++, null);
     }
     if (first > slots.size() / 2) {
@@ -82,7 +96,7 @@ final class RecentEntries {
     int high = slots.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (slot(middle).end().seqno() > seqno) {
+      if (slot(middle).entry().lastSeqno() > seqno) {
         high = middle;
       } else {
         low = middle + 1;

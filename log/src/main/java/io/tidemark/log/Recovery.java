@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a log folder holds after any crash or damage. The result is always a log that this
@@ -19,20 +20,25 @@ final class Recovery {
   final SegmentChain chain = new SegmentChain();
   final List<String> spares = new ArrayList<>();
   final List<String> damage = new ArrayList<>();
-  final Vote vote;
+  Vote vote = Vote.NONE;
   long highestNumber;
 
   /** The highest position that the records read say was committed. */
   long released;
 
   private final Disk disk;
+  private final long neededAfter;
 
   Recovery(Disk disk, long neededAfter) {
     this.disk = disk;
+    this.neededAfter = neededAfter;
     // A killed process leaves unsynced changes visible. Nothing counts until it is durable.
     disk.syncFolder();
     List<String> names = disk.list();
-    Vote stored = names.contains(VoteFile.NAME) ? readVote() : Vote.NONE;
+    if (names.contains(VoteFile.NAME)) {
+      VoteFile.read(disk)
+          .ifPresentOrElse(stored -> vote = stored, () -> noteLoss("the vote file is damaged"));
+    }
     readHeaders(names);
     List<Segment> segments = chain.segments();
     for (Segment segment : segments) {
@@ -43,19 +49,22 @@ final class Recovery {
       }
     }
     long lastTerm = end().id().term();
-    vote = stored.term() < lastTerm && !damage.isEmpty() ? new Vote(lastTerm, null) : stored;
+    if (vote.term() < lastTerm && !damage.isEmpty()) {
+      vote = new Vote(lastTerm, null);
+    }
   }
 
   LogPosition end() {
     return chain.segments().isEmpty() ? LogPosition.ORIGIN : chain.segments().getLast().end;
   }
 
-  private Vote readVote() {
-    var stored = VoteFile.read(disk);
-    if (stored.isEmpty()) {
-      damage.add("the vote file is damaged");
+  /** Call it before cutting the damage away, after which no later start could tell. */
+  private void noteLoss(String what) {
+    damage.add(what);
+    if (vote.intact()) {
+      vote = vote.withIntact(false);
+      VoteFile.write(disk, vote);
     }
-    return stored.orElse(Vote.NONE);
   }
 
   private void readHeaders(List<String> names) {
@@ -75,7 +84,7 @@ final class Recovery {
     }
     // Only now, so that a folder with a segment of an unknown version is left as it was.
     for (String name : unreadable) {
-      damage.add("log segment %s has a damaged header".formatted(name));
+      noteLoss("log segment %s has a damaged header".formatted(name));
       disk.delete(name);
       disk.syncFolder();
     }
@@ -89,12 +98,18 @@ final class Recovery {
       while (newest || position.seqno() < expected.seqno()) {
         RecordHeader header = cursor.header();
         Entry entry = header == null ? null : cursor.entry(header);
-        if (header == null || entry == null) {
-          break;
+        if (header != null && entry != null) {
+          position = position.after(entry);
+          released = Math.max(released, header.released());
+          cursor.advance(header);
+        } else {
+          RecordHeader skipped = skipFlushed(cursor, position);
+          if (skipped == null) {
+            break;
+          }
+          position = position.at(skipped.lastSeqno(), skipped.hash());
+          chain.noteDamageThrough(position.id());
         }
-        position = position.after(entry);
-        released = Math.max(released, header.released());
-        cursor.advance(header);
       }
       segment.end = position;
       if (newest) {
@@ -104,9 +119,24 @@ final class Recovery {
       }
       boolean intact = newest ? !cursor.wasSyncedHere() : position.equals(expected);
       if (!intact) {
-        damage.add(cursor.describeDamage());
+        noteLoss(cursor.describeDamage());
       }
       return intact;
     }
+  }
+
+  /**
+   * Passes over damage to records that the engine no longer needs, to the end of the next one whose
+   * header is intact. That is sound unless a term began or the members changed in between. The
+   * header shows the first, and a {@code MEMBERS} entry is always the last of its segment.
+   */
+  private @Nullable RecordHeader skipFlushed(SegmentCursor cursor, LogPosition position) {
+    return position.seqno() >= neededAfter
+        ? null
+        : cursor.skipDamage(
+            next ->
+                next.lastSeqno() <= neededAfter
+                    && next.term() == position.id().term()
+                    && next.kind() != Entry.Kind.MEMBERS);
   }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class Segment {
   static final String SUFFIX = ".seg";
 
-  private static final Envelope HEADER = new Envelope("TMLG", 2, "log segment");
+  private static final Envelope HEADER = new Envelope("TMLG", 2, 3, "log segment");
   private static final int INDEX_STEP_BYTES = 64 << 10;
 
   final long number;
@@ -90,5 +90,11 @@ final class Segment {
     if (offset - index.lastEntry().getValue() >= INDEX_STEP_BYTES) {
       index.put(seqno, offset);
     }
+  }
+
+  /** Likewise, however near the last one is, so that no read has to pass the damage before it. */
+  void noteBoundaryAfterDamage(long seqno, int offset) {
+    damaged = true;
+    index.put(seqno, offset);
   }
 }

@@ -29,9 +29,12 @@ final class SegmentAppender implements AutoCloseable {
     return syncedOffset;
   }
 
-  /** A damaged segment is closed early, so that it can be trimmed. */
-  boolean isDamaged() {
-    return segment.damaged;
+  /**
+   * Whether the segment is to be closed early: if damaged, so that it can be trimmed, and after a
+   * change of members, so that the next header holds a second copy of that.
+   */
+  boolean isSpent() {
+    return segment.damaged || segment.end.members().changedAt() > segment.start.seqno();
   }
 
   /** Writes and syncs the records, then shows them to readers. */

@@ -1,5 +1,6 @@
 package io.tidemark.log;
 
+import io.tidemark.api.TxId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentChain {
   private volatile List<Segment> segments = List.of();
+  private volatile TxId damagedThrough = TxId.ZERO;
   private final Queue<Segment> retired = new ArrayDeque<>();
+
+  /** Entries after this can be read. Those that recovery found damaged count as trimmed. */
+  TxId base() {
+    List<Segment> now = segments;
+    TxId start = now.isEmpty() ? TxId.ZERO : now.getFirst().start.id();
+    return damagedThrough.seqno() > start.seqno() ? damagedThrough : start;
+  }
+
+  void noteDamageThrough(TxId id) {
+    damagedThrough = id;
+  }
 
   List<Segment> segments() {
     return segments;

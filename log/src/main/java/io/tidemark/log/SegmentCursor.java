@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import io.tidemark.log.disk.Disk;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Walks a segment's records in order. The only parser of them, for recovery and readers alike. */
@@ -66,20 +67,42 @@ final class SegmentCursor implements AutoCloseable {
   }
 
   /**
-   * Whether a later record says that the bytes at the cursor had been synced. It searches the rest
-   * of the file, and the cursor is of no use afterwards.
+   * Moves to the end of the first record from here on whose header is intact, if that is {@code
+   * acceptable}, and returns its header. Otherwise it stays, and can only describe the damage.
+   */
+  @Nullable RecordHeader skipDamage(Predicate<RecordHeader> acceptable) {
+    Found next = search(header -> header.firstSeqno() > seqno);
+    if (next == null || !acceptable.test(next.header())) {
+      return null;
+    }
+    offset = next.offset();
+    segment.noteBoundaryAfterDamage(next.header().firstSeqno() - 1, offset);
+    advance(next.header());
+    return next.header();
+  }
+
+  /**
+   * Whether a later record says that the bytes at the cursor had been synced. The cursor is of no
+   * use afterwards.
    */
   boolean wasSyncedHere() {
+    return search(later -> later.syncedOffset() > offset) != null;
+  }
+
+  private record Found(RecordHeader header, int offset) {}
+
+  /** Looks for an intact header at every byte of the rest of the file. */
+  private @Nullable Found search(Predicate<RecordHeader> wanted) {
     for (int from = offset; ; from += BUFFER_BYTES - RecordHeader.BYTES) {
       fill(from);
       for (int i = 0; i <= buffer.limit() - RecordHeader.BYTES; i++) {
-        RecordHeader later = RecordHeader.decode(segment.salt, buffer, i);
-        if (later != null && later.syncedOffset() > offset) {
-          return true;
+        RecordHeader header = RecordHeader.decode(segment.salt, buffer, i);
+        if (header != null && wanted.test(header)) {
+          return new Found(header, from + i);
         }
       }
       if (buffer.limit() < BUFFER_BYTES) {
-        return false;
+        return null;
       }
     }
   }

@@ -22,8 +22,7 @@ final class SegmentReader implements LogReader {
 
   @Override
   public TxId base() {
-    List<Segment> segments = chain.segments();
-    return (segments.isEmpty() ? LogPosition.ORIGIN : segments.getFirst().start).id();
+    return chain.base();
   }
 
   @Override
@@ -99,8 +98,7 @@ final class SegmentReader implements LogReader {
       while (true) {
         RecordHeader header = nextHeader(cursor, end);
         if (header.lastSeqno() >= seqno) {
-          var id = new TxId(header.term(), header.lastSeqno());
-          return new LogPosition(id, header.hash(), end.terms().truncateAfter(id.seqno()));
+          return end.at(header.lastSeqno(), header.hash());
         }
         cursor.advance(header);
       }

@@ -111,7 +111,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   /** Writes the appends at the head of the queue, as far as segment and buffer have room. */
   private void appendRun(Synced before) {
     SegmentAppender target =
-        appender == null || appender.size() >= options.segmentBytes() || appender.isDamaged()
+        appender == null || appender.size() >= options.segmentBytes() || appender.isSpent()
             ? startSegment(before.end(), false)
             : appender;
     List<Change.Append> run = new ArrayList<>();
@@ -125,6 +125,9 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
       run.add(append);
       size += RecordHeader.BYTES + append.entry().packed().length;
       appendedBytes += append.entry().payload().length;
+      if (append.entry().kind() == Entry.Kind.MEMBERS) {
+        break;
+      }
     }
     target.append(run);
     synced = new Synced(run.getLast().ticket(), run.getLast().end(), before.vote(), appendedBytes);
@@ -150,8 +153,8 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   }
 
   @Override
-  public void maintain(long flushed, long wantedAfter, long nowMillis) {
-    trimmer.trim(flushed, wantedAfter, nowMillis);
+  public void maintain(long flushed, long wantedAfter, long archived) {
+    trimmer.trim(flushed, wantedAfter, archived);
   }
 
   @Override

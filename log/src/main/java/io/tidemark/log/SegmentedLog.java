@@ -1,7 +1,11 @@
 package io.tidemark.log;
 
+import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
+import io.tidemark.log.disk.DiskFullException;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** An open log folder, with one face for each kind of thread. */
@@ -22,6 +26,9 @@ public final class SegmentedLog implements AutoCloseable {
     reader = new SegmentReader(disk, chain);
     long committed = Math.max(Math.max(recovered.released, neededAfter), reader.base().seqno());
     tail = new LogTail(writer, reader, options.cacheBytes(), load(committed, recovered.end()));
+    if (!damage.isEmpty()) {
+      tail.closeSegment();
+    }
   }
 
   /**
@@ -50,6 +57,32 @@ public final class SegmentedLog implements AutoCloseable {
     return recent;
   }
 
+  /**
+   * Makes sure that the log continues from the engine, before any other thread uses it. If a crash
+   * came between the engine's taking a checkpoint and the log's, this finishes the install.
+   *
+   * @param installed the position of the last checkpoint that was handed to the engine
+   * @throws DamagedLogException if it cannot. The log or the engine is then damaged or was restored
+   *     alone, and the node must start empty
+   */
+  public void continueFrom(TxId engine, Supplier<Optional<LogPosition>> installed) {
+    if (tail.base().seqno() <= engine.seqno()
+        && engine.seqno() <= tail.last().seqno()
+        && tail.terms().termAt(engine.seqno()) == engine.term()) {
+      return;
+    }
+    Optional<LogPosition> unfinished = installed.get().filter(at -> at.id().equals(engine));
+    if (unfinished.isEmpty()) {
+      throw new DamagedLogException(
+          "the log, from %s to %s, does not continue from the engine's position, %s"
+              .formatted(tail.base(), tail.last(), engine));
+    }
+    tail.reset(unfinished.get());
+    if (writer.step() != LogWriter.Step.SYNCED) {
+      throw new DiskFullException("the log");
+    }
+  }
+
   public Log log() {
     return tail;
   }
@@ -68,6 +101,11 @@ public final class SegmentedLog implements AutoCloseable {
    */
   public List<String> damage() {
     return damage;
+  }
+
+  /** Whether the vote on disk is {@linkplain Vote#intact intact}. Any thread may ask. */
+  public boolean isIntact() {
+    return writer.synced().vote().intact();
   }
 
   /** The size of the segment files, without spares. Any thread may ask. */

@@ -1,5 +1,6 @@
 package io.tidemark.log;
 
+import io.tidemark.api.TxId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -8,9 +9,24 @@ import java.util.StringJoiner;
 /**
  * The first sequence number of every term that has entries in a log, trimmed entries included.
  * Together with the watermark it gives the final status of an ID of any age. Immutable.
+ *
+ * <p>A term may begin after a {@link Gap}. An ID that sorts between the last entry before the gap
+ * and that term may have been Committed in a history that is gone, so it is lost and not Invalid.
  */
 public final class TermHistory {
-  public static final TermHistory EMPTY = new TermHistory(new long[0], new long[0]);
+  public static final TermHistory EMPTY = new TermHistory(new long[0], new long[0], new Gap[0]);
+
+  /** Why the log may lack commits that were made just before a term. */
+  public enum Gap {
+    NONE,
+    /** An operator gave up members whose disks may have held more. */
+    RECOVERY,
+    /** The cluster was restored from a backup or an archive, which begins a new incarnation. */
+    RESTORE
+  }
+
+  /** A gap is stored in the sign bit: of the term for a restore, and else of its first number. */
+  private static final long GAP_BIT = Long.MIN_VALUE;
 
   private static final int BYTES_PER_TERM = 2 * Long.BYTES;
 
@@ -18,7 +34,10 @@ public final class TermHistory {
   private final long[] terms;
   private final long[] firstSeqnos;
 
-  private TermHistory(long[] terms, long[] firstSeqnos) {
+  private final Gap[] gaps;
+
+  private TermHistory(long[] terms, long[] firstSeqnos, Gap[] gaps) {
+    this.gaps = gaps;
     this.terms = terms;
     this.firstSeqnos = firstSeqnos;
   }
@@ -53,12 +72,18 @@ public final class TermHistory {
     if (size > 0 && term == terms[size - 1]) {
       return this;
     }
+    return afterGap(Gap.NONE, term, firstSeqno);
+  }
+
+  /** This history after the first entry of a new term, which follows a gap. */
+  public TermHistory afterGap(Gap gap, long term, long firstSeqno) {
+    int size = terms.length;
     if (term <= lastTerm() || firstSeqno <= (size == 0 ? 0 : firstSeqnos[size - 1])) {
       throw new IllegalArgumentException(
           "term %d from %d does not follow %s".formatted(term, firstSeqno, this));
     }
-    var longer =
-        new TermHistory(Arrays.copyOf(terms, size + 1), Arrays.copyOf(firstSeqnos, size + 1));
+    TermHistory longer = resized(size + 1);
+    longer.gaps[size] = gap;
     longer.terms[size] = term;
     longer.firstSeqnos[size] = firstSeqno;
     return longer;
@@ -67,9 +92,34 @@ public final class TermHistory {
   /** This history without the terms that start after {@code seqno}. */
   public TermHistory truncateAfter(long seqno) {
     int kept = countAtOrBelow(firstSeqnos, seqno);
-    return kept == terms.length
-        ? this
-        : new TermHistory(Arrays.copyOf(terms, kept), Arrays.copyOf(firstSeqnos, kept));
+    return kept == terms.length ? this : resized(kept);
+  }
+
+  /** Whether the ID falls into a gap, so that this history cannot say what became of it. */
+  public boolean isLost(TxId id) {
+    int next = countAtOrBelow(terms, id.term());
+    if (next == terms.length || gaps[next] == Gap.NONE) {
+      return false;
+    }
+    var lastKept = new TxId(next == 0 ? 0 : terms[next - 1], firstSeqnos[next] - 1);
+    return id.compareTo(lastKept) > 0;
+  }
+
+  /** Whether a restore took this sequence number for its mark, which is in no log. */
+  public boolean isRestoreAt(long seqno) {
+    int index = Arrays.binarySearch(firstSeqnos, seqno);
+    return index >= 0 && gaps[index] == Gap.RESTORE;
+  }
+
+  /** The ID at which the last restore resumed, or 0.0. Logs that differ in it are unrelated. */
+  public TxId incarnation() {
+    int index = Arrays.asList(gaps).lastIndexOf(Gap.RESTORE);
+    return index < 0 ? TxId.ZERO : new TxId(terms[index], firstSeqnos[index]);
+  }
+
+  private TermHistory resized(int size) {
+    return new TermHistory(
+        Arrays.copyOf(terms, size), Arrays.copyOf(firstSeqnos, size), Arrays.copyOf(gaps, size));
   }
 
   public int encodedBytes() {
@@ -79,7 +129,8 @@ public final class TermHistory {
   public void encode(ByteBuffer out) {
     out.putInt(terms.length);
     for (int i = 0; i < terms.length; i++) {
-      out.putLong(terms[i]).putLong(firstSeqnos[i]);
+      out.putLong(terms[i] | (gaps[i] == Gap.RESTORE ? GAP_BIT : 0));
+      out.putLong(firstSeqnos[i] | (gaps[i] == Gap.RECOVERY ? GAP_BIT : 0));
     }
   }
 
@@ -89,10 +140,13 @@ public final class TermHistory {
     if (size < 0 || size > in.remaining() / BYTES_PER_TERM) {
       throw new IllegalArgumentException("term history is cut short");
     }
-    var history = new TermHistory(new long[size], new long[size]);
+    var history = EMPTY.resized(size);
     for (int i = 0; i < size; i++) {
-      history.terms[i] = in.getLong();
-      history.firstSeqnos[i] = in.getLong();
+      long term = in.getLong();
+      long firstSeqno = in.getLong();
+      history.terms[i] = term & ~GAP_BIT;
+      history.firstSeqnos[i] = firstSeqno & ~GAP_BIT;
+      history.gaps[i] = term < 0 ? Gap.RESTORE : firstSeqno < 0 ? Gap.RECOVERY : Gap.NONE;
       if (history.terms[i] <= (i == 0 ? 0 : history.terms[i - 1])
           || history.firstSeqnos[i] <= (i == 0 ? 0 : history.firstSeqnos[i - 1])) {
         throw new IllegalArgumentException("term history is out of order at " + i);
@@ -110,7 +164,8 @@ public final class TermHistory {
   public boolean equals(Object other) {
     return other instanceof TermHistory that
         && Arrays.equals(terms, that.terms)
-        && Arrays.equals(firstSeqnos, that.firstSeqnos);
+        && Arrays.equals(firstSeqnos, that.firstSeqnos)
+        && Arrays.equals(gaps, that.gaps);
   }
 
   @Override
@@ -122,7 +177,7 @@ public final class TermHistory {
   public String toString() {
     var text = new StringJoiner(" ", "[", "]");
     for (int i = 0; i < terms.length; i++) {
-      text.add(terms[i] + "." + firstSeqnos[i]);
+      text.add((gaps[i] == Gap.NONE ? "" : gaps[i] + " ") + terms[i] + "." + firstSeqnos[i]);
     }
     return text.toString();
   }

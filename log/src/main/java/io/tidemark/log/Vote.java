@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The highest term that a node has seen, and its vote in that term.
  *
- * @param votedFor a member's name, or null if the vote is still free
+ * @param votedFor a {@link NodeId} as text, or null if the vote is still free
+ * @param intact whether the node has been confirmed on this disk, and no loss has been found since
  */
-public record Vote(long term, @Nullable String votedFor) {
+public record Vote(long term, @Nullable String votedFor, boolean intact) {
   public static final Vote NONE = new Vote(0, null);
 
   private static final int NOBODY = -1;
@@ -21,6 +22,16 @@ public record Vote(long term, @Nullable String votedFor) {
     }
   }
 
+  /** A vote on a disk that is not known to be intact. */
+  public Vote(long term, @Nullable String votedFor) {
+    this(term, votedFor, false);
+  }
+
+  public Vote withIntact(boolean isIntact) {
+    return new Vote(term, votedFor, isIntact);
+  }
+
+  /** Without {@code intact}, which only the vote file holds. */
   byte[] encode() {
     byte[] name = votedFor == null ? new byte[0] : votedFor.getBytes(UTF_8);
     var out = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + name.length);
@@ -31,10 +42,10 @@ public record Vote(long term, @Nullable String votedFor) {
     long term = in.getLong();
     int length = in.getInt();
     if (length == NOBODY) {
-      return new Vote(term, null);
+      return new Vote(term, null, true);
     }
     byte[] name = new byte[length];
     in.get(name);
-    return new Vote(term, new String(name, UTF_8));
+    return new Vote(term, new String(name, UTF_8), true);
   }
 }

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -67,7 +66,12 @@ public final class Witness {
         return new Witness(channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES));
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot open the witness in " + folder, e);
+      LOG.warn(
+          "Cannot keep a witness in {}: {}. After each restart this node must be confirmed by its"
+              + " peers",
+          folder,
+          e.toString());
+      return new Witness(ByteBuffer.allocate(FILE_BYTES));
     }
   }
 

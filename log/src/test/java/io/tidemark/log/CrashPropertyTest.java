@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TxId;
 import io.tidemark.log.disk.SimulatedDisk;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +17,7 @@ import net.jqwik.api.Property;
 class CrashPropertyTest {
   private record State(LogPosition end, Vote vote) {}
 
-  private static final LogOptions OPTIONS = new LogOptions(1000, 500, Duration.ofDays(1), 3000);
+  private static final LogOptions OPTIONS = new LogOptions(1000, 500, 3000);
 
   @Property(tries = 1500)
   void aRestartFindsAStateNoOlderThanTheLastDurableOne(@ForAll long seed) {
@@ -75,7 +74,7 @@ class CrashPropertyTest {
         case 3, 4, 5 -> log.release(uncommittedBoundary());
         case 6, 7 -> {
           flushed = Math.max(flushed, Math.min(log.released(), log.durable().seqno()));
-          opened.writer().maintain(flushed, Long.MAX_VALUE, 0);
+          opened.writer().maintain(flushed, Long.MAX_VALUE);
         }
         case 8 -> disk.setFull(random.nextInt(3) == 0);
         case 9 -> disk.failAfter(random.nextInt(12));

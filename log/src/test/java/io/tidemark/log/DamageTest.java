@@ -90,6 +90,49 @@ class DamageTest {
     assertThat(Entries.readAll(after.reader())).endsWith(written.getLast()).hasSizeBetween(5, 39);
   }
 
+  @Property(tries = 500)
+  void damageToFlushedRecordsOfTheNewestSegmentLosesNothingAfterThem(@ForAll long seed) {
+    var random = new Random(seed);
+    var disk = new SimulatedDisk(random);
+    var options = new LogOptions(1 << 20, 0, Long.MAX_VALUE);
+    var before = SegmentedLog.open(disk, options, random, 0);
+    Entries.fill(before, 1, 1, random);
+    long from = before.diskBytes();
+    Entries.fill(before, 1, 10, random);
+    byte[] garbage = new byte[random.nextInt(1, 300)];
+    random.nextBytes(garbage);
+    long at = random.nextLong(from, before.diskBytes() - garbage.length);
+    long flushed = Entries.fill(before, 1, 1, random).getLast().lastSeqno();
+    List<Entry> needed = Entries.fill(before, 1, random.nextInt(3), random);
+    overwrite(disk, disk.list().getFirst(), at, garbage);
+
+    var after = SegmentedLog.open(disk, options, random, flushed);
+
+    assertThat(after.damage()).isEmpty();
+    assertThat(after.reader().read(flushed, Integer.MAX_VALUE)).isEqualTo(needed);
+    long last = before.log().last().seqno();
+    assertThat(after.log().positionAt(last)).isEqualTo(before.log().positionAt(last));
+  }
+
+  @Example
+  void aLossIsRememberedAfterTheDamageIsCutAway() {
+    var random = new Random(4);
+    var disk = new SimulatedDisk(random);
+    var before = SegmentedLog.open(disk, TINY, random, 0);
+    before.log().saveVote(new Vote(1, "a", true));
+    Entries.fill(before, 1, 30, random);
+    assertThat(SegmentedLog.open(disk, TINY, random, 0).isIntact()).isTrue();
+    overwrite(disk, disk.list().get(1), 300, new byte[] {1, 2, 3, 4});
+    var damaged = SegmentedLog.open(disk, TINY, random, 0);
+    assertThat(damaged.damage()).isNotEmpty();
+    damaged.writer().step();
+
+    var again = SegmentedLog.open(disk, TINY, random, 0);
+
+    assertThat(again.damage()).isEmpty();
+    assertThat(again.log().vote()).isEqualTo(new Vote(1, "a", false));
+  }
+
   @Example
   void losingTheSegmentThatTruncatedEntriesDoesNotBringThemBack() {
     var random = new Random(2);
@@ -107,11 +150,11 @@ class DamageTest {
   @Example
   void aLaterFormatIsRefusedAndLeftAlone() {
     var disk = new SimulatedDisk(new Random(3));
-    disk.replace("000000000001.seg", new Envelope("TMLG", 3, "").wrap(ByteBuffer.allocate(9)));
+    disk.replace("000000000001.seg", new Envelope("TMLG", 4, "").wrap(ByteBuffer.allocate(9)));
 
     assertThatThrownBy(() -> SegmentedLog.open(disk, TINY, new Random(3), 0))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("version 3");
+        .hasMessageContaining("version 4");
     assertThat(disk.list()).containsExactly("000000000001.seg");
   }
 }

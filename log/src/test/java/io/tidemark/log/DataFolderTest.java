@@ -1,10 +1,12 @@
 package io.tidemark.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,5 +48,12 @@ class DataFolderTest {
     Files.writeString(folder.resolve("notes.txt"), "mine");
     assertThatThrownBy(() -> DataFolder.open(folder, "c1", "n1"))
         .hasMessageContaining("is not empty");
+  }
+
+  @Test
+  void onlyItsOwnerCanEnterAFolderThatANodeCreates() throws IOException {
+    DataFolder.open(folder.resolve("data"), "c1", "n1").close();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve("data"))))
+        .isEqualTo("rwx------");
   }
 }

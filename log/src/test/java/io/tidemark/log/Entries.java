@@ -1,13 +1,12 @@
 package io.tidemark.log;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** What the log's tests share. */
 final class Entries {
-  static final LogOptions TINY = new LogOptions(1000, 500, Duration.ofDays(1), Long.MAX_VALUE);
+  static final LogOptions TINY = new LogOptions(1000, 500, Long.MAX_VALUE);
 
   private Entries() {}
 

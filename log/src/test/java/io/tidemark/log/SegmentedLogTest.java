@@ -9,7 +9,6 @@ import io.tidemark.log.disk.FileDisk;
 import io.tidemark.log.disk.SimulatedDisk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,29 +63,57 @@ class SegmentedLogTest {
   }
 
   @Test
-  void trimmingWaitsForTheRetentionTheEngineAndOtherReplicas() {
-    var opened =
-        SegmentedLog.open(disk, TINY.withRetention(Duration.ofSeconds(10), 1 << 20), random, 0);
-    long flushed = Entries.fill(opened, 1, 60, random).get(30).lastSeqno();
-    opened.writer().maintain(flushed, Long.MAX_VALUE, 1_000);
-    opened.writer().maintain(flushed, Long.MAX_VALUE, 10_999);
-    opened.writer().maintain(flushed, 0, 11_000);
+  void trimmingWaitsForTheBudgetTheEngineAndOtherReplicas() {
+    var roomy = SegmentedLog.open(disk, TINY, random, 0);
+    long flushed = Entries.fill(roomy, 1, 60, random).get(30).lastSeqno();
+    roomy.writer().maintain(flushed, Long.MAX_VALUE);
+    var opened = SegmentedLog.open(disk, TINY.withRetention(1000), random, 0);
+    opened.writer().maintain(flushed, 0);
     assertThat(opened.reader().base().seqno()).isZero();
 
-    opened.writer().maintain(flushed, Long.MAX_VALUE, 11_000);
+    opened.writer().maintain(flushed, Long.MAX_VALUE);
     assertThat(opened.reader().base().seqno()).isBetween(1L, flushed);
     assertThat(disk.list()).anyMatch(name -> name.endsWith(".spare"));
     assertThatThrownBy(() -> opened.reader().read(0, 1)).isInstanceOf(TrimmedException.class);
   }
 
   @Test
+  void theMembersFollowTruncationAndOutliveTrimming() {
+    var opened = SegmentedLog.open(disk, TINY.withRetention(0), random, 0);
+    Log log = opened.log();
+    Membership kept = Membership.founders(List.of("a", "b", "c"));
+    Membership undone = kept.with(new NodeId("c", 1), Membership.Suffrage.JOINING);
+    log.append(new Entry(1, 1, 1, Entry.Kind.MEMBERS, kept.encode()));
+    long flushed = Entries.fill(opened, 1, 30, random).getLast().lastSeqno();
+    log.append(new Entry(1, flushed + 1, 1, Entry.Kind.MEMBERS, undone.encode()));
+    opened.writer().step();
+    opened.writer().maintain(flushed, Long.MAX_VALUE);
+
+    var again = SegmentedLog.open(disk, TINY, random, flushed);
+    assertThat(again.reader().base().seqno()).isPositive();
+    assertThat(again.log().members().latest()).contains(undone);
+    assertThat(again.reader().positionAt(flushed).members().latest()).contains(kept);
+    again.log().truncateAfter(flushed);
+    assertThat(again.log().members().latest()).contains(kept);
+  }
+
+  /** With a copy of the terms for each entry, these would take 25 GB. */
+  @Test
+  void entriesInMemoryShareOneTermHistory() {
+    var recent = new RecentEntries(LogPosition.ORIGIN);
+    for (int term = 1; term <= 50_000; term++) {
+      recent.add(new Entry(term, term, 1, Entry.Kind.LEADER, new byte[0]));
+    }
+    assertThat(recent.positionAt(7).orElseThrow().terms().size()).isEqualTo(7);
+  }
+
+  @Test
   void onAShortDiskOtherReplicasGiveWayButTheEngineDoesNot() {
-    var opened =
-        SegmentedLog.open(disk, TINY.withRetention(Duration.ofDays(1), 1 << 20), random, 0);
+    var opened = SegmentedLog.open(disk, TINY.withRetention(1 << 20), random, 0);
     long flushed = Entries.fill(opened, 1, 60, random).get(30).lastSeqno();
 
     disk.setFull(true);
-    opened.writer().maintain(flushed, 0, 0);
+    opened.writer().maintain(flushed, 0);
 
     assertThat(opened.reader().base().seqno()).isBetween(1L, flushed);
   }
@@ -109,7 +136,7 @@ class SegmentedLogTest {
 
   @Test
   void readersRacingTruncationAndReuseNeverSeeDamageOrAMix() {
-    var opened = SegmentedLog.open(disk, TINY.withRetention(Duration.ZERO, 0), random, 0);
+    var opened = SegmentedLog.open(disk, TINY.withRetention(0), random, 0);
     var done = new AtomicBoolean();
     var writing =
         CompletableFuture.runAsync(
@@ -132,7 +159,7 @@ class SegmentedLogTest {
       }
       log.truncateAfter(log.last().seqno() - 3);
       log.release(log.last().seqno());
-      opened.writer().maintain(log.durable().seqno(), Long.MAX_VALUE, 0);
+      opened.writer().maintain(log.durable().seqno(), Long.MAX_VALUE);
       // Far ahead of the writer there would be nothing to trim, and so nothing to race with.
       // A few bursts are let through, so that truncations also meet a deep backlog.
       long mostAhead = term % 500 < 450 ? 100 : Long.MAX_VALUE;

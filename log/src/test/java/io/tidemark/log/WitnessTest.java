@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WitnessTest {
   private static WitnessState at(long seqno) {
-    return new WitnessState(77, new Vote(4, "n2"), new TxId(4, seqno));
+    return new WitnessState(77, new Vote(4, "n2", true), new TxId(4, seqno));
   }
 
   @Test
@@ -49,5 +49,13 @@ class WitnessTest {
     assumeFalse(Files.getFileStore(folder).type().equals("tmpfs"));
     Witness.open(folder, "c", "n1").update(at(1));
     assertThat(Witness.open(folder, "c", "n1").read()).isEmpty();
+  }
+
+  @Test
+  void aFolderThatCannotTakeTheFileCostsOnlyTheWitness(@TempDir Path folder) throws IOException {
+    Path blocked = Files.createFile(folder.resolve("file")).resolve("witness");
+    Witness.open(blocked, "c1", "a").update(new WitnessState(1, Vote.NONE, TxId.ZERO));
+
+    assertThat(Witness.open(blocked, "c1", "a").read()).isEmpty();
   }
 }

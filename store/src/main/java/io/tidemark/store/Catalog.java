@@ -2,100 +2,133 @@ package io.tidemark.store;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.KeyRange;
-import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables and procedures that applications declare. Any other valid name is a plain table, which
- * exists once it is written. Tables named {@code sys.*} belong to the server. Thread-safe.
+ * The tables and procedures that applications declare, at one moment. Any other valid name is a
+ * plain table, which exists once it is written. Tables named {@code sys.*} belong to the server.
+ * Immutable; as {@link Catalogs}, it is one that never changes.
  */
-public final class Catalog {
-  /** Each table's layout and index names, as it was first declared. */
-  public static final String DECLARATIONS = "sys.tables";
-
+public final class Catalog implements Catalogs {
   private static final String SYSTEM_PREFIX = "sys.";
+
+  /** Made once, because most transactions of the ledger look into it. */
+  private static final StoredTable REVOKED = new StoredTable(unreadable(Table.REVOKED));
 
   private final Map<String, StoredTable> tables = new HashMap<>();
   private final Map<String, String> tableOwners = new HashMap<>();
+  private final Map<String, Application> applications = new HashMap<>();
   private final Map<String, Procedure<?>> procedures = new HashMap<>();
   private final Map<String, String> procedureOwners = new HashMap<>();
-  private volatile Set<String> withheld = Set.of();
+  private final Map<String, StoredTable> retired = new HashMap<>();
+  private final List<Sweep> sweeps = new ArrayList<>();
+  private final Set<String> expected = new HashSet<>();
+
+  /** Why each of these cannot be used here and now. */
+  private final Map<String, String> withheldTables = new HashMap<>();
+
+  private final Map<String, String> withheldProcedures = new HashMap<>();
 
   private Catalog() {}
 
   /** Refuses applications whose names clash with each other or with the server's. */
   public static Catalog of(List<? extends Application> applications) {
-    Catalog catalog = new Catalog();
-    Map<String, String> names = new HashMap<>();
-    for (Application application : applications) {
+    Builder builder = new Builder();
+    applications.forEach(application -> builder.serve(application, StoredTable::new));
+    return builder.build();
+  }
+
+  /** Makes one catalog. Whatever is served outranks whatever is said of the same name otherwise. */
+  public static final class Builder {
+    private final Catalog catalog = new Catalog();
+    private final Map<String, String> names = new HashMap<>();
+
+    public void serve(Application application, Function<Table, StoredTable> storing) {
       String name = application.name();
       claim(names, "application", name, name);
+      catalog.applications.put(name, application);
       for (Table table : application.tables()) {
         requireSound(table, name);
         claim(catalog.tableOwners, "table", table.name(), name);
-        catalog.tables.put(table.name(), new StoredTable(table));
+        catalog.tables.put(table.name(), storing.apply(table));
       }
       for (Procedure<?> procedure : application.procedures()) {
         claim(catalog.procedureOwners, "procedure", procedure.name(), name);
         catalog.procedures.put(procedure.name(), procedure);
       }
+      catalog.sweeps.addAll(application.sweeps());
     }
-    return catalog;
+
+    /** A table that its application has given up. Only admins and auditors can still read it. */
+    public void retire(String table, Table.Layout layout) {
+      catalog.retired.put(table, new StoredTable(unreadable(Table.of(table, layout))));
+    }
+
+    /** A plain table that an application is about to declare, and that takes no raw writes. */
+    public void expect(String table) {
+      catalog.expected.add(table);
+    }
+
+    /** Makes every use of the table {@code UNAVAILABLE}. The first reason given stands. */
+    public void withholdTable(String table, String reason) {
+      catalog.withheldTables.putIfAbsent(table, reason);
+    }
+
+    public void withholdProcedure(String procedure, String reason) {
+      catalog.withheldProcedures.putIfAbsent(procedure, reason);
+    }
+
+    public Catalog build() {
+      return catalog;
+    }
   }
 
-  /**
-   * From now on refuses all use of the tables that the store records otherwise: one would look
-   * empty under another layout, and an index that came later would lack rows.
-   *
-   * @return the declarations that are not recorded yet, by table
-   */
-  public Map<String, String> checkDeclarations(Snapshot snapshot) {
-    Map<String, String> own = new TreeMap<>();
-    tables.forEach((name, stored) -> own.put(name, declaration(stored.table())));
-    Set<String> differing = new HashSet<>();
-    for (Row row : snapshot.scan(table(DECLARATIONS), KeyRange.ALL, Integer.MAX_VALUE)) {
-      if (!row.value().asUtf8().equals(own.remove(row.key().asUtf8()))) {
-        differing.add(row.key().asUtf8());
-      }
-    }
-    withheld = Set.copyOf(differing);
-    return own;
+  @Override
+  public Catalog at(Snapshot snapshot) {
+    return this;
   }
 
-  public Set<String> withheld() {
-    return withheld;
+  @Override
+  public Catalog latest() {
+    return this;
   }
 
   /** The table of this name, declared or plain. An invalid name is refused. */
+  @Override
   public Table table(String name) {
     return stored(name).table();
   }
 
   public StoredTable stored(String name) {
-    if (withheld.contains(name)) {
-      throw TidemarkException.unavailable(
-          "the applications here lack table %s, or give it another layout or other indexes"
-              .formatted(name));
-    }
     StoredTable declared = tables.get(name);
     if (declared != null) {
       return declared;
     }
+    if (name.equals(Table.REVOKED.name())) {
+      return REVOKED;
+    }
+    requireNotWithheld(withheldTables, "table", name);
+    StoredTable givenUp = retired.get(name);
+    if (givenUp != null) {
+      return givenUp;
+    }
     Table plain = Table.of(name, Table.Layout.LARGE);
-    return new StoredTable(isSystem(name) ? plain.readableBy((_, _, _) -> false) : plain);
+    return new StoredTable(isSystem(name) ? unreadable(plain) : plain);
   }
 
   /** The table as the catalog has it. One that is stored otherwise than it says is refused. */
@@ -111,19 +144,37 @@ public final class Catalog {
 
   /** Whether the table belongs to an application or to the server, and so takes no raw writes. */
   public boolean isReserved(String table) {
-    return tables.containsKey(table) || isSystem(table);
+    return tables.containsKey(table) || !isPlain(table) || expected.contains(table);
   }
 
   /** Whether the table is plain, or belongs to the same application as the procedure. */
   public boolean mayWrite(String procedure, String table) {
     String owner = tableOwners.get(table);
-    return owner == null ? !isSystem(table) : owner.equals(procedureOwners.get(procedure));
+    return owner == null ? isPlain(table) : owner.equals(procedureOwners.get(procedure));
+  }
+
+  public List<Sweep> sweeps() {
+    return Collections.unmodifiableList(sweeps);
+  }
+
+  /** The application that declares the table, if this node runs it. */
+  public Optional<Application> applicationOf(String table) {
+    return Optional.ofNullable(tableOwners.get(table)).map(applications::get);
+  }
+
+  public boolean hasProcedure(String name) {
+    return procedures.containsKey(name);
   }
 
   public Procedure<?> procedure(String name) {
-    return found(procedures.get(name), "procedure", name);
+    Procedure<?> procedure = procedures.get(name);
+    if (procedure == null) {
+      requireNotWithheld(withheldProcedures, "procedure", name);
+    }
+    return found(procedure, "procedure", name);
   }
 
+  @Override
   public Index index(String table, String name) {
     Index index =
         table(table).indexes().stream().filter(i -> i.name().equals(name)).findAny().orElse(null);
@@ -131,19 +182,28 @@ public final class Catalog {
   }
 
   /** The declared tables, by name. */
+  @Override
   public List<Table> tables() {
     return tables.keySet().stream().sorted().map(this::table).toList();
   }
 
-  private static String declaration(Table table) {
-    return table.indexes().stream()
-        .map(index -> " " + index.name())
-        .sorted()
-        .collect(Collectors.joining("", table.layout().name(), ""));
+  private boolean isPlain(String undeclared) {
+    return !isSystem(undeclared) && !retired.containsKey(undeclared);
+  }
+
+  private static Table unreadable(Table table) {
+    return table.readableBy((_, _, _) -> false);
   }
 
   private static boolean isSystem(String table) {
     return table.startsWith(SYSTEM_PREFIX);
+  }
+
+  private static void requireNotWithheld(Map<String, String> reasons, String kind, String name) {
+    String reason = reasons.get(name);
+    if (reason != null) {
+      throw TidemarkException.unavailable("%s %s cannot be used: %s".formatted(kind, name, reason));
+    }
   }
 
   private static <V> V found(@Nullable V value, String kind, String name) {
@@ -163,7 +223,7 @@ public final class Catalog {
   }
 
   private static void requireSound(Table table, String application) {
-    if (isSystem(table.name())) {
+    if (isSystem(table.name()) && !table.holdsSettings()) {
       throw TidemarkException.badRequest(
           "%s declares %s, but tables named sys.* are the server's"
               .formatted(application, table.name()));

@@ -2,11 +2,13 @@ package io.tidemark.store;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import io.tidemark.api.Order;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.window.WindowView;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.NavigableMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +24,23 @@ public final class OverlayCursor implements Cursor {
   private final Cursor below;
   private final PeekingIterator<byte[]> overlaidKeys;
   private final Overlay overlay;
+  private final boolean reverse;
   private boolean belowConsumed = true;
   private byte @Nullable [] belowKey;
   private byte @Nullable [] key;
   private @Nullable Versioned value;
 
-  /** Takes the overlay's keys in order, repeats allowed, and closes {@code below} when closed. */
-  public OverlayCursor(Cursor below, Iterator<byte[]> overlaidKeys, Overlay overlay) {
+  /** Takes the overlay's keys in the scan's order, repeats allowed. Closes {@code below}. */
+  public OverlayCursor(Cursor below, Iterator<byte[]> overlaidKeys, Order order, Overlay overlay) {
+    this.reverse = order == Order.REVERSE;
     this.below = below;
     this.overlaidKeys = Iterators.peekingIterator(overlaidKeys);
     this.overlay = overlay;
+  }
+
+  /** A map's keys in the order of a scan. */
+  public static Iterator<byte[]> keysOf(NavigableMap<byte[], ?> writes, Order order) {
+    return (order == Order.REVERSE ? writes.descendingKeySet() : writes.keySet()).iterator();
   }
 
   @Override
@@ -42,7 +51,7 @@ public final class OverlayCursor implements Cursor {
         belowConsumed = false;
       }
       if (overlaidKeys.hasNext()
-          && (belowKey == null || Arrays.compareUnsigned(overlaidKeys.peek(), belowKey) <= 0)) {
+          && (belowKey == null || !comesBefore(belowKey, overlaidKeys.peek()))) {
         takeOverlaid();
       } else if (belowKey != null) {
         key = belowKey;
@@ -53,6 +62,11 @@ public final class OverlayCursor implements Cursor {
       }
     } while (value == null);
     return true;
+  }
+
+  private boolean comesBefore(byte[] one, byte[] other) {
+    int order = Arrays.compareUnsigned(one, other);
+    return reverse ? order > 0 : order < 0;
   }
 
   private void takeOverlaid() {

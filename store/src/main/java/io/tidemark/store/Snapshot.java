@@ -3,23 +3,34 @@ package io.tidemark.store;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.FilteredRows;
+import io.tidemark.store.engine.Revision;
+import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.window.Lineage;
+import io.tidemark.store.window.Settings;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.Spans;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowView;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,20 +48,22 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
   private final WindowView window;
   private final TxId version;
   private final Supplier<WindowView> latest;
+  private final Heads heads;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  Snapshot(View base, WindowView window, TxId version, Supplier<WindowView> latest) {
+  Snapshot(View base, WindowView window, TxId version, Supplier<WindowView> latest, Heads heads) {
     this.base = base;
     this.baseSeqno = base.position().seqno();
     this.window = window;
     this.version = version;
     this.latest = latest;
+    this.heads = heads;
   }
 
   /** Reads tables and indexes in a view of committed state, and closes the view when closed. */
   public static Snapshot of(View committed) {
     WindowView empty = WindowView.emptyAt(committed.position());
-    return new Snapshot(committed, empty, committed.position(), () -> empty);
+    return new Snapshot(committed, empty, committed.position(), () -> empty, new Heads());
   }
 
   public TxId version() {
@@ -84,7 +97,8 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
   }
 
   private @Nullable Row row(StoredTable table, Bytes key) {
-    Versioned value = read(table.key(key));
+    Retirement.requireKept(this, table.table(), key);
+    Versioned value = table.read(this::read, key);
     return value == null ? null : StoredTable.row(key, value);
   }
 
@@ -99,24 +113,48 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
   }
 
   @Override
-  public List<Row> scan(Table table, KeyRange range, int limit) {
-    return scan(table, range, limit, Long.MAX_VALUE);
+  public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
+    return new StoredTable(table).scan(this, range, order, limit, Long.MAX_VALUE);
   }
 
   /** A page of a scan, which ends early once its keys and values come to {@code maxBytes}. */
   public List<Row> scan(Table table, KeyRange range, int limit, long maxBytes) {
-    return new StoredTable(table).scan(this, range, limit, maxBytes);
+    return new StoredTable(table).scan(this, range, Order.FORWARD, limit, maxBytes);
   }
 
   @Override
-  public List<Row> lookup(Table table, Index index, Bytes indexKey, int limit) {
-    return lookup(table, index, indexKey, null, limit, Long.MAX_VALUE);
+  public List<Row> scanIndex(
+      Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
+    return withIndexes(table).scanIndex(this, index, indexKeys, order, after, limit);
   }
 
-  /** A page of an index read, starting above the row key {@code after} if there is one. */
-  public List<Row> lookup(
-      Table table, Index index, Bytes indexKey, @Nullable Bytes after, int limit, long maxBytes) {
-    return new StoredTable(table).lookup(this, index, indexKey, after, limit, maxBytes);
+  /** The table with the builds that its indexes had at this version, which may be older ones. */
+  public StoredTable withIndexes(Table table) {
+    Declaration declared = Declaration.of(table.name(), this);
+    return declared == null ? new StoredTable(table) : new StoredTable(table, declared);
+  }
+
+  @Override
+  public Retired retired() {
+    return Retirement.of(this);
+  }
+
+  /**
+   * A key's puts and deletes up to this version, newest first, as far back as history is kept. The
+   * list ends early once it holds a page's worth of bytes.
+   */
+  public List<Revision> revisions(Table table, Bytes key, int limit) {
+    requireReadable();
+    StoredKey stored = new StoredTable(table).key(key);
+    RevisionPage page = new RevisionPage(limit);
+    window.forEachRevision(stored, baseSeqno, version.seqno(), page::add);
+    if (page.room() > 0) {
+      page.settle(page.endsInDelete() && base.get(stored.bytes()) != null);
+    }
+    if (page.room() > 0) {
+      base.revisions(stored.bytes(), page.room()).forEach(page::keep);
+    }
+    return page.newestFirst();
   }
 
   @Override
@@ -126,14 +164,84 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
     return found == null ? base.get(key.bytes()) : WindowView.valueOf(found);
   }
 
-  @Override
-  public Cursor cursor(Span span) {
+  /** No row that {@link Settings#covers} was written above this sequence number. */
+  public long settingsSince() {
+    return window.settings().since();
+  }
+
+  /** Like {@link #read}, from memory, for a key that {@link Settings#covers}. */
+  public @Nullable Versioned readSetting(StoredKey key) {
     requireReadable();
-    Iterator<byte[]> written = window.keys(span, baseSeqno, version.seqno());
-    Cursor below = base.scan(span.from().array(), span.to().array());
-    return written.hasNext()
-        ? new OverlayCursor(below, written, key -> findInWindow(new StoredKey(key)))
-        : below;
+    Settings settings = window.settings();
+    return version.seqno() >= settings.since() ? settings.get(key, this::read) : read(key);
+  }
+
+  @Override
+  public Cursor cursor(Span span, Order order) {
+    requireReadable();
+    Cursor known = heads.cursor(span, order, this);
+    return known == null ? merged(span, order, () -> heads.watch(span, order, this)) : known;
+  }
+
+  /**
+   * The window's rows over the engine's. Says once if it passes over many deletes in the window.
+   */
+  Cursor merged(Span span, Order order, Runnable onManyDeletes) {
+    Iterator<byte[]> written = window.keys(span, order, baseSeqno, version.seqno());
+    Cursor below = base.scan(rangeOf(span, order));
+    if (!written.hasNext()) {
+      return below;
+    }
+    int[] deletes = {0};
+    return new OverlayCursor(
+        below,
+        written,
+        order,
+        key -> {
+          Versioned found = findInWindow(new StoredKey(key));
+          if (found != null
+              && WindowView.valueOf(found) == null
+              && ++deletes[0] == Heads.LEAST_DELETES) {
+            onManyDeletes.run();
+          }
+          return found;
+        });
+  }
+
+  /** The sequence number up to which this snapshot reads from the engine. */
+  long drained() {
+    return baseSeqno;
+  }
+
+  /** The window as it is by now. */
+  WindowView latest() {
+    return latest.get();
+  }
+
+  /** As {@link #cursor}, for the rows of a record table that a span of transactions appended. */
+  Cursor appended(Span span, Order order, long after, long through) {
+    requireReadable();
+    Iterator<byte[]> written =
+        through <= baseSeqno
+            ? Collections.emptyIterator()
+            : window.keys(span, order, baseSeqno, version.seqno());
+    Cursor below = base.scanAppended(rangeOf(span, order), after, through);
+    return FilteredRows.appended(
+        new OverlayCursor(below, written, order, key -> findInWindow(new StoredKey(key))),
+        after,
+        through);
+  }
+
+  /**
+   * The rows that a span of transactions appended to any table, in key order from a stored key on.
+   * Empty while the engine lacks some of the span.
+   */
+  public Optional<Cursor> drainedAppends(byte[] from, long after, long through) {
+    requireReadable();
+    var range = ScanRange.forward(from, new byte[] {Family.RECORD.code(), RecordKey.MARK});
+    return through > baseSeqno
+        ? Optional.empty()
+        : Optional.of(base.scanAppended(range, after, through));
   }
 
   /**
@@ -149,6 +257,11 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
     return unchanged ? now.head().seqno() : version.seqno();
   }
 
+  /** See {@link View#latestHorizon}. The engine cannot have lost what it has yet to see. */
+  public Horizon latestHorizon() {
+    return base.latestHorizon();
+  }
+
   /** See {@link View#requestFloorMillis}. */
   public long requestFloorMillis() {
     return base.requestFloorMillis();
@@ -159,6 +272,10 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
     if (!closed.getAndSet(true)) {
       base.close();
     }
+  }
+
+  private static ScanRange rangeOf(Span span, Order order) {
+    return new ScanRange(span.from().array(), span.to().array(), order == Order.REVERSE);
   }
 
   private @Nullable Versioned findInWindow(StoredKey key) {

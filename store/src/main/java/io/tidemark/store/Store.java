@@ -31,6 +31,7 @@ public final class Store {
   private final Engine engine;
   private final WindowLimits limits;
   private final Window window;
+  private final Heads heads = new Heads();
   private volatile Backlog backlog;
   private volatile long windowBytes;
 
@@ -171,7 +172,7 @@ public final class Store {
           if (version.seqno() < baseSeqno) {
             return Snapshot.of(engine.viewAt(version));
           }
-          snapshot = new Snapshot(base, view, version, window::view);
+          snapshot = new Snapshot(base, view, version, window::view, heads);
           return snapshot;
         }
       } finally {

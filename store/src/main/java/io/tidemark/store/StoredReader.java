@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.api.Order;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.window.Span;
@@ -11,5 +12,9 @@ public interface StoredReader {
   /** The key's value and version, or null if it is absent. */
   @Nullable Versioned read(StoredKey key);
 
-  Cursor cursor(Span span);
+  Cursor cursor(Span span, Order order);
+
+  default Cursor cursor(Span span) {
+    return cursor(span, Order.FORWARD);
+  }
 }

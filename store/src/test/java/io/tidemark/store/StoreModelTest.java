@@ -3,25 +3,38 @@ package io.tidemark.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
+import com.google.common.reflect.Reflection;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Tuple;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.window.Span;
 import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A follower's store against a list of whole maps, one for each version. */
 class StoreModelTest {
@@ -35,7 +48,93 @@ class StoreModelTest {
   @Property(tries = 300)
   void everySnapshotShowsExactlyItsVersionOrFailsOnceUndone(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 40) int generationWrites) {
-    new Run(new Random(seed), generationWrites).play();
+    new Run(new Random(seed), generationWrites, 20).play();
+  }
+
+  /** With this many keys, scans pass over enough deletes for their heads to be kept. */
+  @Property(tries = 150)
+  void aKeptHeadShowsExactlyItsReadersVersion(
+      @ForAll long seed, @ForAll @IntRange(min = 50, max = 2000) int generationWrites) {
+    new Run(new Random(seed), generationWrites, 600).play();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Order.class)
+  void aQueueIsScannedOnlyNowAndThenBetweenTwoDrains(Order order) {
+    var scans = new AtomicInteger();
+    Store store = new Store(countingScans(scans), WindowLimits.defaults());
+    var random = new Random(1);
+    NavigableSet<Bytes> waiting = new TreeSet<>();
+    for (long item = 1; item <= 6000; item++) {
+      BatchWriter writer = new BatchWriter();
+      writer.begin(1, item, 0);
+      if (item > 1000) {
+        Bytes first = order == Order.FORWARD ? waiting.removeFirst() : waiting.removeLast();
+        try (Snapshot now = store.snapshot()) {
+          assertThat(now.scan(TABLE, KeyRange.ALL, order, 1).getFirst().key()).isEqualTo(first);
+        }
+        writer.write(Space.of(TABLE).key(first), null);
+      }
+      long arrival = order == Order.FORWARD ? item : -item;
+      Bytes key = Tuple.EMPTY.number(random.nextInt(4)).number(arrival).key();
+      waiting.add(key);
+      writer.write(Space.of(TABLE).key(key), new byte[0]);
+      writer.endTransaction();
+      store.apply(writer.seal());
+      if (item % 1000 == 0) {
+        store.commit(store.head());
+        store.drain();
+      }
+    }
+
+    assertThat(scans.get()).isBetween(5, 250);
+  }
+
+  private static Engine countingScans(AtomicInteger scans) {
+    var engine = new MemoryEngine();
+    return Reflection.newProxy(
+        Engine.class,
+        (_, method, arguments) ->
+            switch (method.invoke(engine, arguments)) {
+              case View view ->
+                  Reflection.newProxy(
+                      View.class,
+                      (_, read, range) -> {
+                        scans.addAndGet(read.getName().equals("scan") ? 1 : 0);
+                        return read.invoke(view, range);
+                      });
+              case null -> null;
+              case Object other -> other;
+            });
+  }
+
+  /** Counts the keys that a read of the head has to pass over, whatever has been served before. */
+  @Test
+  void aQueuesHeadIsNotBehindTheDeletesThatAreDrained() {
+    Store store = new Store(new MemoryEngine(), WindowLimits.defaults());
+    Span queue = Span.of(Space.of(TABLE));
+    List<Snapshot> earlier = new ArrayList<>();
+    for (long item = 1; item <= 20_000; item++) {
+      BatchWriter writer = new BatchWriter();
+      writer.begin(1, item, 0);
+      writer.write(Space.of(TABLE).key(Bytes.ofLong(item)), new byte[0]);
+      writer.write(Space.of(TABLE).key(Bytes.ofLong(item - 1)), null);
+      writer.endTransaction();
+      store.apply(writer.seal());
+      if (item % 100 == 0) {
+        long drained = store.drained().seqno();
+        assertThat(Iterators.size(store.window().view().keys(queue, Order.FORWARD, drained, item)))
+            .isBetween(101, 300);
+        earlier.add(store.snapshot());
+        store.commit(store.head());
+        store.drain();
+      }
+    }
+    for (Snapshot then : earlier.reversed()) {
+      assertThat(then.scan(TABLE, KeyRange.ALL, 9))
+          .map(Row::key)
+          .containsExactly(Bytes.ofLong(then.version().seqno()));
+    }
   }
 
   private static final class Run {
@@ -43,9 +142,11 @@ class StoreModelTest {
     private final Store store;
     private final List<State> states = new ArrayList<>();
     private final List<Open> open = new ArrayList<>();
+    private final int keys;
     private long term = 1;
 
-    Run(Random random, int generationWrites) {
+    Run(Random random, int generationWrites, int keys) {
+      this.keys = keys;
       this.random = random;
       this.store = new Store(new MemoryEngine(), new WindowLimits(1000, 1 << 30, generationWrites));
       states.add(new State(TxId.ZERO, true, new TreeMap<>()));
@@ -75,12 +176,13 @@ class StoreModelTest {
         TxId id = new TxId(term, states.size());
         NavigableMap<Bytes, Row> rows = new TreeMap<>(states.getLast().rows);
         for (Bytes key :
-            random.ints(random.nextInt(4), 0, 20).distinct().mapToObj(Run::key).toList()) {
+            random.ints(random.nextInt(keys / 5), 0, keys).distinct().mapToObj(Run::key).toList()) {
           if (random.nextInt(3) == 0) {
             rows.remove(key);
             writer.write(Space.of(TABLE).key(key), null);
           } else {
-            byte[] value = new byte[random.nextInt(200) == 0 ? 600_000 : random.nextInt(9)];
+            byte[] value =
+                new byte[random.nextInt(200) == 0 ? 12_000_000 / keys : random.nextInt(9)];
             random.nextBytes(value);
             rows.put(key, new Row(key, Bytes.wrap(value), id));
             writer.write(Space.of(TABLE).key(key), value);
@@ -124,18 +226,27 @@ class StoreModelTest {
         assertThat(snapshot.isCommitted()).isFalse();
         assertRolledBack(() -> snapshot.row(TABLE, key));
         assertRolledBack(() -> snapshot.scan(TABLE, KeyRange.ALL, 1));
+        assertRolledBack(() -> snapshot.scan(TABLE, KeyRange.ALL, Order.REVERSE, 1));
         return;
       }
       NavigableMap<Bytes, Row> rows = reader.state.rows;
       assertThat(snapshot.version()).isEqualTo(reader.state.id);
       assertThat(snapshot.isCommitted()).isEqualTo(seqno <= store.committed().seqno());
       assertThat(snapshot.row(TABLE, key)).isEqualTo(rows.get(key));
-      assertThat(snapshot.scan(TABLE, KeyRange.ALL, 100)).isEqualTo(List.copyOf(rows.values()));
+      assertThat(snapshot.scan(TABLE, KeyRange.ALL, keys)).isEqualTo(List.copyOf(rows.values()));
+      assertThat(snapshot.scan(TABLE, KeyRange.ALL, Order.REVERSE, keys))
+          .isEqualTo(List.copyOf(rows.descendingMap().values()));
       KeyRange range = new KeyRange(key, key(random.nextInt(20)));
       int limit = random.nextInt(6);
       assertThat(snapshot.scan(TABLE, range, limit))
           .isEqualTo(
               rows.values().stream().filter(r -> range.contains(r.key())).limit(limit).toList());
+      assertThat(snapshot.scan(TABLE, range, Order.REVERSE, limit))
+          .isEqualTo(
+              rows.descendingMap().values().stream()
+                  .filter(r -> range.contains(r.key()))
+                  .limit(limit)
+                  .toList());
     }
 
     private static void assertRolledBack(Runnable read) {

@@ -61,6 +61,22 @@ class StoreTest {
   }
 
   @Test
+  void aKeysHistoryIsWholeWithoutWaitingForTheDrain() {
+    applyUpTo(2);
+    store.commit(store.head());
+    store.drain();
+    applyUpTo(4);
+    store.commit(store.head());
+
+    try (Snapshot committed = store.snapshotAt(store.head())) {
+      assertThat(committed.revisions(TABLE, KEY, 9))
+          .map(revision -> revision.value().asLong())
+          .containsExactly(4L, 3L, 2L, 1L);
+    }
+    assertThat(store.drained().seqno()).isEqualTo(2);
+  }
+
+  @Test
   void aFullDiskLosesNothing() {
     applyUpTo(5);
     store.commit(store.head());

@@ -12,7 +12,9 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.wire.v1.Failure;
+import io.tidemark.wire.v1.IndexKeys;
 import io.tidemark.wire.v1.KeyName;
+import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.Version;
 import java.time.Duration;
@@ -31,6 +33,11 @@ public final class Wire {
           "tidemark-failure-bin", ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
 
   private Wire() {}
+
+  /** What a write takes from its session's credit. */
+  public static long writeCost(Request request) {
+    return request.getSerializedSize() + 512L;
+  }
 
   public static Version version(TxId id) {
     return Version.newBuilder().setTerm(id.term()).setSeqno(id.seqno()).build();
@@ -88,6 +95,15 @@ public final class Wire {
         bytes(range.getFrom()), range.getTo().isEmpty() ? null : bytes(range.getTo()));
   }
 
+  public static IndexKeys indexKeys(KeyRange range) {
+    IndexKeys.Builder message = IndexKeys.newBuilder().setFrom(bytes(range.from()));
+    return (range.to() == null ? message : message.setTo(bytes(range.to()))).build();
+  }
+
+  public static KeyRange range(IndexKeys range) {
+    return new KeyRange(bytes(range.getFrom()), range.hasTo() ? bytes(range.getTo()) : null);
+  }
+
   public static io.tidemark.wire.v1.Row row(Row row) {
     return io.tidemark.wire.v1.Row.newBuilder()
         .setKey(bytes(row.key()))
@@ -106,7 +122,7 @@ public final class Wire {
             .setCode(error.code().name())
             .setMessage(error.getMessage())
             .setOutcomeUnknown(error.code() == ErrorCode.UNKNOWN)
-            .setRetryAfterMs(Math.clamp(error.retryAfter().toMillis(), 0, Integer.MAX_VALUE));
+            .setRetryAfterMs((int) Math.min(error.retryAfter().toMillis(), Integer.MAX_VALUE));
     error.version().ifPresent(version -> failure.setVersion(version(version)));
     return failure.build();
   }
@@ -123,7 +139,7 @@ public final class Wire {
   private static ErrorCode code(Failure failure) {
     try {
       return ErrorCode.valueOf(failure.getCode());
-    } catch (IllegalArgumentException _) {
+    } catch (IllegalArgumentException e) {
       return failure.getOutcomeUnknown() ? ErrorCode.UNKNOWN : ErrorCode.BAD_REQUEST;
     }
   }

@@ -1,6 +1,8 @@
 package io.tidemark.api.procedure;
 
+import io.tidemark.api.Row;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A set of tables and the procedures that alone may write them. A node finds applications in its
@@ -12,4 +14,16 @@ public interface Application {
   List<Table> tables();
 
   List<Procedure<?>> procedures();
+
+  /** The work that the leader starts by itself when its time comes. */
+  default List<Sweep> sweeps() {
+    return List.of();
+  }
+
+  /**
+   * Adds a row of one of the application's record tables to named totals, which wrap around at 64
+   * bits. The store keeps each period's totals for good, so an audit need not read the rows that
+   * have left for the archive. A period has at most 10,000 names for each table.
+   */
+  default void total(Table table, Row row, ObjLongConsumer<String> totals) {}
 }

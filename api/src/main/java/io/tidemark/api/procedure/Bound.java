@@ -10,18 +10,31 @@ import org.jspecify.annotations.Nullable;
  * @param max the highest
  * @param outside the outcome if it would be left outside those
  * @param absent the outcome if the key does not exist, or null to count from zero
+ * @param named whether a decline tells the caller if this counter was short, and by how much
  */
-public record Bound(long min, long max, Decline outside, @Nullable Decline absent) {
+public record Bound(long min, long max, Decline outside, @Nullable Decline absent, boolean named) {
   public static final Decline OVERFLOW = new Decline("overflow");
 
   /** Any value; an absent counter starts at zero. */
   public static final Bound NONE = new Bound(Long.MIN_VALUE, Long.MAX_VALUE, OVERFLOW, null);
+
+  public Bound(long min, long max, Decline outside, @Nullable Decline absent) {
+    this(min, max, outside, absent, false);
+  }
 
   public static Bound atLeast(long min, Decline otherwise) {
     return new Bound(min, Long.MAX_VALUE, otherwise, null);
   }
 
   public Bound mustExist(Decline otherwise) {
-    return new Bound(min, max, outside, otherwise);
+    return new Bound(min, max, outside, otherwise, named);
+  }
+
+  /**
+   * This bound, with a {@link io.tidemark.api.Shortfall} in the decline if the counter falls below
+   * it. That shows the counter's value, so use it only where the caller may know.
+   */
+  public Bound namingShortfall() {
+    return new Bound(min, max, outside, absent, true);
   }
 }

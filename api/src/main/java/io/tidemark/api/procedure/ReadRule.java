@@ -10,7 +10,7 @@ import io.tidemark.api.Principal;
 @FunctionalInterface
 public interface ReadRule {
   /** A member reads the keys that start with its name and a slash. */
-  ReadRule OWNER = (caller, key, _) -> caller.owns(key);
+  ReadRule OWNER = (caller, key, state) -> caller.owns(key);
 
   /**
    * Says whether the caller may read the key. A scan asks about its prefix, so allowing a prefix

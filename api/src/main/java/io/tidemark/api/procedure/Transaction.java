@@ -3,6 +3,8 @@ package io.tidemark.api.procedure;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import java.time.Instant;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A procedure's view of the store: one version plus its own writes. Whatever it reads, including
@@ -15,13 +17,33 @@ public interface Transaction extends Reader {
   Bytes requestId();
 
   /**
-   * When the request arrived, within 2 s of the leader's wall clock. Use it for expiry times only.
+   * When the request arrived, within 2 s of the time that a majority of the nodes' wall clocks
+   * support. Use it for expiry times only.
    */
   Instant now();
 
   void put(Table table, Bytes key, Bytes value);
 
   void delete(Table table, Bytes key);
+
+  /**
+   * Adds a row to a {@linkplain Table.Layout#RECORD record table}. It reads nothing, so appends
+   * never conflict. The row gets its {@link RecordKey} when the transaction gets its ID, and so the
+   * transaction cannot read it.
+   *
+   * @param owner the start of the key, such as {@code BANK/ACCOUNT/}. It may not hold the byte 0xFF
+   */
+  void append(Table table, Bytes owner, Bytes value);
+
+  /**
+   * Remembers a key for at least the cluster's request retention, and about twice that at most. Use
+   * it to keep a name from being reused while a late request may still mean its old bearer. The key
+   * is no row of the table: only {@link #remembers} sees it, and it leaves the disks by itself.
+   */
+  void remember(Table table, Bytes key);
+
+  /** Whether the key was given to {@link #remember}, and is not forgotten yet. */
+  boolean remembers(Table table, Bytes key);
 
   /**
    * Adds to a counter (see {@link Bytes#ofLong}) without reading it, so that transactions which add
@@ -31,4 +53,20 @@ public interface Transaction extends Reader {
    * with indexes take no adds.
    */
   void add(Table table, Bytes key, long delta, Bound bound);
+
+  /**
+   * Runs a procedure of any application as part of this transaction, for the same caller. It is the
+   * only way to change another application's tables. If it declines or fails, so does the whole
+   * transaction, even if that is caught.
+   *
+   * @param arguments the procedure's own record, or anything that is the same in JSON
+   * @return what the procedure returned
+   */
+  @Nullable Object call(String procedure, Object arguments);
+
+  /**
+   * Writes a line to the log of the node that runs this, if an operator has turned that on. The
+   * message is not asked for otherwise. A run that is repeated or undone logs all the same.
+   */
+  default void log(Supplier<String> message) {}
 }

@@ -2,6 +2,7 @@ package io.tidemark.cli.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.ledger.Open;
 import java.io.BufferedReader;
@@ -37,6 +38,15 @@ final class AccountSheet {
   private static final List<String> OPTIONAL = List.of("bank", "details");
   private static final Pattern PADDING = Pattern.compile("\\A[\\h\\v]+|[\\h\\v]+\\z");
 
+  private static final Pattern STARTS_WITH_DIGIT = Pattern.compile("\\d");
+  private static final Pattern DEBIT = Pattern.compile("(?i)(dr|db|dbit|debit|soll)\\.?");
+
+  /** These mean a debit only under a heading that {@link #SIGN_COLUMN} finds. */
+  private static final Pattern SHORT_DEBIT = Pattern.compile("(?i)[ds−-]");
+
+  private static final Pattern SIGN_COLUMN =
+      Pattern.compile("dr\\W?cr|cr\\W?dr|^(d\\W?c|c\\W?d|s\\W?h)$|debit|\\bsign\\b|\\bside\\b");
+
   /** The first bytes of .xlsx and .ods, which are zip files, and of .xls. */
   private static final List<String> WORKBOOK_STARTS = List.of("504b0304", "d0cf11e0");
 
@@ -65,7 +75,9 @@ final class AccountSheet {
     this.amounts = amounts;
   }
 
-  void read(Visitor visitor) throws IOException {
+  /** Visits every row, and returns the names of the columns that it passed over. */
+  @CanIgnoreReturnValue
+  List<String> read(Visitor visitor) throws IOException {
     refuseWorkbook();
     try (BufferedReader text = open()) {
       Header header = findHeader(text);
@@ -77,6 +89,7 @@ final class AccountSheet {
         }
         line = header.line() + parser.getCurrentLineNumber() + 1;
       }
+      return header.columns().stream().filter(name -> !name.isEmpty() && isIgnored(name)).toList();
     } catch (UncheckedIOException e) {
       throw explain(requireNonNull(e.getCause()));
     } catch (CharacterCodingException e) {
@@ -156,11 +169,57 @@ final class AccountSheet {
     String name = header.cell(row, "account");
     String currency = header.cell(row, "currency").toUpperCase(Locale.ROOT);
     String details = header.cell(row, "details");
+    requireWhole(header, row, currency);
+    long balance = amounts.parse(header.cell(row, "balance"), currency);
+    if (balance != 0) {
+      requireNoDebitMark(header, row);
+    }
     return new Open.NewAccount(
         bank.isEmpty() || name.startsWith(bank + '/') ? name : bank + '/' + name,
         currency,
-        amounts.parse(header.cell(row, "balance"), currency),
+        balance,
         details.isEmpty() ? null : details);
+  }
+
+  /** Finds {@code 1,250.00} without quotes, whose second half would pass for the next column. */
+  private void requireWhole(Header header, CSVRecord row, String currency) {
+    if (!header.format().getDelimiterString().equals(",")) {
+      return;
+    }
+    String balance = header.cell(row, "balance");
+    String joined = balance;
+    for (int i = header.columns().indexOf("balance") + 1;
+        i < row.size() && STARTS_WITH_DIGIT.matcher(row.get(i)).lookingAt();
+        i++) {
+      joined += "," + trim(row.get(i));
+      if (amounts.couldBeAmount(joined, currency)) {
+        throw new IllegalArgumentException(
+            ("the balance and the cell after it could be the one amount %s; if so put it in quotes,"
+                    + " and if not write %s with its decimals")
+                .formatted(joined, balance));
+      }
+    }
+  }
+
+  /** Bank exports often keep an amount's sign in a column of its own. */
+  private static void requireNoDebitMark(Header header, CSVRecord row) {
+    for (int i = 0; i < Math.min(row.size(), header.columns().size()); i++) {
+      String column = header.columns().get(i);
+      if (isIgnored(column)) {
+        String cell = trim(row.get(i));
+        if (DEBIT.matcher(cell).matches()
+            || (SHORT_DEBIT.matcher(cell).matches() && SIGN_COLUMN.matcher(column).find())) {
+          throw new IllegalArgumentException(
+              ("the column \"%s\" marks the balance as a debit, and an account cannot open"
+                      + " overdrawn; remove the column if it means something else")
+                  .formatted(column));
+        }
+      }
+    }
+  }
+
+  private static boolean isIgnored(String column) {
+    return !REQUIRED.contains(column) && !OPTIONAL.contains(column);
   }
 
   private IOException explain(IOException error) {

@@ -2,6 +2,7 @@ package io.tidemark.cli.ledger;
 
 import java.math.BigDecimal;
 import java.util.Currency;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,19 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
       throw refuse(cell, "is too large");
     }
     return units.longValueExact();
+  }
+
+  /** Whether the text is an amount under some decimal mark that has not been ruled out. */
+  boolean couldBeAmount(String text, String currency) {
+    for (char mark : decimalMark == null ? List.of('.', ',') : List.of(decimalMark)) {
+      try {
+        var _ = new Amounts(mark, minorUnits).parse(text, currency);
+        return true;
+      } catch (IllegalArgumentException _) {
+        // It is none under this mark.
+      }
+    }
+    return false;
   }
 
   private BigDecimal number(String cell, String digits) {

@@ -1,19 +1,31 @@
 package io.tidemark.cli.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
+import io.tidemark.client.View;
+import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Open;
+import io.tidemark.ledger.Tables;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +33,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Checks a whole CSV file and then, if no row is bad, opens its accounts. */
+/**
+ * Checks a whole CSV file, by itself and against the ledger, and then, if no row is bad, opens its
+ * accounts.
+ */
 @Command(
     name = "import",
     description = "Open the accounts in a CSV file. Safe to run again.",
@@ -52,6 +67,9 @@ final class ImportCommand extends ClientCommand {
   @Option(names = "--dry-run", description = "Check the file and print its totals. Sends nothing.")
   boolean dryRun;
 
+  @Option(names = "--new-banks", description = "Accept new banks whose names resemble known ones.")
+  boolean newBanks;
+
   /** The totals are the file's balances, by currency and in minor units. */
   private record Summary(
       long accounts,
@@ -63,32 +81,93 @@ final class ImportCommand extends ClientCommand {
 
   private final BadRows badRows = new BadRows();
   private final Map<String, BigInteger> totals = new TreeMap<>();
+
+  /** The line on which each bank first appears. */
+  private final Map<String, Long> firstLines = new LinkedHashMap<>();
+
   private long accounts;
 
   @Override
   protected Exit run() throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IllegalArgumentException(file + " is read twice, so it must be an ordinary file");
+      throw new IllegalArgumentException(
+          file + " is read more than once, so it must be an ordinary file");
     }
     Character mark = decimal == null ? null : Character.valueOf(decimal == Mark.POINT ? '.' : ',');
     AccountSheet sheet = new AccountSheet(file, encoding, new Amounts(mark, minorUnits));
-    sheet.read(new Checker());
+    List<String> ignored = sheet.read(new Checker());
+    if (!ignored.isEmpty()) {
+      remark(file + ": these columns are ignored: " + String.join(", ", ignored));
+    }
+    if (!dryRun && badRows.count() == 0) {
+      checkBanks();
+    }
+    if (!dryRun && badRows.count() == 0) {
+      load(sheet, Loader.Pass.CHECK, "Checking");
+    }
     if (dryRun || badRows.count() > 0) {
-      return report(0, 0, "Nothing was imported.");
+      report(0, 0, "Nothing was imported.");
+      return badRows.count() == 0 ? Exit.OK : Exit.FAILED;
     }
     Loader loader;
-    try (ProgressBar bar = progress("Importing", accounts)) {
-      loader = new Loader(client(), badRows, bar::stepBy);
-      sheet.read(loader);
-      loader.finish();
+    try {
+      loader = load(sheet, Loader.Pass.OPEN, "Importing");
+    } catch (TidemarkException e) {
+      remark("tidemark: %s: %s".formatted(e.code(), e.getMessage()));
+      remark("Some accounts may have been opened. Run the import again to open the rest.");
+      return Exit.INCOMPLETE;
     }
-    return report(
+    report(
         loader.opened(),
         loader.existing(),
         "%d opened, %d already open.".formatted(loader.opened(), loader.existing()));
+    if (badRows.count() == 0) {
+      return Exit.OK;
+    }
+    return loader.opened() == 0 ? Exit.FAILED : Exit.INCOMPLETE;
   }
 
-  private Exit report(long opened, long existing, String ending) {
+  @CanIgnoreReturnValue
+  private Loader load(AccountSheet sheet, Loader.Pass pass, String task) throws IOException {
+    try (ProgressBar bar = progress(task, accounts)) {
+      var loader = new Loader(client(), pass, badRows, bar::stepBy);
+      sheet.read(loader);
+      loader.finish();
+      return loader;
+    }
+  }
+
+  /** Names the banks that have neither an account nor a certificate, and stops at likely slips. */
+  private void checkBanks() throws IOException {
+    Set<String> known = new TreeSet<>(issuedIdentities());
+    try {
+      for (Row row : client().scan(Tables.FUNDED.name(), KeyRange.ALL, View.CURRENT)) {
+        known.add(Keys.bankOf(row.key().asUtf8()));
+      }
+    } catch (TidemarkException e) {
+      if (e.code() == ErrorCode.FORBIDDEN) {
+        return; // A member can open only its own accounts, which the ledger checks.
+      }
+      throw e;
+    }
+    var names = new BankNames(known);
+    List<String> unknown = firstLines.keySet().stream().filter(bank -> !names.knows(bank)).toList();
+    if (!unknown.isEmpty()) {
+      remark(file + ": these banks are new to the cluster: " + String.join(", ", unknown));
+    }
+    for (String bank : newBanks ? List.<String>of() : unknown) {
+      names
+          .resembling(bank)
+          .ifPresent(
+              similar ->
+                  badRows.add(
+                      requireNonNull(firstLines.get(bank)),
+                      "there is no bank %s, but there is %s; mend the name, or give --new-banks"
+                          .formatted(bank, similar)));
+    }
+  }
+
+  private void report(long opened, long existing, String ending) {
     if (!printsJson()) {
       badRows.first().forEach(row -> remark(file + ":" + row.line() + ": " + row.why()));
     }
@@ -103,7 +182,6 @@ final class ImportCommand extends ClientCommand {
                 ? "Bad rows: %d. %s".formatted(badRows.count(), ending)
                 : "%d accounts, holding in minor units: %s. %s"
                     .formatted(accounts, sums.isEmpty() ? "nothing" : sums, ending));
-    return badRows.count() == 0 ? Exit.OK : Exit.FAILED;
   }
 
   /** The first pass, which counts and finds accounts that are listed twice. */
@@ -118,7 +196,12 @@ final class ImportCommand extends ClientCommand {
         return;
       }
       accounts++;
-      totals.merge(account.currency(), BigInteger.valueOf(account.balance()), BigInteger::add);
+      firstLines.putIfAbsent(Keys.bankOf(account.account()), line);
+      BigInteger total =
+          totals.merge(account.currency(), BigInteger.valueOf(account.balance()), BigInteger::add);
+      if (total.bitLength() >= Long.SIZE) {
+        badRows.add(line, "the balances in " + account.currency() + " add up to more than 64 bits");
+      }
     }
 
     @Override

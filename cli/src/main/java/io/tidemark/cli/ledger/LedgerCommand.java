@@ -5,6 +5,6 @@ import picocli.CommandLine.Command;
 /** Groups the ledger's verbs. */
 @Command(
     name = "ledger",
-    description = "Import accounts, and audit the books.",
-    subcommands = {ImportCommand.class, AuditCommand.class})
+    description = "Import accounts, list their entries, and audit the books.",
+    subcommands = {ImportCommand.class, AuditCommand.class, StatementCommand.class})
 public final class LedgerCommand {}

@@ -4,7 +4,6 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Write;
-import io.tidemark.ledger.Declines;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
 import java.util.ArrayDeque;
@@ -16,17 +15,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
 
-/** Opens accounts in batches, several at a time, and finds the lines behind a declined batch. */
+/** Takes a file's accounts to the ledger in batches, several at a time. */
 final class Loader implements AccountSheet.Visitor {
   private static final int BATCH_ACCOUNTS = 500;
   private static final int BATCH_CHARS = 256 << 10;
   private static final int BATCHES_IN_FLIGHT = 8;
+
+  /** What the ledger is asked to do with them. */
+  enum Pass {
+    CHECK(Ledger.CHECK_OPEN),
+    OPEN(Ledger.OPEN);
+
+    final String procedure;
+
+    Pass(String procedure) {
+      this.procedure = procedure;
+    }
+  }
 
   private record Line(long number, Open.NewAccount account) {}
 
   private record Batch(List<Line> lines, CompletableFuture<Outcome> outcome) {}
 
   private final TidemarkClient client;
+  private final Pass pass;
   private final BadRows badRows;
   private final LongConsumer progress;
   private final Deque<Batch> inFlight = new ArrayDeque<>();
@@ -35,16 +47,20 @@ final class Loader implements AccountSheet.Visitor {
   private long opened;
   private long existing;
 
-  Loader(TidemarkClient client, BadRows badRows, LongConsumer progress) {
+  Loader(TidemarkClient client, Pass pass, BadRows badRows, LongConsumer progress) {
     this.client = client;
+    this.pass = pass;
     this.badRows = badRows;
     this.progress = progress;
   }
 
   @Override
   public void account(long line, Open.NewAccount account) {
-    filling.add(new Line(line, account));
-    fillingChars += Objects.toString(account.details(), "").length();
+    String details = pass == Pass.OPEN ? account.details() : null;
+    var sent =
+        new Open.NewAccount(account.account(), account.currency(), account.balance(), details);
+    filling.add(new Line(line, sent));
+    fillingChars += Objects.toString(details, "").length();
     if (filling.size() == BATCH_ACCOUNTS || fillingChars >= BATCH_CHARS) {
       sendFilling();
       settleDownTo(BATCHES_IN_FLIGHT - 1);
@@ -80,7 +96,7 @@ final class Loader implements AccountSheet.Visitor {
 
   private Batch send(List<Line> lines) {
     Open open = new Open(lines.stream().map(Line::account).toList());
-    return new Batch(lines, client.writeAsync(Write.call(Ledger.OPEN, open)));
+    return new Batch(lines, client.writeAsync(Write.call(pass.procedure, open)));
   }
 
   private void settleDownTo(int batches) {
@@ -88,27 +104,25 @@ final class Loader implements AccountSheet.Visitor {
       Batch batch = inFlight.removeFirst();
       List<Line> lines = batch.lines();
       Outcome outcome = join(batch.outcome());
-      if (!outcome.declined()) {
+      if (outcome.declined()) {
+        String why =
+            " was sent in a batch that was declined: " + outcome.declineReason().orElseThrow();
+        lines.forEach(line -> reject(line, why));
+      } else if (pass == Pass.CHECK) {
+        for (int conflict : outcome.result(Open.Check.class).conflicts()) {
+          reject(lines.get(conflict), " is already open, with another currency or opening balance");
+        }
+      } else {
         Open.Result result = outcome.result(Open.Result.class);
         opened += result.opened();
         existing += result.existing();
-        progress.accept(lines.size());
-      } else if (lines.size() > 1) {
-        inFlight.addFirst(send(lines.subList(lines.size() / 2, lines.size())));
-        inFlight.addFirst(send(lines.subList(0, lines.size() / 2)));
-      } else {
-        declined(lines.getFirst(), outcome.declineReason().orElseThrow());
       }
+      progress.accept(lines.size());
     }
   }
 
-  private void declined(Line line, String reason) {
-    String why =
-        reason.equals(Declines.ACCOUNT_EXISTS.reason())
-            ? " is already open, with another currency or opening balance"
-            : " was declined: " + reason;
+  private void reject(Line line, String why) {
     badRows.add(line.number(), line.account().account() + why);
-    progress.accept(1);
   }
 
   private static Outcome join(CompletableFuture<Outcome> outcome) {

@@ -1,20 +1,30 @@
 package io.tidemark.cli.operate;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.APPEND;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
+import io.tidemark.client.Admin;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.data.FormatException;
+import io.tidemark.store.history.PartialBackup;
 import io.tidemark.store.history.Restore;
 import io.tidemark.store.history.StateDigest;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,10 +33,16 @@ import picocli.CommandLine.Parameters;
 /** Saves one committed version to a file, which gets its name only once it has been read back. */
 @Command(name = "backup", description = "Save a committed version from a live node to a new file.")
 public final class BackupCommand extends ClientCommand {
+  /** Interruptions in a row, with nothing gained in between, after which it gives up. */
+  private static final int MOST_FAILURES = 3;
+
   @Parameters(paramLabel = "FILE")
   Path file = Path.of("");
 
-  @Option(names = "--at", paramLabel = "TXID", description = "Default: the newest committed.")
+  @Option(
+      names = "--at",
+      paramLabel = "TXID",
+      description = "Default: all that is Committed by now.")
   @Nullable String at;
 
   @Option(
@@ -34,10 +50,20 @@ public final class BackupCommand extends ClientCommand {
       description = "Only read FILE, and check every byte. Needs no cluster.")
   boolean check;
 
+  @Option(
+      names = "--resume",
+      description = "Go on with the interrupted backup in FILE.partial, at its version.")
+  boolean resume;
+
   private record Saved(String file, TxId version, long keys, long bytes, String digest) {}
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
+    if (file.toString().equals("-")) {
+      throw new IllegalArgumentException(
+          "a backup is read back before it is trusted, so it needs a file; GET /v1/backup streams"
+              + " one");
+    }
     StateDigest state = check ? verify(file) : save();
     var saved =
         new Saved(file.toString(), state.version(), state.keys(), Files.size(file), state.hash());
@@ -52,24 +78,116 @@ public final class BackupCommand extends ClientCommand {
 
   private StateDigest save() throws IOException, InterruptedException {
     TxId version = at == null ? null : TxId.parse(at);
-    if (Files.exists(file)) {
-      throw new IOException(file + " exists, and a backup never overwrites a file");
+    if (Files.exists(file, NOFOLLOW_LINKS)) {
+      throw exists();
     }
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
-    // Readable by its owner alone, as it holds every member's data.
-    Path partial = Files.createTempFile(folder, file.getFileName() + ".", ".partial");
-    partial.toFile().deleteOnExit();
+    Path partial = folder.resolve(file.getFileName() + ".partial");
+    if (!resume) {
+      create(partial);
+    }
     try {
-      try (OutputStream out = Files.newOutputStream(partial)) {
-        client().admin().backup(version, out);
-      }
-      FileDisk.sync(partial);
-      StateDigest state = verify(partial);
-      Files.move(partial, file, ATOMIC_MOVE);
-      FileDisk.sync(folder);
-      return state;
+      download(version, partial);
     } finally {
-      Files.deleteIfExists(partial);
+      if (Files.size(partial) == 0) {
+        Files.delete(partial);
+      }
+    }
+    FileDisk.sync(partial);
+    StateDigest state = verify(partial);
+    try {
+      // Unlike a rename, a link fails if another file has taken the name meanwhile.
+      Files.createLink(file, partial);
+      Files.delete(partial);
+    } catch (FileAlreadyExistsException _) {
+      throw exists();
+    } catch (FileSystemException noLinksOnThisVolume) {
+      Files.move(partial, file);
+    }
+    FileDisk.sync(folder);
+    return state;
+  }
+
+  private IOException exists() {
+    return new IOException(file + " exists, and a backup never overwrites a file");
+  }
+
+  /** Readable by its owner alone, as it holds every member's data. */
+  private static void create(Path partial) throws IOException {
+    try {
+      Files.createFile(
+          partial,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } catch (FileAlreadyExistsException e) {
+      throw new IOException(
+          partial + " is a backup that is running or was interrupted; --resume it, or delete it",
+          e);
+    }
+  }
+
+  private void download(@Nullable TxId version, Path partial)
+      throws IOException, InterruptedException {
+    for (int failures = 1; ; failures++) {
+      PartialBackup kept = PartialBackup.trim(partial).orElse(null);
+      long before = Files.size(partial);
+      try {
+        append(version, kept, partial);
+        return;
+      } catch (TidemarkException e) {
+        failures = Files.size(partial) > before ? 0 : failures;
+        if (Files.size(partial) == 0) {
+          throw version != null || !e.code().retryable() ? e : withoutMajority(e);
+        }
+        if (!e.code().retryable() || failures == MOST_FAILURES) {
+          remark(
+              e.code() == ErrorCode.TOO_OLD
+                  ? "No node has that version any more. Delete " + partial + ", and start again."
+                  : "Add --resume within ten minutes to go on from " + partial + ".");
+          throw e;
+        }
+        remark("The backup was interrupted, and goes on: " + e.getMessage());
+      }
+    }
+  }
+
+  private void append(@Nullable TxId version, @Nullable PartialBackup kept, Path partial)
+      throws IOException, InterruptedException {
+    Admin admin = client().admin();
+    try (ProgressBar bar = progress("Bytes", -1);
+        OutputStream out = new Counted(Files.newOutputStream(partial, APPEND), bar)) {
+      if (kept == null) {
+        admin.backup(version, out);
+        return;
+      }
+      if (!kept.cluster().equals(admin.status().getClusterId())
+          || (version != null && !version.equals(kept.version()))) {
+        throw new IOException(
+            "%s is of version %s of cluster %s".formatted(partial, kept.version(), kept.cluster()));
+      }
+      bar.stepTo(Files.size(partial));
+      admin.resumeBackup(kept.version(), kept.lastKey(), out);
+    }
+    PartialBackup.finish(partial);
+  }
+
+  private static TidemarkException withoutMajority(TidemarkException e) {
+    return new TidemarkException(
+        e.code(),
+        e.getMessage() + ". Without a majority, give --at a version that 'status' shows committed");
+  }
+
+  private static final class Counted extends FilterOutputStream {
+    private final ProgressBar bar;
+
+    Counted(OutputStream out, ProgressBar bar) {
+      super(out);
+      this.bar = bar;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      out.write(bytes, offset, length);
+      bar.stepBy(length);
     }
   }
 

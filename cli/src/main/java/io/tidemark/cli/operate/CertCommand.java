@@ -1,27 +1,31 @@
 package io.tidemark.cli.operate;
 
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Inventory.KeyFiles;
+import io.tidemark.admin.Nodes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.cli.operate.Register.Entry;
 import io.tidemark.cli.operate.Register.State;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.cli.user.Text;
-import io.tidemark.lab.cluster.ClusterFile;
-import io.tidemark.lab.cluster.ClusterFile.KeyFiles;
-import io.tidemark.lab.cluster.ClusterFolder;
-import io.tidemark.lab.cluster.Nodes;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.server.identity.Pem;
+import io.tidemark.server.identity.SigningRequest;
 import io.tidemark.wire.v1.RevokeRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,19 +37,27 @@ import picocli.CommandLine.Parameters;
 public final class CertCommand {
   @Mixin FolderOption folder = new FolderOption();
 
-  /** How long a new certificate lasts. */
-  static final class Validity {
+  /** The choices about a new certificate. */
+  static final class Terms {
     @Option(
         names = "--days",
         paramLabel = "N",
-        description = "How long it is valid. Default: ${DEFAULT-VALUE}.")
-    int days = (int) CertificateAuthority.DEFAULT_VALIDITY.toDays();
+        description =
+            "How long it is valid. Default: 365, and for a node a little more, so that no two"
+                + " nodes' certificates expire together.")
+    @Nullable Integer days;
 
-    Duration duration() {
-      if (days < 1) {
+    @Option(
+        names = "--csr",
+        paramLabel = "FILE",
+        description = "Certify the key in this PEM request, which its holder keeps. Not for nodes.")
+    @Nullable Path request;
+
+    Duration validityOr(Duration usual) {
+      if (days != null && days < 1) {
         throw new IllegalArgumentException("--days must be at least 1");
       }
-      return Duration.ofDays(days);
+      return days == null ? usual : Duration.ofDays(days);
     }
   }
 
@@ -59,7 +71,7 @@ public final class CertCommand {
 
     boolean means(Entry entry) {
       return entry.name().equals(name)
-          || entry.identity().serial().equalsIgnoreCase(serial.replace(":", ""));
+          || (!serial.isEmpty() && entry.identity().serial().equals(Identity.parseSerial(serial)));
     }
   }
 
@@ -72,41 +84,62 @@ public final class CertCommand {
               defaultValue = "member",
               description = "member (default), operator, auditor or admin.")
           Role role,
-      @Mixin Validity validity)
+      @Mixin Terms terms)
       throws IOException {
-    ClusterFile cluster = folder.cluster();
+    Inventory cluster = folder.cluster();
     var principal = new Principal(name, role);
     KeyFiles files = cluster.keyFiles(name);
     if (role == Role.NODE || cluster.names().contains(name)) {
       throw new IllegalArgumentException(
           "nodes get their certificates from init, replace and cert rotate");
     }
-    if (Files.exists(Path.of(files.cert()))) {
-      throw new IllegalArgumentException(
-          files.cert() + " exists; 'cert rotate' renews a certificate");
+    for (String file : List.of(files.cert(), files.key())) {
+      if (Files.exists(Path.of(file))) {
+        throw new IllegalArgumentException(file + " exists; 'cert rotate' renews a certificate");
+      }
     }
-    write(cluster.authority().issue(principal, List.of(), validity.duration()), files);
+    certifyClient(principal, terms, files);
   }
 
   @Command(
       description = "Give a client or a node a new certificate and key. The old pair stays valid.")
-  void rotate(@Parameters(paramLabel = "NAME") String name, @Mixin Validity validity)
+  void rotate(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin Terms terms,
+      @Mixin ServiceNames serviceNames)
       throws IOException {
-    ClusterFile cluster = folder.cluster();
-    KeyFiles files = cluster.keyFiles(name);
-    if (cluster.names().contains(name)) {
-      var tls = ClusterFolder.open(folder.path()).tls(name);
-      files = new KeyFiles(tls.cert().toString(), tls.key().toString());
+    Inventory cluster = folder.cluster();
+    boolean node = cluster.names().contains(name);
+    ClusterFolder own = ClusterFolder.open(folder.path());
+    KeyFiles files =
+        node
+            ? new KeyFiles(own.tls(name).cert().toString(), own.tls(name).key().toString())
+            : cluster.keyFiles(name);
+    Identity old = Identity.read(Path.of(files.cert()));
+    if (terms.request != null && (node || files.equals(cluster.admin()))) {
+      throw new IllegalArgumentException("this folder needs the key of " + name + ", so no --csr");
     }
-    Credential old = Credential.read(Path.of(files.cert()), Path.of(files.key()));
-    Credential renewed =
-        cluster.authority().issue(old.identity().principal(), old.hosts(), validity.duration());
-    register().note(Path.of(files.cert()), State.REPLACED);
-    write(renewed, files);
+    if (terms.request == null && !Files.exists(Path.of(files.key()))) {
+      throw new IllegalArgumentException(
+          files.key() + " does not exist; if its holder keeps the key, give --csr");
+    }
+    if (!node && !serviceNames.given().isEmpty()) {
+      throw new IllegalArgumentException("only a node's certificate takes a --service-name");
+    }
+    if (node) {
+      own.addServiceNames(serviceNames.given());
+      List<String> hosts =
+          new ArrayList<>(Credential.read(Path.of(files.cert()), Path.of(files.key())).hosts());
+      hosts.addAll(own.serviceNames());
+      Duration validity = terms.validityOr(own.validityFor(name));
+      write(own.authority().issue(old.principal(), old.generation(), hosts, validity), files);
+    } else {
+      certifyClient(old.principal(), terms, files);
+    }
     System.out.printf(
         "%nOnce its holder uses the new files, retire the old pair:%n"
             + "  tidemark cert revoke --dir %s --serial %s%n",
-        folder.path(), old.identity().serial());
+        folder.path(), old.serial());
   }
 
   @Command(description = "Shut a certificate or an identity out of the running cluster.")
@@ -118,7 +151,7 @@ public final class CertCommand {
                   "Also if this folder did not issue it, or a running node still uses it.")
           boolean force)
       throws IOException {
-    ClusterFile cluster = folder.cluster();
+    Inventory cluster = folder.cluster();
     Register register = register();
     List<Entry> meant = register.entries().stream().filter(target::means).toList();
     if (meant.isEmpty() && !force) {
@@ -132,7 +165,10 @@ public final class CertCommand {
       }
       System.out.println(
           nodes.revoke(
-              RevokeRequest.newBuilder().setSerial(target.serial).setName(target.name).build()));
+              RevokeRequest.newBuilder()
+                  .setSerial(target.serial.isEmpty() ? "" : Identity.parseSerial(target.serial))
+                  .setName(target.name)
+                  .build()));
     }
     for (Entry entry : meant) {
       register.note(entry.file(), State.REVOKED);
@@ -176,16 +212,42 @@ public final class CertCommand {
     return identity.principal().role().name().toLowerCase(Locale.ROOT);
   }
 
-  private static void write(Credential credential, KeyFiles files) throws IOException {
+  private void certifyClient(Principal principal, Terms terms, KeyFiles files) throws IOException {
+    CertificateAuthority authority = folder.cluster().authority();
+    Duration validity = terms.validityOr(CertificateAuthority.DEFAULT_VALIDITY);
+    if (terms.request == null) {
+      write(authority.issue(principal, List.of(), validity), files);
+      return;
+    }
+    X509Certificate certificate =
+        authority.certify(principal, List.of(), validity, SigningRequest.readKey(terms.request));
+    noteReplaced(files);
+    Pem.writeCertificate(Path.of(files.cert()), certificate);
+    Files.deleteIfExists(Path.of(files.key())); // It belongs to the certificate just replaced.
+    describe(files.cert(), "kept by its holder");
+  }
+
+  private void write(Credential credential, KeyFiles files) throws IOException {
+    noteReplaced(files);
     credential.write(Path.of(files.cert()), Path.of(files.key()));
-    Identity identity = credential.identity();
+    describe(files.cert(), files.key());
+  }
+
+  private void noteReplaced(KeyFiles files) throws IOException {
+    if (Files.exists(Path.of(files.cert()))) {
+      register().note(Path.of(files.cert()), State.REPLACED);
+    }
+  }
+
+  private static void describe(String cert, String key) throws IOException {
+    Identity identity = Identity.read(Path.of(cert));
     System.out.printf(
         "identity  %s (%s)%nserial    %s%nexpires   %s%ncert      %s%nkey       %s%n",
         identity.principal().name(),
         role(identity),
         identity.serial(),
         identity.expiry(),
-        files.cert(),
-        files.key());
+        cert,
+        key);
   }
 }

@@ -32,7 +32,9 @@ final class Hosts {
   }
 
   static Member member(String name, String region, String host) {
-    Address client = Address.parse(host.matches(".*:[0-9]+") ? host : host + ":" + DEFAULT_PORT);
+    Address given = Address.parse(host.matches(".*:[0-9]+") ? host : host + ":" + DEFAULT_PORT);
+    // TLS names a host without its final dot, so the certificate and the URL must too.
+    Address client = new Address(given.host().replaceFirst("\\.$", ""), given.port());
     return new Member(
         name, region, new Address(client.host(), client.port() + 1), client.httpsUrl());
   }

@@ -1,20 +1,24 @@
 package io.tidemark.cli.operate;
 
-import io.tidemark.lab.cluster.ClusterFile;
-import io.tidemark.lab.cluster.ClusterFolder;
-import io.tidemark.lab.cluster.RoundTrips;
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.RoundTrips;
+import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Units;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,12 +35,28 @@ public final class InitCommand implements Callable<Integer> {
   Path folder = Path.of("");
 
   @Parameters(
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "REGION=HOST[:PORT],...",
       description =
           "Each region's machines. A node takes its port (7400) for clients, the next for peers"
               + " and the third for health and metrics.")
   List<String> regions = List.of();
+
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description =
+          "Where to archive the log: file:///FOLDER, which all machines share, or"
+              + " s3://BUCKET/PREFIX.")
+  @Nullable URI archive;
+
+  @Option(
+      names = "--from",
+      paramLabel = "OLD",
+      description =
+          "For a restore: keep the authority, the members' certificates and the archive of the"
+              + " cluster in this folder. With no regions given, keep its machines and settings too.")
+  @Nullable Path from;
 
   @Option(
       names = "--data",
@@ -64,6 +84,8 @@ public final class InitCommand implements Callable<Integer> {
       description = "Serve health and metrics, which need no certificate, beyond loopback.")
   boolean openMetrics;
 
+  @Mixin ServiceNames serviceNames = new ServiceNames();
+
   @Option(
       names = "--round-trip",
       paramLabel = "REGION-REGION=MS",
@@ -73,11 +95,17 @@ public final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (Files.exists(folder.resolve(ClusterFile.NAME))) {
+    if (Files.exists(folder.resolve(Inventory.NAME))) {
       throw new IllegalArgumentException(
           folder + " holds a cluster already; 'tidemark replace' changes one of its machines");
     }
-    List<NodeConfig.Member> members = Hosts.members(regions);
+    List<NodeConfig> old = from == null ? List.of() : ClusterFolder.open(from).configs();
+    if (regions.isEmpty() && old.isEmpty()) {
+      throw new IllegalArgumentException("name each region's machines, such as east=e1,e2,e3");
+    }
+    List<NodeConfig.Member> members =
+        regions.isEmpty() ? old.stream().map(NodeConfig::self).toList() : Hosts.members(regions);
+    ArchiveConfig archived = archiveAfter(old);
     var budget = NodeConfig.Budget.DEFAULT.withMemory(Units.parseSize(memory));
     String dataPattern =
         data == null && !Hosts.isLoopback(members.getFirst()) ? SERVICE_DATA : data;
@@ -88,23 +116,57 @@ public final class InitCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "two nodes on one machine would share " + data + "; put {node} in --data");
     }
-    var cluster = ClusterFolder.open(folder);
+    var cluster =
+        from == null
+            ? ClusterFolder.openOrCreate(folder)
+            : ClusterFolder.open(from).successorIn(folder);
+    cluster.addServiceNames(from == null ? List.of() : ClusterFolder.open(from).serviceNames());
+    cluster.addServiceNames(serviceNames.given());
+    long incarnation =
+        old.isEmpty() ? 0 : Math.max(System.currentTimeMillis(), old.getFirst().incarnation() + 1);
     var configs = new ArrayList<NodeConfig>();
     for (NodeConfig.Member member : members) {
+      String name = member.name();
+      NodeConfig like = regions.isEmpty() ? old.get(configs.size()) : null;
       NodeConfig config =
-          cluster.configure(
-              member.name(), Hosts.listen(member, openMetrics), members, applications, budget);
+          cluster
+              .configure(
+                  name,
+                  like == null ? Hosts.listen(member, openMetrics) : like.listen(),
+                  members,
+                  applications.isEmpty() && !old.isEmpty()
+                      ? old.getFirst().applications()
+                      : applications,
+                  like == null ? budget : like.budget())
+              .withHistory(
+                  incarnation,
+                  archived == null ? null : archived.withKey(cluster.archiveKey(name)));
+      if (data == null && like != null && !like.data().startsWith(oldFolder())) {
+        configs.add(config.withData(like.data()));
+        continue;
+      }
       configs.add(
           dataPattern == null
               ? config
-              : config.withData(Path.of(dataPattern.replace("{node}", member.name()))));
+              : config.withData(Path.of(dataPattern.replace("{node}", name))));
     }
     cluster.writeAll(
         configs, roundTrips.isEmpty() ? RoundTrips.REFERENCE : new RoundTrips(roundTrips));
+    for (int i = 0; from != null && i < members.size(); i++) {
+      cluster.listRevokedFor(members.get(i).name());
+    }
     System.out.printf("Created cluster %s in %s.%n%n", cluster.authority().cluster(), folder);
     for (NodeConfig.Member member : members) {
       System.out.printf(
           "  copy %s/ to %s%n", folder.resolve(member.name()), member.url().getHost());
+    }
+    if (from != null) {
+      System.out.printf("%nRun 'tidemark restore' on one of them before any starts.%n");
+    }
+    if (archived != null) {
+      System.out.printf(
+          "%nKeep a copy of %s in a safe place: the archive cannot be read without it.%n",
+          folder.resolve("certs"));
     }
     System.out.printf(
         "%nThen run 'tidemark start node.toml' on each, or the service that docs/operations.md%n"
@@ -112,5 +174,20 @@ public final class InitCommand implements Callable<Integer> {
             + "Keep %s off the nodes: it can issue any identity.%n",
         folder.resolve("certs/ca.key"));
     return 0;
+  }
+
+  private Path oldFolder() {
+    return Objects.requireNonNull(from).toAbsolutePath().normalize();
+  }
+
+  /**
+   * The archive that was asked for, or else the old cluster's. Each node has its own path to the
+   * key.
+   */
+  private @Nullable ArchiveConfig archiveAfter(List<NodeConfig> old) {
+    if (archive != null) {
+      return new ArchiveConfig(archive, folder);
+    }
+    return old.isEmpty() ? null : old.getFirst().archive();
   }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.cli.operate;
 
-import io.tidemark.lab.cluster.ClusterFile;
-import io.tidemark.lab.cluster.ClusterFolder;
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
 import io.tidemark.server.identity.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,11 +37,11 @@ final class Register {
     }
   }
 
-  private final ClusterFile cluster;
+  private final Inventory cluster;
   private final ClusterFolder folder;
   private final Path certs;
 
-  Register(ClusterFile cluster, ClusterFolder folder) {
+  Register(Inventory cluster, ClusterFolder folder) {
     this.cluster = cluster;
     this.folder = folder;
     certs = Path.of(cluster.ca()).resolveSibling("");

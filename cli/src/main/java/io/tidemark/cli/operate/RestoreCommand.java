@@ -1,55 +1,191 @@
 package io.tidemark.cli.operate;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.server.archive.Archive;
+import io.tidemark.server.archive.ArchiveRestore;
+import io.tidemark.server.archive.AtOnce;
+import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.EngineException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Loads a backup into a node that has never run. */
+/** Loads a backup, or a state out of the archive, into a node that has never run. */
 @Command(
     name = "restore",
+    customSynopsis = {
+      "tidemark restore FILE CONFIG",
+      "   or: tidemark restore --archive URL [--to TXID|TIME] CONFIG"
+    },
     description =
-        "Load a backup into one node of a new cluster, made by init and not yet started. The other"
-            + " nodes copy from it.")
+        "Load a backup, or the archive, into one node of a new cluster, made by init and not yet"
+            + " started. The other nodes copy from it.")
 public final class RestoreCommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
 
-  @Parameters(index = "0", paramLabel = "FILE")
-  Path file = Path.of("");
+  @Parameters(
+      arity = "1..2",
+      paramLabel = "[FILE] CONFIG",
+      hideParamSyntax = true,
+      description = "The backup, and the node's TOML file.")
+  List<Path> files = new ArrayList<>();
 
-  @Parameters(index = "1", paramLabel = "CONFIG", description = "The node's TOML file.")
-  Path configFile = Path.of("");
+  @Option(names = "--archive", paramLabel = "URL", description = "The archive to restore from.")
+  @Nullable URI archive;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TXID|TIME",
+      description =
+          "The last transaction to keep, or a time such as 2027-03-01T17:00:00Z. Default: the"
+              + " archive's last.")
+  @Nullable String to;
 
   @Override
   public Integer call() throws IOException {
-    NodeConfig config = ConfigFile.read(configFile);
-    try (InputStream in = Files.newInputStream(file)) {
-      Restoration done = Restoration.run(in, config);
-      Objects.requireNonNull(spec)
-          .commandLine()
+    CommandLine command = requireNonNull(spec).commandLine();
+    if (files.size() != (archive == null ? 2 : 1) || (to != null && archive == null)) {
+      throw new CommandLine.ParameterException(
+          command, "give either FILE CONFIG, or --archive URL [--to TXID|TIME] CONFIG");
+    }
+    NodeConfig config = ConfigFile.read(files.getLast());
+    FoundingPermit permit = FoundingPermit.beside(files.getLast());
+    if (!permit.isValid()) {
+      throw new IOException(
+          permit.file()
+              + " is missing, used or expired: a restore needs a cluster that has never run. Make"
+              + " one with 'tidemark init'; or, if this node has only lost its disk, start it empty");
+    }
+    Map<Bytes, Bytes> revoked = new TreeMap<>();
+    for (String serial : ClusterFolder.revokedBeside(files.getLast())) {
+      revoked.put(Bytes.utf8(serial), Bytes.utf8("init"));
+    }
+    try {
+      Restoration done =
+          archive == null ? fromBackup(config, revoked) : fromArchive(archive, config, revoked);
+      command
           .getOut()
           .printf(
-              "Version %s of the backup is now version %s of cluster %s, on %s. Start all of its"
-                  + " nodes.%n",
-              done.backedUp(), done.position(), config.cluster(), config.name())
+              "Restored through %s. Cluster %s goes on from %s, on %s. Start all of its nodes.%n",
+              done.restored(), config.cluster(), done.position(), config.name())
           .flush();
       return 0;
-    } catch (FormatException e) {
-      throw new IOException(file + ": " + e.getMessage(), e);
     } catch (EngineException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  private Restoration fromBackup(NodeConfig config, Map<Bytes, Bytes> revoked) throws IOException {
+    ArchiveConfig own = config.archive();
+    if (own != null && config.incarnation() > 0) {
+      Archive later = Archive.open(own.url(), own.key(), config);
+      try (var _ = later.store()) {
+        revoked.putAll(later.revocations());
+      } catch (IOException e) {
+        throw new IOException(
+            "cannot read the revocations in the archive: %s. If it is lost, give init another"
+                .formatted(e.getMessage()),
+            e);
+      }
+    }
+    Consumer<String> progress = progress();
+    long size = Files.size(files.getFirst());
+    try (InputStream in =
+        new FilterInputStream(Files.newInputStream(files.getFirst())) {
+          private long done;
+
+          @Override
+          public int read(byte[] into, int offset, int length) throws IOException {
+            int count = super.read(into, offset, length);
+            done += Math.max(0, count);
+            progress.accept("Loaded %,d of %,d bytes".formatted(done, size));
+            return count;
+          }
+        }) {
+      return Restoration.run(in, config, revoked);
+    } catch (FormatException e) {
+      throw new IOException(files.getFirst() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private Restoration fromArchive(URI url, NodeConfig config, Map<Bytes, Bytes> revoked)
+      throws IOException {
+    ArchiveConfig own = config.archive();
+    if (own == null || config.incarnation() == 0) {
+      throw new IOException(
+          "restoring an archive takes a new cluster with the old one's key; make it with 'tidemark"
+              + " init --dir NEW --from OLD'");
+    }
+    Archive source = Archive.open(new ArchiveConfig(url, own.key()).url(), own.key(), config);
+    try (var _ = source.store();
+        var helpers = Executors.newCachedThreadPool()) {
+      ArchiveRestore restore = plan(source);
+      revoked.putAll(source.revocations());
+      return Restoration.run(
+          config,
+          Restoration.firstTerm(config, config.cluster(), restore.highestTerm()),
+          revoked,
+          engine ->
+              restore.into(
+                  engine,
+                  config.data().resolve("restored-state"),
+                  AtOnce.withinHeap(helpers),
+                  progress()));
+    }
+  }
+
+  private ArchiveRestore plan(Archive source) throws IOException {
+    if (to == null) {
+      return ArchiveRestore.to(source, Long.MAX_VALUE);
+    }
+    if (to.matches("[0-9.]+")) {
+      return ArchiveRestore.to(source, TxId.parse(to));
+    }
+    try {
+      return ArchiveRestore.to(source, OffsetDateTime.parse(to).toInstant().toEpochMilli());
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "--to takes an ID such as 2.451, or a time with its zone such as 2027-03-01T17:00:00Z",
+          e);
+    }
+  }
+
+  private Consumer<String> progress() {
+    RateLimiter lines = RateLimiter.create(0.1);
+    lines.acquire();
+    return text -> {
+      if (lines.tryAcquire()) {
+        requireNonNull(spec).commandLine().getErr().println(text);
+      }
+    };
   }
 }

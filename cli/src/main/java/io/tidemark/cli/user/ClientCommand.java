@@ -66,6 +66,11 @@ public abstract class ClientCommand implements Callable<Integer> {
     return client;
   }
 
+  /** The names of the clients that have a certificate in the cluster's folder, if there is one. */
+  protected final List<String> issuedIdentities() throws IOException {
+    return connection.issuedIdentities();
+  }
+
   protected final Duration timeout() {
     return connection.timeout();
   }

@@ -2,9 +2,11 @@ package io.tidemark.cli.user;
 
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +30,51 @@ record ClusterStatus(
     TxId committed,
     long pending,
     @Nullable TxId oldestPin,
-    List<Node> nodes) {
+    @Nullable Archive archive,
+    DiskStatus disk,
+    List<Node> nodes,
+    List<VersionStatus> applications) {
+
+  /**
+   * The archive.
+   *
+   * @param through the last ID that any node has found in it
+   * @param problem the first node's to have one, with its name
+   * @param diskLeftSeconds during a problem, when the first disk will be full
+   */
+  record Archive(
+      String url, TxId through, @Nullable String problem, @Nullable Long diskLeftSeconds) {
+    static @Nullable Archive of(Collection<NodeStatus> answers) {
+      List<NodeStatus> nodes = answers.stream().filter(NodeStatus::hasArchive).toList();
+      List<ArchiveStatus> seen = nodes.stream().map(NodeStatus::getArchive).toList();
+      if (seen.isEmpty()) {
+        return null;
+      }
+      return new Archive(
+          seen.getFirst().getUrl(),
+          Collections.max(seen.stream().map(one -> Wire.txId(one.getThrough())).toList()),
+          nodes.stream()
+              .filter(node -> !node.getArchive().getProblem().isEmpty())
+              .map(node -> node.getArchive().getProblem() + " (says " + node.getNode() + ")")
+              .findFirst()
+              .orElse(null),
+          seen.stream()
+              .filter(ArchiveStatus::hasDiskLeftSeconds)
+              .map(ArchiveStatus::getDiskLeftSeconds)
+              .min(Comparator.naturalOrder())
+              .orElse(null));
+    }
+
+    String text() {
+      return url
+          + ", through "
+          + through
+          + (problem == null ? "" : ". FAILING: " + problem)
+          + (diskLeftSeconds == null
+              ? ""
+              : ". The disks last %,d more minutes".formatted(diskLeftSeconds / 60));
+    }
+  }
 
   /**
    * One replica.
@@ -37,6 +83,7 @@ record ClusterStatus(
    * @param lag versions that the leader has and the replica has not acknowledged; null if no leader
    *     answered
    * @param reachable whether the leader hears from it; null if no leader answered
+   * @param stalled whether its disk has stopped taking writes
    */
   record Node(
       String name,
@@ -46,6 +93,8 @@ record ClusterStatus(
       @Nullable TxId committed,
       @Nullable Long lag,
       @Nullable Boolean reachable,
+      boolean voter,
+      boolean stalled,
       @Nullable String limitedBy) {}
 
   /** Believes the leader of the highest term, or failing one, the node with the highest term. */
@@ -68,9 +117,12 @@ record ClusterStatus(
             .map(status -> Wire.txId(status.getOldestPin()))
             .min(Comparator.naturalOrder())
             .orElse(null),
+        Archive.of(answers.values()),
+        DiskStatus.of(answers.values()),
         best.getReplicasList().stream()
             .map(replica -> node(replica, answers.get(replica.getName()), leads(best)))
-            .toList());
+            .toList(),
+        VersionStatus.all(answers).stream().filter(VersionStatus::isCurrent).toList());
   }
 
   String text() {
@@ -80,8 +132,10 @@ record ClusterStatus(
             List.of("Writes", writable ? "possible" : "NOT POSSIBLE"),
             List.of("Survives", survives()),
             List.of("Limited by", Objects.requireNonNullElse(limitedBy, "nothing")),
+            List.of("Disk", disk.text()),
             List.of("Leader", Objects.requireNonNullElse(leader, "none") + ", term " + term),
             List.of("Committed", committed + ", with " + pending + " pending"),
+            List.of("Archive", archive == null ? "none" : archive.text()),
             List.of("Oldest pin", Objects.toString(oldestPin, "none")));
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NODE", "REGION", "ROLE", "APPLIED", "COMMITTED", "LAG", "NOTE"));
@@ -96,17 +150,22 @@ record ClusterStatus(
               Objects.toString(node.lag(), "-"),
               note(node)));
     }
-    return Text.table(summary) + System.lineSeparator().repeat(2) + Text.table(rows);
+    List<List<String>> lines = new ArrayList<>(summary);
+    applications.forEach(version -> lines.add(List.of("Application", version.brief())));
+    return Text.table(lines) + System.lineSeparator().repeat(2) + Text.table(rows);
   }
 
-  private static String note(Node node) {
+  static String note(Node node) {
     if (node.limitedBy() != null) {
       return node.limitedBy();
+    }
+    if (node.stalled()) {
+      return "its disk has stopped taking writes";
     }
     if (Objects.equals(node.reachable(), false)) {
       return "the leader cannot reach it";
     }
-    return node.role() == null ? "no answer" : "";
+    return node.role() == null ? "no answer" : node.voter() ? "" : "non-voter";
   }
 
   private String survives() {
@@ -125,6 +184,8 @@ record ClusterStatus(
         own == null ? null : Wire.txId(own.getCommitted()),
         fromLeader && replica.hasLag() ? replica.getLag() : null,
         fromLeader ? replica.getReachable() : null,
+        !replica.getNonVoter(),
+        replica.getStalled(),
         own == null ? null : orNull(own.getLimitedBy()));
   }
 

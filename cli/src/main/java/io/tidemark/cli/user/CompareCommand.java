@@ -1,7 +1,11 @@
 package io.tidemark.cli.user;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.client.Admin;
 import io.tidemark.client.View;
@@ -10,9 +14,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,17 +29,29 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "compare",
     description =
-        "Compare the replicas' whole state at one version. Exits with 6 if they differ, and 1 if"
+        "Compare the replicas' whole state, part by part. Exits with 6 if they differ, and 1 if"
             + " one does not answer.")
 public final class CompareCommand extends ClientCommand {
-  /** A digest reads everything, and a node that has answered once is taken to be at work. */
-  private static final Duration DIGEST_TIMEOUT = Duration.ofHours(6);
+  /** A part takes a node about a second, and so fits the timeout of any other request. */
+  private static final long PART_BYTES = 32 << 20;
+
+  /** Moving on to newer versions keeps the comparison from holding history for long. */
+  private static final Duration EACH_VERSION = Duration.ofSeconds(10);
 
   @Parameters(paramLabel = "NODE", description = "Default: all of them.")
   List<String> nodes = new ArrayList<>();
 
-  @Option(names = "--at", paramLabel = "TXID", description = "Default: the newest committed.")
+  @Option(
+      names = "--at",
+      paramLabel = "TXID",
+      description = "Default: for each part, a recent committed version.")
   @Nullable TxId at;
+
+  @Option(
+      names = "--after",
+      paramLabel = "HEX",
+      description = "Go on from where an interrupted comparison said that it was.")
+  String after = "";
 
   private record State(
       String node, @Nullable String digest, @Nullable Long keys, @Nullable String error) {}
@@ -42,14 +61,27 @@ public final class CompareCommand extends ClientCommand {
   @Override
   protected Exit run() throws IOException {
     Admin admin = client().admin();
-    TxId version = at == null ? client().version(View.COMMITTED) : at;
     List<String> names =
         nodes.isEmpty()
             ? admin.status().getReplicasList().stream().map(Replica::getName).toList()
             : nodes;
-    List<CompletableFuture<State>> asked =
-        names.stream().map(name -> state(admin, name, version)).toList();
-    List<State> states = asked.stream().map(CompletableFuture::join).toList();
+    List<Tally> tallies = names.stream().map(Tally::new).toList();
+    TxId version = at == null ? client().version(View.COMMITTED) : at;
+    Stopwatch versionAge = Stopwatch.createStarted();
+    Bytes from = comparePart(admin, tallies, version, Bytes.wrap(HexFormat.of().parseHex(after)));
+    while (from != null) {
+      if (versionAge.elapsed().compareTo(EACH_VERSION) > 0) {
+        versionAge.reset().start();
+        remark(
+            "%,d keys compared. To go on from here: --after %s"
+                .formatted(
+                    tallies.stream().mapToLong(tally -> tally.keys).max().orElse(0),
+                    HexFormat.of().formatHex(from.array())));
+        version = at == null ? client().version(View.COMMITTED) : at;
+      }
+      from = comparePart(admin, tallies, version, from);
+    }
+    List<State> states = tallies.stream().map(Tally::state).toList();
     List<String> digests = states.stream().map(State::digest).filter(Objects::nonNull).toList();
     boolean differ = new HashSet<>(digests).size() > 1;
     boolean agree = !differ && digests.size() == states.size();
@@ -61,12 +93,50 @@ public final class CompareCommand extends ClientCommand {
     return agree ? Exit.OK : Exit.FAILED;
   }
 
-  private CompletableFuture<State> state(Admin admin, String node, TxId version) {
-    return admin
-        .statusAsync(node, timeout())
-        .thenCompose(_ -> admin.digestAsync(node, version, DIGEST_TIMEOUT))
-        .thenApply(digest -> new State(node, digest.hash(), digest.keys(), null))
-        .exceptionally(e -> new State(node, null, null, requireNonNull(e.getCause()).getMessage()));
+  /** Returns where the next part starts; null at the end, or once the nodes differ. */
+  private static @Nullable Bytes comparePart(
+      Admin admin, List<Tally> tallies, TxId version, Bytes from) {
+    List<CompletableFuture<Optional<Admin.DigestPart>>> asked =
+        tallies.stream()
+            .filter(tally -> tally.error == null)
+            .map(
+                tally ->
+                    admin.digestPartAsync(tally.node, version, from, PART_BYTES).handle(tally::add))
+            .toList();
+    List<Admin.DigestPart> parts =
+        asked.stream().flatMap(part -> part.join().stream()).distinct().toList();
+    return parts.size() == 1 ? parts.getFirst().lastKey() : null;
+  }
+
+  /** One node's parts so far. The digest of several is a hash of theirs, in a chain. */
+  private static final class Tally {
+    private final String node;
+    private String digest = "";
+    private long keys;
+    private @Nullable String error;
+
+    Tally(String node) {
+      this.node = node;
+    }
+
+    Optional<Admin.DigestPart> add(Admin.@Nullable DigestPart part, @Nullable Throwable failure) {
+      if (part == null) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        error = String.valueOf(requireNonNull(cause).getMessage());
+        return Optional.empty();
+      }
+      String hash = part.digest().hash();
+      digest =
+          digest.isEmpty() ? hash : Hashing.sha256().hashString(digest + hash, UTF_8).toString();
+      keys += part.digest().keys();
+      return Optional.of(part);
+    }
+
+    State state() {
+      return error == null
+          ? new State(node, digest, keys, null)
+          : new State(node, null, null, error);
+    }
   }
 
   private static String text(Comparison comparison, boolean differ) {

@@ -1,10 +1,10 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Inventory.KeyFiles;
 import io.tidemark.api.Names;
 import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.lab.cluster.ClusterFile;
-import io.tidemark.lab.cluster.ClusterFile.KeyFiles;
 import io.tidemark.server.identity.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,13 +68,28 @@ final class Connection {
       direct.urls.forEach(builder::seed);
       return build(builder, direct.ca, direct.cert, direct.key);
     }
-    ClusterFile cluster = folder.cluster();
+    Inventory cluster = folder.cluster();
     KeyFiles files = identity == null ? cluster.admin() : issued(cluster, identity);
-    for (ClusterFile.Node each : node == null ? cluster.nodes() : List.of(cluster.node(node))) {
+    for (Inventory.Node each : node == null ? cluster.nodes() : List.of(cluster.node(node))) {
       builder.node(each.name(), each.url().toString());
     }
     builder.clusterId(cluster.cluster());
     return build(builder, Path.of(cluster.ca()), Path.of(files.cert()), Path.of(files.key()));
+  }
+
+  List<String> issuedIdentities() throws IOException {
+    List<String> names = new ArrayList<>();
+    if (direct == null) {
+      Path ca = Path.of(folder.cluster().ca());
+      try (var certificates = Files.newDirectoryStream(ca.resolveSibling(""), "*.pem")) {
+        for (Path certificate : certificates) {
+          if (!certificate.equals(ca)) {
+            names.add(certificate.getFileName().toString().replaceFirst("\\.pem$", ""));
+          }
+        }
+      }
+    }
+    return names;
   }
 
   private static TidemarkClient build(ClientBuilder builder, Path ca, Path cert, Path key)
@@ -86,7 +101,7 @@ final class Connection {
     return builder.identity(ca, cert, key).build();
   }
 
-  private static KeyFiles issued(ClusterFile cluster, String name) {
+  private static KeyFiles issued(Inventory cluster, String name) {
     KeyFiles files = cluster.keyFiles(Names.require("identity", name));
     if (!Files.exists(Path.of(files.cert()))) {
       throw new IllegalArgumentException(

@@ -17,7 +17,9 @@ public enum Exit {
   UNKNOWN(5),
 
   /** A check ran, and what it checks does not hold. */
-  UNHEALTHY(6);
+  UNHEALTHY(6),
+  /** The verb took effect, but its output is lost or, for an import, only part of it is done. */
+  INCOMPLETE(7);
 
   private final int code;
 

@@ -1,13 +1,20 @@
 package io.tidemark.cli.user;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
-import io.tidemark.client.Change;
+import io.tidemark.client.CommittedTransaction;
 import io.tidemark.client.Feed;
+import io.tidemark.client.Outcome;
 import io.tidemark.client.View;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,30 +32,69 @@ public final class FeedCommand extends ClientCommand {
   @Option(names = "--count", description = "Stop after this many transactions.")
   long count = Long.MAX_VALUE;
 
+  @Option(
+      names = "--transactions",
+      description = "A line for each transaction, declines too, with its time, caller and outcome.")
+  boolean whole;
+
+  private record Whole(
+      TxId txid,
+      @Nullable String time,
+      @Nullable String caller,
+      @Nullable String requestId,
+      @Nullable String procedure,
+      @Nullable JsonNode result,
+      List<Stored> changes) {}
+
   @Override
   protected Exit run() throws IOException, InterruptedException {
     TxId last = after == null ? client().version(View.COMMITTED) : after;
-    long begun = 0;
+    long left = count;
     try (Feed feed = client().feed(last, tables)) {
-      while (begun < count && !out().checkError()) {
-        for (Change change : feed.poll(Duration.ofSeconds(1))) {
-          if (!change.id().equals(last) && ++begun > count) {
-            break;
+      while (left > 0 && !out().checkError()) {
+        for (CommittedTransaction transaction : feed.pollTransactions(Duration.ofSeconds(1))) {
+          if (whole && left-- > 0) {
+            printWhole(transaction);
+          } else if (!whole && !transaction.changes().isEmpty() && left-- > 0) {
+            transaction.changes().stream().map(Stored::of).forEach(this::printChange);
           }
-          last = change.id();
-          Stored stored = Stored.of(change);
-          print(
-              stored,
-              () ->
-                  String.join(
-                      "\t",
-                      change.id().toString(),
-                      stored.table(),
-                      stored.key(),
-                      stored.valueText()));
         }
       }
     }
     return Exit.OK;
+  }
+
+  private void printChange(Stored change) {
+    print(
+        change,
+        () ->
+            String.join(
+                "\t",
+                change.version().toString(),
+                change.table(),
+                change.key(),
+                change.valueText()));
+  }
+
+  private void printWhole(CommittedTransaction transaction) throws IOException {
+    Outcome outcome = transaction.outcome();
+    Bytes json = outcome == null ? Bytes.EMPTY : outcome.json();
+    Bytes requestId = transaction.requestId();
+    var line =
+        new Whole(
+            transaction.id(),
+            Objects.toString(transaction.time(), null),
+            transaction.caller(),
+            requestId == null ? null : Text.show(requestId),
+            transaction.procedure(),
+            json.isEmpty() ? null : Json.MAPPER.readTree(json.array()),
+            transaction.changes().stream().map(Stored::of).toList());
+    print(
+        line,
+        () ->
+            Stream.of(
+                    line.txid, line.time, line.caller, line.requestId, line.procedure, line.result)
+                .map(field -> Text.printable(Objects.toString(field, "-")))
+                .collect(Collectors.joining("\t")));
   }
 }

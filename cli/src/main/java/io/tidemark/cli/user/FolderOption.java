@@ -1,7 +1,7 @@
 package io.tidemark.cli.user;
 
-import io.tidemark.lab.cluster.ClusterFile;
-import io.tidemark.lab.cluster.ClusterFolder;
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,12 +24,12 @@ public final class FolderOption {
   }
 
   /** Reads its {@code cluster.json}. */
-  public ClusterFile cluster() throws IOException {
-    if (!Files.isRegularFile(given) && !Files.exists(given.resolve(ClusterFile.NAME))) {
+  public Inventory cluster() throws IOException {
+    if (!Files.isRegularFile(given) && !Files.exists(given.resolve(Inventory.NAME))) {
       throw new IllegalArgumentException(
           "no cluster in %s; give --dir the folder that 'tidemark init' made, or start 'tidemark demo'"
               .formatted(given));
     }
-    return ClusterFile.read(given);
+    return Inventory.read(given);
   }
 }

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "recover",
     description = {
-      "Restart a cluster that waits for a member that is gone for good.",
+      "Restart a cluster that waits for a member that is gone for good, or for lost disks.",
       RecoverCommand.RISK
     })
 public final class RecoverCommand extends ClientCommand {

@@ -1,9 +1,13 @@
 package io.tidemark.cli.user;
 
 import io.tidemark.client.Admin;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +25,32 @@ public final class StatusCommand extends ClientCommand {
 
   @Override
   protected Exit run() throws IOException {
-    Admin admin = client().admin();
+    ClusterStatus status = ClusterStatus.of(askAll(client(), connection));
+    print(status, status::text);
+    if (status.writable() && connection.direct == null) {
+      spendPermits(status.term());
+    }
+    return status.writable() ? Exit.OK : Exit.UNHEALTHY;
+  }
+
+  /**
+   * The administrator's folder keeps a copy of each node's founding permit. Installed again on
+   * wiped machines, they would found an empty cluster in silence. The old cluster may still answer
+   * where a restored one is to start, and its terms are below the new incarnation.
+   */
+  private void spendPermits(long term) throws IOException {
+    for (String node : connection.folder.cluster().names()) {
+      Path config = connection.folder.path().resolve(node).resolve("node.toml");
+      FoundingPermit permit = FoundingPermit.beside(config);
+      if (permit.isUnspent() && term >= ConfigFile.read(config).incarnation()) {
+        permit.spend();
+      }
+    }
+  }
+
+  /** The status of each node that answers, by name. */
+  static Map<String, NodeStatus> askAll(TidemarkClient client, Connection connection) {
+    Admin admin = client.admin();
     NodeStatus first = admin.status();
     Map<String, NodeStatus> answers = new ConcurrentHashMap<>(Map.of(first.getNode(), first));
     if (connection.node == null) {
@@ -35,8 +64,6 @@ public final class StatusCommand extends ClientCommand {
       // A node that does not answer is part of the status, not an error.
       asked.forEach(answer -> answer.handle((_, _) -> true).join());
     }
-    ClusterStatus status = ClusterStatus.of(answers);
-    print(status, status::text);
-    return status.writable() ? Exit.OK : Exit.UNHEALTHY;
+    return answers;
   }
 }

@@ -31,7 +31,7 @@ public final class Text {
   }
 
   /** The form that {@link #key} reads back. */
-  static String show(Bytes bytes) {
+  public static String show(Bytes bytes) {
     String text = bytes.asUtf8();
     if (Bytes.utf8(text).equals(bytes)) {
       return printable(text.replace("\\", "\\x5c"));

@@ -1,15 +1,20 @@
 package io.tidemark.cli.user;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Shortfall;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TxHandle;
 import io.tidemark.client.Write;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -32,7 +37,12 @@ abstract class WriteCommand extends ClientCommand {
   @Nullable String requestId;
 
   private record Written(
-      TxId txid, TxStatus status, @Nullable JsonNode result, boolean duplicate, String requestId) {}
+      TxId txid,
+      TxStatus status,
+      @Nullable JsonNode result,
+      @JsonProperty("short") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shortfall> shortfalls,
+      boolean duplicate,
+      String requestId) {}
 
   abstract Write write() throws IOException;
 
@@ -60,13 +70,22 @@ abstract class WriteCommand extends ClientCommand {
     JsonNode parsed = Json.MAPPER.readTree(outcome.json().array());
     JsonNode result = parsed.isMissingNode() || parsed.isNull() ? null : parsed;
     print(
-        new Written(outcome.id(), status, result, outcome.duplicate(), write.requestId()),
+        new Written(
+            outcome.id(),
+            status,
+            result,
+            outcome.shortfalls(),
+            outcome.duplicate(),
+            write.requestId()),
         () ->
             outcome.id()
                 + " "
                 + status
                 + (outcome.duplicate() ? " (sent before)" : "")
-                + (result == null ? "" : " " + Text.printable(result.toString())));
+                + (result == null ? "" : " " + Text.printable(result.toString()))
+                + outcome.shortfalls().stream()
+                    .map(s -> "%n%s is short by %s".formatted(Text.printable(s.key()), s.amount()))
+                    .collect(Collectors.joining()));
     return outcome.declined() || status == TxStatus.INVALID ? Exit.NO : Exit.OK;
   }
 }

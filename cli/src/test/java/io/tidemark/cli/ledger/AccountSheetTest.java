@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,39 @@ class AccountSheetTest {
     assertThat(rows.get(4L)).asString().contains("\"1,234\" is ambiguous");
     assertThat(rows.get(5L)).isEqualTo("the currency is missing");
     assertThat(rows.get(7L)).asString().contains("more cells");
+  }
+
+  @Test
+  void anAmountThatLostItsQuotesIsNotSplitOverTwoColumns() throws IOException {
+    String text =
+        """
+        account,currency,balance,details,note
+        a/1,EUR,1,250.00
+        a/2,EUR,12,50 €
+        a/3,EUR,1,250,000.00
+        a/4,EUR,1.00,250
+        a/5,EUR,1,12 High Street
+        """;
+    Map<Long, Object> rows = read(text, UTF_8);
+    assertThat(List.of(rows.get(2L), rows.get(3L), rows.get(4L)))
+        .allSatisfy(why -> assertThat(why).asString().contains("could be the one amount"));
+    assertThat(rows.get(5L)).isEqualTo(new Open.NewAccount("a/4", "EUR", 100, "250"));
+    assertThat(rows.get(6L)).isEqualTo(new Open.NewAccount("a/5", "EUR", 100, "12 High Street"));
+  }
+
+  @Test
+  void aBalanceThatAnotherColumnCallsADebitIsNotOpenedAsACredit() throws IOException {
+    String text =
+        """
+        account,currency,balance,Dr/Cr,class
+        a/1,EUR,5,Dr,
+        a/2,EUR,5,D,
+        a/3,EUR,5,Cr,D
+        """;
+    Map<Long, Object> rows = read(text, UTF_8);
+    assertThat(List.of(rows.get(2L), rows.get(3L)))
+        .allSatisfy(why -> assertThat(why).asString().contains("\"dr/cr\" marks the balance"));
+    assertThat(rows.get(4L)).isEqualTo(new Open.NewAccount("a/3", "EUR", 500, null));
   }
 
   private Map<Long, Object> read(String text, Charset charset) throws IOException {

@@ -2,6 +2,8 @@ package io.tidemark.consensus.message;
 
 import io.tidemark.api.TxId;
 import io.tidemark.log.Entry;
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +17,30 @@ public sealed interface Message {
   /** Who wrote the message; not a member that relayed it. */
   Origin from();
 
-  /** A member, and the start of it that is speaking. */
-  record Origin(String member, long boot) {
+  /**
+   * A machine, and the start of it that is speaking.
+   *
+   * @param incarnation where its history was last restored, or null while its log is empty
+   */
+  record Origin(NodeId node, long boot, @Nullable TxId incarnation) {
+    /** A founding member with an empty log. */
+    public Origin(String member, long boot) {
+      this(new NodeId(member, 0), boot, null);
+    }
+
+    public String member() {
+      return node.name();
+    }
+
+    public boolean sharesHistoryWith(Origin other) {
+      return incarnation == null
+          || other.incarnation == null
+          || incarnation.equals(other.incarnation);
+    }
+
     @Override
     public String toString() {
-      return member + "/" + Long.toHexString(boot & 0xffff);
+      return node + "/" + Long.toHexString(boot & 0xffff);
     }
   }
 
@@ -79,7 +100,9 @@ public sealed interface Message {
    *
    * @param round the latest heartbeat that it has seen
    * @param aligned whether its log is known to be a prefix of the leader's
-   * @param gaps what it lacks below the entries that it holds back, oldest first
+   * @param applied how much of its log its store shows
+   * @param stalled whether its disk has stopped taking writes
+   * @param gaps what it lacks, oldest first, if it holds back entries that came early
    */
   record Ack(
       Origin from,
@@ -90,19 +113,24 @@ public sealed interface Message {
       boolean aligned,
       TxId last,
       long durable,
+      long applied,
+      boolean stalled,
       List<Gap> gaps)
       implements Control {}
 
   /** The sequence numbers above {@code after}, through {@code through}. */
   record Gap(long after, long through) {}
 
+  /** An aligned follower asks a neighbour to relay what it holds of these gaps. */
+  record GapRequest(Origin from, long term, List<Gap> gaps) implements Control {}
+
   /** Tells a leader or candidate that a later term has begun. */
   record LaterTerm(Origin from, long term) implements Control {}
 
-  /** Why a vote is asked for. The ordinal is sent, so only add at the end. */
+  /** Why a vote is asked for. */
   enum Poll {
     /** Would you vote for me? Changes nothing at the voter. */
-    TRIAL,
+    PRE_VOTE,
     /** An election after the leader fell silent. */
     ELECTION,
     /** An election that the previous term's leader asked for, with all of its IDs Committed. */
@@ -125,10 +153,23 @@ public sealed interface Message {
   /** Asks any member for a {@link Report}: to time the round trip, and to call the roll. */
   record Hello(Origin from, long stamp) implements Control {}
 
+  /** What a member knows of its own disk. */
+  enum DiskState {
+    /** The member has been confirmed on it, and has found no loss since. It may still be old. */
+    INTACT,
+    /** The member has never been confirmed on any disk. */
+    NEW,
+    /** It was found empty or damaged, and has not caught up since. */
+    LOST
+  }
+
   /**
    * Answers a {@link Hello}.
    *
    * @param distanceNanos how far the member is from its nearest majority
+   * @param members the last two lists in its log, the later last
+   * @param founded false if its log has no list, and {@code members} is from its configuration
+   * @param protocol the newest version of the peer protocol that it speaks
    */
   record Report(
       Origin from,
@@ -136,8 +177,15 @@ public sealed interface Message {
       long stamp,
       long term,
       TxId last,
+      long durable,
       boolean confirmed,
-      long distanceNanos)
+      DiskState disk,
+      boolean stalled,
+      long distanceNanos,
+      List<Membership> members,
+      boolean founded,
+      String region,
+      int protocol)
       implements Control {}
 
   /** After a roll call, asks for what lies between the sender's {@code last} and {@code target}. */

@@ -1,8 +1,8 @@
 /**
- * What members say to each other, and its encoding. Start reading at {@link
+ * What members say to each other, and by which route. Start reading at {@link
  * io.tidemark.consensus.message.Message}.
  *
- * <p>Messages are immutable and the codec keeps no state, so any thread may use either.
+ * <p>Messages are immutable, so any thread may use them.
  */
 @NullMarked
 package io.tidemark.consensus.message;

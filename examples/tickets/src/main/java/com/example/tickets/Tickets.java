@@ -30,7 +30,9 @@ public final class Tickets implements Application {
 
   /** A show's name starts with its venue's, so the venue may read its bookings through this. */
   public static final Index BY_SHOW =
-      Index.of("tickets.by_show", (_, value) -> Bytes.utf8(Json.read(value, Booking.class).show()));
+      Index.of(
+          "tickets.by_show",
+          (_, value) -> Bytes.utf8(Json.readStored(value, Booking.class).show()));
 
   /** Each booking as JSON, under its name, which its agent may read. */
   public static final Table BOOKINGS =
@@ -78,7 +80,7 @@ public final class Tickets implements Application {
     if (stored == null) {
       throw new Decline("no_such_booking");
     }
-    Booking booking = Json.read(stored, Booking.class);
+    Booking booking = Json.readStored(stored, Booking.class);
     tx.add(FREE, key(booking.show()), booking.seats(), Bound.NONE);
     tx.delete(BOOKINGS, key);
     return booking;

@@ -4,7 +4,7 @@ package io.tidemark.log.disk;
 public final class DiskFullException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  DiskFullException(String where) {
+  public DiskFullException(String where) {
     super("no space left for " + where);
   }
 }

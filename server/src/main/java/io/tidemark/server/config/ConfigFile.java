@@ -13,10 +13,13 @@ import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.server.config.NodeConfig.Tls;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -35,9 +38,12 @@ public final class ConfigFile {
    */
   public static NodeConfig read(Path file) {
     try {
-      return parse(new TomlMapper().readTree(Files.readString(file)), folderOf(file));
+      String text = Files.readString(file).replaceFirst("^\\uFEFF", ""); // Notepad adds the mark.
+      return parse(new TomlMapper().readTree(text), folderOf(file));
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + ": no such file", e);
+    } catch (CharacterCodingException e) {
+      throw new ConfigException(file + ": not UTF-8 text; save it in that encoding", e);
     } catch (JsonProcessingException e) {
       String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
       throw new ConfigException(file + ": not TOML" + line + ": " + e.getOriginalMessage(), e);
@@ -66,6 +72,7 @@ public final class ConfigFile {
             tree,
             "format",
             "cluster",
+            "incarnation",
             "name",
             "data",
             "witness",
@@ -73,6 +80,7 @@ public final class ConfigFile {
             "listen",
             "tls",
             "budget",
+            "archive",
             "member");
     Function<String, Path> path = text -> folder.resolve(text).normalize();
     String cluster = top.required("cluster", identity());
@@ -93,7 +101,21 @@ public final class ConfigFile {
             .map(ConfigFile::member)
             .toList(),
         top.list("applications", path),
-        budget(top));
+        budget(top),
+        top.optional("incarnation", Long::parseUnsignedLong, 0L),
+        tree.has("archive") ? archive(top, path) : null);
+  }
+
+  private static ArchiveConfig archive(Section top, Function<String, Path> path) {
+    Section archive = top.section("archive", "url", "key", "delay", "retention");
+    return new ArchiveConfig(
+        archive.required("url", URI::create),
+        archive.required("key", path),
+        archive.optional("delay", Units::parseDuration, ArchiveConfig.DEFAULT_DELAY),
+        archive
+            .<Optional<Duration>>optional(
+                "retention", text -> Optional.of(Units.parseDuration(text)), Optional.empty())
+            .orElse(null));
   }
 
   private static Member member(Section member) {
@@ -112,23 +134,25 @@ public final class ConfigFile {
             "history_retention",
             "history_disk",
             "log_disk",
-            "request_retention");
+            "request_retention",
+            "record_retention");
     Budget usual = Budget.DEFAULT;
     return new Budget(
         budget.optional("memory", Units::parseSize, usual.memoryBytes()),
         budget.optional("history_retention", Units::parseDuration, usual.historyRetention()),
         budget.optional("history_disk", Units::parseSize, usual.historyDiskBytes()),
         budget.optional("log_disk", Units::parseSize, usual.logDiskBytes()),
-        budget.optional("request_retention", Units::parseDuration, usual.requestRetention()));
+        budget.optional("request_retention", Units::parseDuration, usual.requestRetention()),
+        budget.optional("record_retention", Units::parseDuration, usual.recordRetention()));
   }
 
   private static String format(NodeConfig config, Path folder) {
     Function<Path, String> path = p -> quote(relative(p, folder));
     Budget budget = config.budget();
     return """
-        format = %d
+        format = %s
         cluster = %s
-        name = %s
+        %sname = %s
         data = %s
         witness = %s
         applications = [%s]
@@ -149,10 +173,12 @@ public final class ConfigFile {
         history_disk = %s
         log_disk = %s
         request_retention = %s
-        %s"""
+        record_retention = %s
+        %s%s"""
         .formatted(
             FORMAT,
             quote(config.cluster()),
+            config.incarnation() == 0 ? "" : "incarnation = " + quote(config.incarnation()) + "\n",
             quote(config.name()),
             path.apply(config.data()),
             path.apply(config.witness()),
@@ -168,7 +194,21 @@ public final class ConfigFile {
             quote(Units.formatSize(budget.historyDiskBytes())),
             quote(Units.formatSize(budget.logDiskBytes())),
             quote(Units.formatDuration(budget.requestRetention())),
+            quote(Units.formatDuration(budget.recordRetention())),
+            config.archive() == null ? "" : format(config.archive(), path),
             config.members().stream().map(ConfigFile::format).collect(joining()));
+  }
+
+  private static String format(ArchiveConfig archive, Function<Path, String> path) {
+    Duration retention = archive.retention();
+    return "\n[archive]\nurl = %s\nkey = %s\ndelay = %s\n%s"
+        .formatted(
+            quote(archive.url()),
+            path.apply(archive.key()),
+            quote(Units.formatDuration(archive.delay())),
+            retention == null
+                ? ""
+                : "retention = " + quote(Units.formatDuration(retention)) + "\n");
   }
 
   private static String format(Member member) {

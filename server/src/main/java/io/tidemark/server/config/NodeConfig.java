@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that one node is told at its start.
@@ -18,6 +19,8 @@ import java.util.regex.Pattern;
  * @param witness a folder on memory-backed storage, which lets a restarted process resume at once
  * @param members every voter, this node included
  * @param applications jars to search for applications, beside the class path
+ * @param incarnation the millisecond of {@code init --from}, for a cluster that keeps an earlier
+ *     one's ID and authority; otherwise 0
  */
 public record NodeConfig(
     String cluster,
@@ -28,7 +31,9 @@ public record NodeConfig(
     Tls tls,
     List<Member> members,
     List<Path> applications,
-    Budget budget) {
+    Budget budget,
+    long incarnation,
+    @Nullable ArchiveConfig archive) {
 
   /** The most voters that a cluster may have. */
   public static final int MAX_MEMBERS = 31;
@@ -102,20 +107,28 @@ public record NodeConfig(
    * @param historyRetention how far back an unpinned version can be opened
    * @param historyDiskBytes the most disk that history may take, pinned or not
    * @param logDiskBytes how much log is kept for lagging followers once the engine has flushed it
-   * @param requestRetention how long a request ID is remembered
+   * @param requestRetention how old a dated request ID may be
+   * @param recordRetention how long an archived period stays on this disk, if there is room
    */
   public record Budget(
       long memoryBytes,
       Duration historyRetention,
       long historyDiskBytes,
       long logDiskBytes,
-      Duration requestRetention) {
+      Duration requestRetention,
+      Duration recordRetention) {
 
     private static final long MIN_BYTES = 16L << 20;
 
     /** What a node gets unless its file says otherwise. */
     public static final Budget DEFAULT =
-        new Budget(4L << 30, Duration.ofMinutes(15), 32L << 30, 32L << 30, Duration.ofHours(24));
+        new Budget(
+            4L << 30,
+            Duration.ofMinutes(15),
+            32L << 30,
+            32L << 30,
+            Duration.ofHours(24),
+            Duration.ofDays(3650));
 
     /** Refuses amounts that no node could work with. */
     public Budget {
@@ -124,16 +137,34 @@ public record NodeConfig(
       requireBytes("budget.log_disk", logDiskBytes);
       requirePositive("budget.history_retention", historyRetention);
       requirePositive("budget.request_retention", requestRetention);
+      requirePositive("budget.record_retention", recordRetention);
     }
 
     /** This budget with another amount of memory. */
     public Budget withMemory(long bytes) {
-      return new Budget(bytes, historyRetention, historyDiskBytes, logDiskBytes, requestRetention);
+      return new Budget(
+          bytes,
+          historyRetention,
+          historyDiskBytes,
+          logDiskBytes,
+          requestRetention,
+          recordRetention);
     }
 
     /** This budget with another amount of log. */
     public Budget withLogDisk(long bytes) {
-      return new Budget(memoryBytes, historyRetention, historyDiskBytes, bytes, requestRetention);
+      return new Budget(
+          memoryBytes,
+          historyRetention,
+          historyDiskBytes,
+          bytes,
+          requestRetention,
+          recordRetention);
+    }
+
+    /** This budget with other times for history, for request IDs and for the record. */
+    public Budget withRetentions(Duration history, Duration requests, Duration record) {
+      return new Budget(memoryBytes, history, historyDiskBytes, logDiskBytes, requests, record);
     }
 
     private static void requireBytes(String setting, long bytes) {
@@ -172,12 +203,44 @@ public record NodeConfig(
   /** This configuration with another data folder. */
   public NodeConfig withData(Path folder) {
     return new NodeConfig(
-        cluster, name, folder, witness, listen, tls, members, applications, budget);
+        cluster,
+        name,
+        folder,
+        witness,
+        listen,
+        tls,
+        members,
+        applications,
+        budget,
+        incarnation,
+        archive);
   }
 
   /** This configuration after a machine has moved. */
   public NodeConfig withAddresses(Listen own, List<Member> all) {
-    return new NodeConfig(cluster, name, data, witness, own, tls, all, applications, budget);
+    return new NodeConfig(
+        cluster, name, data, witness, own, tls, all, applications, budget, incarnation, archive);
+  }
+
+  /** This configuration in another incarnation, or with another archive. */
+  public NodeConfig withHistory(long newIncarnation, @Nullable ArchiveConfig newArchive) {
+    return new NodeConfig(
+        cluster,
+        name,
+        data,
+        witness,
+        listen,
+        tls,
+        members,
+        applications,
+        budget,
+        newIncarnation,
+        newArchive);
+  }
+
+  /** The cluster and its incarnation. Data folders and peers of any other are refused. */
+  public String lineage() {
+    return incarnation == 0 ? cluster : cluster + "@" + incarnation;
   }
 
   /** The witness folder of a node whose file names none. */

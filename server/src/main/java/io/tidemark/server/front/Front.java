@@ -7,31 +7,27 @@ import io.netty.channel.EventLoopGroup;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.admission.Admission;
-import io.tidemark.server.front.admission.Job;
-import io.tidemark.server.front.forward.ForwardLane;
 import io.tidemark.server.front.forward.Forwarder;
-import io.tidemark.server.front.grpc.Busyness;
 import io.tidemark.server.front.grpc.GrpcApi;
 import io.tidemark.server.front.grpc.Sessions;
 import io.tidemark.server.front.http.HttpApi;
-import io.tidemark.server.front.operation.Execution;
+import io.tidemark.server.front.operation.FeedTicker;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.front.operation.Sources;
 import io.tidemark.server.front.operation.Tally;
+import io.tidemark.server.front.port.ClientPort;
 import io.tidemark.server.front.request.Gate;
 import io.tidemark.server.front.request.Mailbox;
 import io.tidemark.server.identity.NodeTls;
+import io.tidemark.server.metrics.PendingAge;
 import io.tidemark.server.metrics.Probes;
-import io.tidemark.server.peer.Exchange;
-import io.tidemark.server.peer.Lane;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.wire.v1.Leadership;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +49,6 @@ public final class Front implements AutoCloseable {
       Supplier<NodeConfig> config,
       NodeTls tls,
       Sources sources,
-      Revocations revocations,
       Peers peers,
       PrometheusMeterRegistry registry) {}
 
@@ -61,48 +56,41 @@ public final class Front implements AutoCloseable {
   private final EventLoopGroup loops;
   private final ScheduledExecutorService chores =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().name("chore-", 0).factory());
-  private final Busyness busyness = new Busyness();
+  private final FeedTicker feedTicker;
   private final Admission admission;
-  private final Forwarder forwarder;
-  private final Execution execution;
   private final NodeStatuses statuses;
   private final Operations operations;
   private final Sessions sessions;
-  private final Exchange forwardLane;
   private final Server clientPort;
   private final Server operationsPort;
 
   /** Owned by the core thread. */
-  private Standing announced;
+  private Leadership announced = Leadership.getDefaultInstance();
 
   private Front(Parts parts) {
     NodeConfig.Listen listen = parts.config().get().listen();
     var tally = new Tally(parts.registry());
     replica = parts.sources().replica();
-    announced = replica.standing();
-    forwarder = new Forwarder(this::sendToPeer);
-    execution = new Execution(replica, forwarder);
-    admission = new Admission(this::execute, this::roomAtLeader);
+    feedTicker = new FeedTicker(parts.sources().log(), System.nanoTime());
+    admission = new Admission(replica.proposer());
     admission.bindTo(parts.registry());
-    loops = Loops.start(() -> admission.isBusy() || busyness.isBusy());
+    loops = Loops.start();
+    var forwardedTo = new CompletableFuture<Operations>();
+    var forwarder =
+        new Forwarder(
+            parts.peers(),
+            new Mailbox(loops.next()),
+            admission,
+            (origin, request) -> forwardedTo.join().handleForwarded(origin, request));
     statuses =
         new NodeStatuses(
-            parts.config(),
-            parts.sources(),
-            admission,
-            tally,
-            parts.peers()::sentBytes,
-            this::connections);
+            parts.config(), parts.sources(), tally, parts.peers()::sentBytes, this::connections);
     operations =
-        new Operations(
-            parts.config(), parts.sources(), parts.revocations(), forwarder, statuses, tally);
-    sessions = new Sessions(parts.config(), replica, operations, busyness);
-    var arrivals =
-        new ForwardLane(
-            forwarder, () -> new Mailbox(loops.next()), admission, operations::check, operations);
-    forwardLane = parts.peers().openExchange(Lane.FORWARD, arrivals);
+        new Operations(parts.config(), parts.sources(), feedTicker, forwarder, statuses, tally);
+    forwardedTo.complete(operations);
+    sessions = new Sessions(parts.config(), replica, operations);
 
-    var gate = new Gate(parts.tls(), admission, operations::check);
+    var gate = new Gate(parts.tls(), admission, operations::check, replica::standing);
     ServerBuilder server = ClientPort.builder(listen.client(), parts.tls(), loops);
     new GrpcApi(operations, sessions).addTo(server, gate);
     new HttpApi(operations, replica).addTo(server, gate);
@@ -117,11 +105,15 @@ public final class Front implements AutoCloseable {
     var front = new Front(parts);
     try {
       front.replica.afterStep(front::noticeLeadership);
-      front.every(Duration.ofMillis(250), parts.revocations()::refresh);
-      front.every(Duration.ofMillis(250), front.sessions::sampleLoad);
+      Revocations revocations = parts.sources().revocations();
+      front.every(
+          Duration.ofMillis(250), () -> revocations.refresh(front.replica.standing().committed()));
+      front.every(
+          FeedTicker.PERIOD,
+          () -> front.feedTicker.tick(front.replica.standing(), System.nanoTime()));
+      front.every(Duration.ofMillis(250), front.sessions::refresh);
       front.every(Duration.ofSeconds(1), front.statuses::sampleDisk);
-      Runnable expire = () -> front.forwarder.expire(front.replica.standing());
-      var _ = front.loops.scheduleWithFixedDelay(expire, 0, 200, TimeUnit.MILLISECONDS);
+      front.every(PendingAge.PERIOD, front.statuses::samplePending);
       front.clientPort.start().join();
       front.operationsPort.start().join();
       return front;
@@ -138,26 +130,11 @@ public final class Front implements AutoCloseable {
 
   @Override
   public void close() {
-    clientPort.stop().join();
-    operationsPort.stop().join();
+    // Each takes two seconds over it.
+    CompletableFuture.allOf(clientPort.stop(), operationsPort.stop()).join();
     chores.close();
     admission.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-  }
-
-  private void execute(List<Job> jobs) {
-    execution.run(jobs);
-    if (admission.queuedWrites() == 0) {
-      forwarder.flush();
-    }
-  }
-
-  private int roomAtLeader() {
-    return forwarder.room(replica.standing());
-  }
-
-  private boolean sendToPeer(String node, byte[] message) {
-    return forwardLane.send(node, message);
   }
 
   private long connections() {
@@ -165,8 +142,8 @@ public final class Front implements AutoCloseable {
   }
 
   private void noticeLeadership() {
-    Standing now = replica.standing();
-    if (now.term() != announced.term() || !Objects.equals(now.leader(), announced.leader())) {
+    Leadership now = sessions.leadership();
+    if (!now.equals(announced)) {
       announced = now;
       if (!loops.isShuttingDown()) {
         loops.execute(sessions::announceLeadership);

@@ -36,8 +36,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /**
- * A cluster's certificate authority. Its certificates have P-256 keys and every extension that
- * strict RFC 5280 verifiers ask for. No node needs the authority's key.
+ * A cluster's certificate authority. It makes P-256 keys, and its certificates have every extension
+ * that strict RFC 5280 verifiers ask for. No node needs the authority's key.
  */
 public final class CertificateAuthority {
   /** How long an issued certificate lasts unless the caller chooses. */
@@ -59,7 +59,7 @@ public final class CertificateAuthority {
   public static CertificateAuthority create(String cluster) {
     try {
       KeyPair keys = newKeys();
-      X500Name name = Identity.subject(cluster, "authority", "Tidemark " + cluster);
+      X500Name name = Identity.subject(cluster, "authority", "Tidemark " + cluster, 0);
       var draft =
           draft(name, keys.getPublic(), name, keys.getPublic(), OWN_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -111,6 +111,29 @@ public final class CertificateAuthority {
    * @param hosts the names and addresses under which clients reach a node; none for other roles
    */
   public Credential issue(Principal principal, List<String> hosts, Duration validity) {
+    return issue(principal, 0, hosts, validity);
+  }
+
+  /** The same, for a node of this {@linkplain Identity#generation generation}. */
+  public Credential issue(
+      Principal principal, int generation, List<String> hosts, Duration validity) {
+    try {
+      KeyPair keys = newKeys();
+      return new Credential(
+          certify(principal, generation, hosts, validity, keys.getPublic()), keys.getPrivate());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot make a key for " + principal, e);
+    }
+  }
+
+  /** Like {@link #issue}, for a key whose holder keeps its private half. */
+  public X509Certificate certify(
+      Principal principal, List<String> hosts, Duration validity, PublicKey key) {
+    return certify(principal, 0, hosts, validity, key);
+  }
+
+  private X509Certificate certify(
+      Principal principal, int generation, List<String> hosts, Duration validity, PublicKey key) {
     boolean node = principal.role() == Role.NODE;
     if (node == hosts.isEmpty()) {
       throw new IllegalArgumentException("a node's certificate needs hosts, and no other has any");
@@ -120,21 +143,20 @@ public final class CertificateAuthority {
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
     try {
-      KeyPair keys = newKeys();
       String unit = principal.role().name().toLowerCase(Locale.ROOT);
-      X500Name subject = Identity.subject(cluster, unit, principal.name());
+      X500Name subject = Identity.subject(cluster, unit, principal.name(), generation);
       X500Name issuer = Identity.subjectOf(certificate());
       Duration left = Duration.between(Instant.now(), certificate().getNotAfter().toInstant());
       Duration lasts = Comparators.min(validity, left);
       var draft =
-          draft(issuer, certificate().getPublicKey(), subject, keys.getPublic(), lasts)
+          draft(issuer, certificate().getPublicKey(), subject, key, lasts)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
       if (node) {
         draft.addExtension(Extension.subjectAlternativeName, false, alternativeNames(hosts));
       }
-      return new Credential(sign(draft, own.key()), keys.getPrivate());
+      return sign(draft, own.key());
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot issue a certificate for " + principal, e);
     }
@@ -180,5 +202,10 @@ public final class CertificateAuthority {
     var generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
     return generator.generateKeyPair();
+  }
+
+  /** When a certificate was made, to the second. It is valid from somewhat earlier. */
+  public static Instant issuedAt(X509Certificate certificate) {
+    return certificate.getNotBefore().toInstant().plus(CLOCK_SKEW);
   }
 }

@@ -106,7 +106,11 @@ public final class NodeTls {
         && Pem.readCertificates(files.ca()).equals(loaded.trusted())) {
       return false;
     }
-    loaded = load();
+    Loaded fresh = load();
+    if (fresh.identity().generation() != identity().generation()) {
+      throw new IOException(files.cert() + " is for another machine of the same name");
+    }
+    loaded = fresh;
     return true;
   }
 

@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.server.config.Address;
+import io.tidemark.wire.v1.ApplicationStatus;
 import io.tidemark.wire.v1.NodeStatus;
 import java.time.Instant;
 import java.util.List;
@@ -23,8 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Answers {@code /livez}, {@code /readyz} and {@code /metrics}. */
+/** Answers {@code /livez}, {@code /readyz}, {@code /readyz/reads} and {@code /metrics}. */
 public final class Probes {
   private static final MediaType PROMETHEUS_TEXT =
       MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
@@ -79,6 +81,7 @@ public final class Probes {
         .disableServerHeader()
         .service("/livez", withStatus(status -> verdict(List.of(core(status)))))
         .service("/readyz", withStatus(this::readiness))
+        .service("/readyz/reads", withStatus(status -> verdict(forReads(status))))
         .service("/metrics", withStatus(this::metrics))
         .build();
   }
@@ -95,15 +98,26 @@ public final class Probes {
 
   private HttpResponse readiness(Optional<NodeStatus> known) {
     NodeStatus status = known.orElse(NodeStatus.getDefaultInstance());
-    Instant expiry = certificateExpiry.get();
-    return verdict(
+    List<Check> forWrites =
         List.of(
-            core(known),
-            new Check("confirmed", status.getConfirmed(), "not caught up since the start"),
             new Check("leader", !status.getLeader().isEmpty(), "no leader is known"),
             new Check("lease", status.getHasLease(), "out of touch with a majority"),
-            new Check("writable", status.getWritable(), status.getLimitedBy()),
-            new Check("certificate", Instant.now().isBefore(expiry), "expired at " + expiry)));
+            new Check("writable", status.getWritable(), status.getLimitedBy()));
+    return verdict(Stream.concat(forReads(known).stream(), forWrites.stream()).toList());
+  }
+
+  /** Committed reads and queries need no leader, though without one they fall behind. */
+  private List<Check> forReads(Optional<NodeStatus> known) {
+    NodeStatus status = known.orElse(NodeStatus.getDefaultInstance());
+    Instant expiry = certificateExpiry.get();
+    return List.of(
+        core(known),
+        new Check("confirmed", status.getConfirmed(), "not caught up since the start"),
+        new Check(
+            "applications",
+            status.getApplicationsList().stream().noneMatch(ApplicationStatus::getStarting),
+            "an application's first version is being activated"),
+        new Check("certificate", Instant.now().isBefore(expiry), "expired at " + expiry));
   }
 
   private static HttpResponse verdict(List<Check> checks) {

@@ -14,13 +14,16 @@ public final class ProcessUsage {
 
   private ProcessUsage() {}
 
+  public static long cpuNanos() {
+    return ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
+        .getProcessCpuTime();
+  }
+
   /** Counters with the process's own fields set. Resident sizes are zero outside Linux. */
   public static Counters.Builder counters() {
-    var system =
-        ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class);
     List<String> kernel = kernelStatus();
     return Counters.newBuilder()
-        .setCpuMicros(system.getProcessCpuTime() / 1000)
+        .setCpuMicros(cpuNanos() / 1000)
         .setHeapUsedBytes(ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed())
         .setMemoryAllowedBytes(ALLOWED_BYTES)
         .setRssBytes(bytes(kernel, "VmRSS:"))

@@ -2,34 +2,56 @@ package io.tidemark.server.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.Settings;
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.app.HotKeysQuery;
+import io.tidemark.server.app.JarLibrary;
+import io.tidemark.server.app.Suspects;
+import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.Front;
 import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.front.operation.Sources;
+import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
+import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.server.peer.Peers;
+import io.tidemark.server.peer.Versions;
+import io.tidemark.server.replica.Proposer;
 import io.tidemark.server.replica.Reception;
+import io.tidemark.server.replica.Rehearsal;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.transfer.Transfers;
-import io.tidemark.store.Catalog;
 import io.tidemark.store.Store;
+import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.history.History;
 import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,34 +61,86 @@ final class Assembly implements AutoCloseable {
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Storage storage;
+  private final History history;
+  private final ArchiveService archive;
   private final Peers peers;
   private final ReplicaService replica;
   private volatile NodeConfig config;
+  private volatile Membership members;
 
   /** Takes over {@code storage}. If a part fails to start, those before it are stopped. */
   Assembly(
       NodeConfig config,
       NodeTls tls,
-      Applications applications,
+      JarLibrary applications,
+      MajorityClock clock,
       Storage storage,
       Consumer<Throwable> onFailure)
       throws IOException {
     this.config = config;
     this.storage = own(storage);
+    history = new History(storage.engine());
     try {
-      Catalog catalog = applications.catalog();
       var store = new Store(storage.engine(), WindowLimits.defaults());
-      var revocations = new Revocations(store, catalog);
-      peers = own(new Peers(config, tls, id -> revocations.isRevoked(id.principal(), id.serial())));
-      replica = startReplica(applications, storage, store, onFailure);
-      own(new Declarations(config.name(), applications, store, replica, onFailure)).start();
-      var history = new History(storage.engine());
-      var reader = storage.log().reader();
-      var sources = new Sources(replica, catalog, store, storage.engine(), history, reader);
       var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+      var procedureMeters = new ProcedureMeters(meters);
+      var suspects = new Suspects(config.data().resolve("suspects"), InstantSource.system());
+      var monitor =
+          new CallMonitor(System::nanoTime, procedureMeters::bindRuns, suspects::refuseIfSuspect);
+      List<Application> builtIn = new ArrayList<>(applications.builtIn().applications());
+      builtIn.add(new HotKeysQuery(monitor.hotKeys()));
+      var catalog = new DeployedCatalogs(store, builtIn, applications);
+      var revocations = new Revocations(store, catalog.builtIn());
+      Set<String> logged = LoggedRevocations.read(storage.log(), store.head(), catalog.builtIn());
+      Predicate<Identity> revoked =
+          id -> logged.contains(id.serial()) || revocations.isRevoked(id.principal(), id.serial());
+      peers = own(new Peers(config, tls, revoked));
+      members =
+          storage.log().log().members().latest().orElse(Membership.founders(config.memberNames()));
+      own(new Timekeeper(config.name(), () -> members, clock, peers, onFailure));
+      var options =
+          TransactionOptions.DEFAULT
+              .withRequestRetention(config.budget().requestRetention())
+              .withClocks(clock, System::nanoTime);
+      var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
+      archive =
+          own(
+              ArchiveService.of(
+                  config, storage.engine(), storage.log().reader(), BootClock::nowNanos));
+      replica = startReplica(settings(tls), preparer, storage, store, onFailure);
+      own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
+      own(new Sealing(config, clock, store, replica, catalog, archive, onFailure));
+      archive.start(replica, () -> Revocations.rowsAt(replica.standing().committed(), store));
+      var deploying =
+          own(
+              new Deploying(
+                  config.name(),
+                  () -> this.config.memberNames(),
+                  catalog,
+                  suspects,
+                  store,
+                  replica,
+                  peers,
+                  onFailure));
       own(
-          Front.start(
-              new Front.Parts(() -> this.config, tls, sources, revocations, peers, meters)));
+          new CallWatcher(
+              monitor, suspects, preparer.timeLimit(), deploying::tellPeers, onFailure));
+      var reader = archive.log(() -> replica.standing().terms());
+      var sources =
+          new Sources(
+              replica,
+              catalog,
+              deploying::statuses,
+              procedureMeters,
+              preparer,
+              store,
+              storage.engine(),
+              history,
+              reader,
+              revocations,
+              archive);
+      Startup.awaitArmeria();
+      own(Front.start(new Front.Parts(() -> this.config, tls, sources, peers, meters)));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -93,11 +167,17 @@ final class Assembly implements AutoCloseable {
         .join();
   }
 
+  /** Stopping takes seconds, in which an election must not fall to this node. */
+  void retire() {
+    replica.retire();
+    stepAside();
+  }
+
   /** Hands leadership over if this node has it, so that stopping it costs no election. */
   void stepAside() {
     if (replica.standing().leading()) {
       try {
-        LOG.info("Handed over to {}", replica.transferLeadership(null).get(2, TimeUnit.SECONDS));
+        LOG.info("Handed over to {}", replica.transferLeadership(null).get(5, TimeUnit.SECONDS));
       } catch (ExecutionException | TimeoutException e) {
         LOG.info("Stopping without a handover: {}", e.toString());
       } catch (InterruptedException e) {
@@ -117,37 +197,66 @@ final class Assembly implements AutoCloseable {
     }
   }
 
+  private Settings settings(NodeTls tls) throws IOException {
+    return Settings.of(
+        new NodeId(config.name(), tls.identity().generation()),
+        config.self().region(),
+        Versions.SPOKEN.newest(),
+        Membership.founders(config.memberNames()),
+        storage.permit().isValid());
+  }
+
   private ReplicaService startReplica(
-      Applications applications, Storage storage, Store store, Consumer<Throwable> onFailure) {
+      Settings settings,
+      Preparer preparer,
+      Storage storage,
+      Store store,
+      Consumer<Throwable> onFailure) {
     var core = new CoreThread(onFailure);
-    var transfers = own(new Transfers(config, peers, storage.engine(), storage.log().reader()));
-    var disks = own(new DiskThreads(storage, store, core, transfers::logNeededAfter, onFailure));
+    var transfers =
+        own(new Transfers(() -> config, peers, storage.engine(), storage.log().reader()));
+    LongSupplier wanted = () -> Math.min(transfers.logNeededAfter(), history.oldestPinnedSeqno());
+    var disks =
+        own(new DiskThreads(storage, store, core, wanted, archive::logNeededAfter, onFailure));
     var installation = new Installation(storage, store, core, disks.betweenDrains());
-    var surroundings =
+    var proposing =
+        own(new Proposing(config.name(), peers, core, new Rehearsal(store, preparer), onFailure));
+    var environment =
         own(
-            new Surroundings(
+            new NodeEnvironment(
                 config.name(),
                 storage,
                 peers,
                 core,
+                proposing,
                 (leader, through) -> transfers.checkpointNeeded(leader, through, installation),
+                this::mayServe,
                 onFailure));
     var replica =
         new Replica(
-            Settings.of(config.name(), config.memberNames()),
+            settings,
             storage.log().log(),
             store,
             storage.witness().read().orElse(null),
-            surroundings,
+            environment,
             BootClock::nowNanos,
             new SecureRandom());
-    var options =
-        TransactionOptions.DEFAULT.withRequestRetention(config.budget().requestRetention());
-    var preparer = new Preparer(applications.catalog(), options, applications.code());
-    var reception = new Reception(replica, store, preparer, core, BootClock::nowNanos);
+    long boot = new SecureRandom().nextLong();
+    var proposer =
+        new Proposer(replica, store, preparer, core, proposing, BootClock::nowNanos, boot);
+    var reception = new Reception(replica, store, proposer, core, BootClock::nowNanos);
+    proposing.start(proposer);
+    core.afterStep(() -> members = replica.membership());
     disks.start();
     own(core).start(replica);
     return reception;
+  }
+
+  /**
+   * A later incarnation has only restored states, so one with older terms was founded by mistake.
+   */
+  private boolean mayServe(TermHistory terms, TxId committed) {
+    return committed.term() >= config.incarnation() && archive.agreesWith(terms, committed);
   }
 
   private <T extends AutoCloseable> T own(T part) {

@@ -12,6 +12,7 @@ import java.util.function.Function;
 /** The thread that owns the replica. Tasks may be posted before it starts. */
 final class CoreThread implements Core, AutoCloseable {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final List<Runnable> preludes = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
   private final DutyLoop loop;
 
@@ -27,6 +28,11 @@ final class CoreThread implements Core, AutoCloseable {
 
   void post(Consumer<Replica> task) {
     loop.execute(() -> task.accept(replica.join()));
+  }
+
+  /** Like {@link #post}, but it wakes the thread only if no step is due within two milliseconds. */
+  void postSoon(Consumer<Replica> task) {
+    loop.executeSoon(() -> task.accept(replica.join()));
   }
 
   /** Like {@link #post}, with a result. An exception still stops the node. */
@@ -50,6 +56,11 @@ final class CoreThread implements Core, AutoCloseable {
     loop.wakeIfIdle();
   }
 
+  /** Runs the listener on this thread, between the tasks that were posted and each step. */
+  void beforeStep(Runnable listener) {
+    preludes.add(listener);
+  }
+
   @Override
   public void afterStep(Runnable listener) {
     listeners.add(listener);
@@ -61,6 +72,7 @@ final class CoreThread implements Core, AutoCloseable {
   }
 
   private long step() {
+    preludes.forEach(Runnable::run);
     long sleepNanos = replica.join().step();
     listeners.forEach(Runnable::run);
     return sleepNanos;

@@ -26,6 +26,7 @@ final class DiskThreads implements AutoCloseable {
   private final Store store;
   private final CoreThread core;
   private final LongSupplier transfersNeedAfter;
+  private final LongSupplier archiveNeedsAfter;
   private final DutyLoop logWriter;
   private final DutyLoop logTrimmer;
   private final DutyLoop drain;
@@ -34,16 +35,19 @@ final class DiskThreads implements AutoCloseable {
   private long wokenTicket;
   private long nextUpkeepNanos = System.nanoTime();
   private boolean engineFull;
+  private boolean permitSpent;
 
   DiskThreads(
       Storage storage,
       Store store,
       CoreThread core,
       LongSupplier transfersNeedAfter,
+      LongSupplier archiveNeedsAfter,
       Consumer<Throwable> onFailure) {
     this.storage = storage;
     this.store = store;
     this.core = core;
+    this.archiveNeedsAfter = archiveNeedsAfter;
     this.transfersNeedAfter = transfersNeedAfter;
     logWriter = new DutyLoop("log-writer", this::writeLog, onFailure);
     logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onFailure);
@@ -51,6 +55,8 @@ final class DiskThreads implements AutoCloseable {
   }
 
   void start() {
+    // A follower's entries are then synced while the step applies them.
+    core.beforeStep(this::wakeWriter);
     core.afterStep(this::wakeWriter);
     logWriter.execute(Scheduler::takeShortTurns);
     logWriter.start();
@@ -82,6 +88,8 @@ final class DiskThreads implements AutoCloseable {
     return switch (storage.log().writer().step()) {
       case IDLE, DISK_FULL -> FULL_RETRY_NANOS;
       case SYNCED -> {
+        // On this thread, so that no entry is synced here while the permit could found another log.
+        permitSpent = permitSpent || storage.spendPermitIfConfirmed();
         core.wake();
         yield 0;
       }
@@ -92,7 +100,7 @@ final class DiskThreads implements AutoCloseable {
     core.post(this::noteFollowersNeeds);
     long flushed = storage.engine().flushed().seqno();
     long wantedAfter = Math.min(followersNeedAfter, transfersNeedAfter.getAsLong());
-    storage.log().writer().maintain(flushed, wantedAfter, System.currentTimeMillis());
+    storage.log().writer().maintain(flushed, wantedAfter, archiveNeedsAfter.getAsLong());
     return UPKEEP_NANOS;
   }
 

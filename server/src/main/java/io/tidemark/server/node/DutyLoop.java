@@ -52,6 +52,12 @@ final class DutyLoop implements Executor, AutoCloseable {
     wake();
   }
 
+  /** Like {@link #execute}, for a task that can wait for a turn that is about to come. */
+  void executeSoon(Runnable task) {
+    tasks.add(task);
+    wakeIfIdle();
+  }
+
   void wake() {
     LockSupport.unpark(thread);
   }

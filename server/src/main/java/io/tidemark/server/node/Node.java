@@ -2,13 +2,20 @@ package io.tidemark.server.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.log.DataFolder;
+import io.tidemark.log.Packing;
 import io.tidemark.log.Witness;
+import io.tidemark.server.app.BuiltIn;
+import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.NodeTls;
+import io.tidemark.server.time.MajorityClock;
+import io.tidemark.store.os.Exit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +34,7 @@ public final class Node implements AutoCloseable {
 
   private final Path configFile;
   private final NodeTls tls;
-  private final Applications applications;
+  private final JarLibrary applications;
   private final DataFolder folder;
   private final Witness witness;
   private final DutyLoop supervisor = new DutyLoop("supervisor", this::supervise, Node::halt);
@@ -43,12 +50,14 @@ public final class Node implements AutoCloseable {
     this.configFile = configFile;
     config = ConfigFile.read(configFile);
     tls = NodeTls.load(config);
-    applications = Applications.load(config.applications());
-    folder = DataFolder.open(config.data(), config.cluster(), config.name());
+    JarLibrary.check(config.applications());
+    folder = DataFolder.open(config.data(), config.lineage(), config.name());
     try {
       config.listen().requireFree();
-      folder.requireMembers(config.memberNames());
-      witness = Witness.open(config.witness(), config.cluster(), config.name());
+      applications =
+          new JarLibrary(
+              folder.path().resolve("applications"), config.applications(), BuiltIn.load());
+      witness = Witness.open(config.witness(), config.lineage(), config.name());
       assembly = assemble();
     } catch (IOException | RuntimeException e) {
       folder.close();
@@ -58,6 +67,7 @@ public final class Node implements AutoCloseable {
 
   /** Makes this process a node, which serves once its peers have confirmed it. */
   public static Node start(Path configFile) throws IOException {
+    Packing.load();
     var node = openOnceThereIsSpace(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> node.failed(failure));
     node.supervisor.start();
@@ -91,7 +101,7 @@ public final class Node implements AutoCloseable {
   public synchronized void close() {
     if (stopped.getCount() > 0) {
       supervisor.close();
-      assembly.stepAside();
+      assembly.retire();
       assembly.close();
       folder.close();
       stopped.countDown();
@@ -111,8 +121,14 @@ public final class Node implements AutoCloseable {
   }
 
   private Assembly assembleAsItIs() throws IOException {
+    var clock = new MajorityClock(InstantSource.system(), BootClock::nowNanos);
     return new Assembly(
-        config, tls, applications, Storage.open(config, folder, witness), this::failed);
+        config,
+        tls,
+        applications,
+        clock,
+        Storage.open(config, folder, witness, FoundingPermit.beside(configFile), clock),
+        this::failed);
   }
 
   private void setAside(Throwable cause) throws IOException {
@@ -171,9 +187,9 @@ public final class Node implements AutoCloseable {
       }
       NodeConfig read = ConfigFile.read(configFile);
       if (!read.members().equals(config.members())) {
-        config = withAddressesOf(read);
+        config = config.withAddresses(config.listen(), read.members());
         assembly.reconfigure(config);
-        LOG.info("Took up the members' new addresses");
+        LOG.info("Took up the new list of members and addresses");
       }
       lastComplaint = "";
     } catch (IOException | RuntimeException e) {
@@ -184,15 +200,12 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private NodeConfig withAddressesOf(NodeConfig read) {
-    if (!read.memberNames().equals(config.memberNames())) {
-      throw new IllegalArgumentException("the members' names cannot change");
-    }
-    return config.withAddresses(config.listen(), read.members());
-  }
-
   private static void halt(Throwable failure) {
-    LOG.error("The node stops", failure);
-    Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    try {
+      LOG.error("The node stops", failure);
+      System.err.close(); // Lets the line out of its queue.
+    } finally { // There may be no memory for the line.
+      Exit.now(FAILURE_EXIT_CODE);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.server.node;
 
+import io.tidemark.consensus.Overview;
+import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.server.replica.Report;
 import java.time.Instant;
 import java.util.List;
@@ -17,12 +19,14 @@ final class Repair {
   private Repair() {}
 
   static boolean mayBegin(String self, Report report, Instant now) {
-    List<String> names = report.members().stream().map(Report.Member::name).sorted().toList();
+    List<String> names = report.members().stream().map(Overview.Member::name).sorted().toList();
     long intoTurn =
         now.getEpochSecond() % (TURN_SECONDS * names.size()) - TURN_SECONDS * names.indexOf(self);
     return intoTurn >= 0
         && intoTurn < BEGIN_WITHIN_SECONDS
         && report.failuresSurvivable() > 0
-        && report.members().stream().allMatch(member -> member.reachable() && member.confirmed());
+        && report.members().stream()
+            .filter(member -> member.suffrage() == Suffrage.VOTER)
+            .allMatch(member -> member.reachable() && member.confirmed());
   }
 }

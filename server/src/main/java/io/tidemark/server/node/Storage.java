@@ -1,18 +1,17 @@
 package io.tidemark.server.node;
 
 import com.google.common.base.Throwables;
-import io.tidemark.api.TxId;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.LogOptions;
-import io.tidemark.log.LogWriter;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.replica.Replica;
 import io.tidemark.server.transfer.InstalledPosition;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
@@ -23,32 +22,24 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's engine and log, known to belong together. */
-record Storage(DataFolder folder, RocksEngine engine, SegmentedLog log, Witness witness)
+record Storage(
+    DataFolder folder, RocksEngine engine, SegmentedLog log, Witness witness, FoundingPermit permit)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
   private static final String SET_ASIDE = "damaged";
-
-  /** The data cannot be used, and a peer's copy can replace it. */
-  static final class DamagedException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    DamagedException(String message) {
-      super(message);
-    }
-  }
 
   /** Whether the failure, or what caused it, is damage to stored data. */
   static boolean isDamage(Throwable failure) {
     return Throwables.getCausalChain(failure).stream()
         .anyMatch(
             cause ->
-                cause instanceof DamagedException
-                    || cause instanceof DamagedLogException
+                cause instanceof DamagedLogException
                     || (cause instanceof EngineException e
                         && e.kind() == EngineException.Kind.DAMAGED));
   }
@@ -63,7 +54,13 @@ record Storage(DataFolder folder, RocksEngine engine, SegmentedLog log, Witness 
                         && e.kind() == EngineException.Kind.DISK_FULL));
   }
 
-  static Storage open(NodeConfig config, DataFolder folder, Witness witness) {
+  static Storage open(
+      NodeConfig config,
+      DataFolder folder,
+      Witness witness,
+      FoundingPermit permit,
+      InstantSource clock) {
+    folder.requireIdentity();
     NodeConfig.Budget budget = config.budget();
     Memory memory = Memory.given();
     LOG.info(
@@ -78,26 +75,27 @@ record Storage(DataFolder folder, RocksEngine engine, SegmentedLog log, Witness 
                 memory.engineBytes(budget),
                 budget.historyRetention(),
                 budget.historyDiskBytes(),
-                budget.requestRetention()));
+                budget.requestRetention()),
+            clock);
     SegmentedLog log = null;
     try {
       log =
           SegmentedLog.open(
               folder.logDisk(),
-              LogOptions.DEFAULT.withRetention(budget.historyRetention(), budget.logDiskBytes()),
+              LogOptions.DEFAULT.withRetention(budget.logDiskBytes()),
               new SecureRandom(),
               engine.position().seqno());
       for (String damage : log.damage()) {
         LOG.warn("The log is damaged, and its peers will repair it: {}", damage);
-        witness.clear();
       }
-      if (!Replica.fits(log.log(), engine.position())
-          && !finishInstall(folder, log, engine.position())) {
-        throw new DamagedException(
-            "the log, from %s to %s, does not continue from the engine's position, %s"
-                .formatted(log.log().base(), log.log().last(), engine.position()));
+      log.continueFrom(engine.position(), () -> InstalledPosition.read(folder.path()));
+      // Until the log names the members, the configuration does, and so must not change.
+      if (log.log().members().latest().isEmpty() && log.log().last().seqno() > 0) {
+        folder.requireMembers(config.memberNames());
       }
-      return new Storage(folder, engine, log, witness);
+      var storage = new Storage(folder, engine, log, witness, permit);
+      storage.spendPermitIfConfirmed();
+      return storage;
     } catch (RuntimeException e) {
       if (log != null) {
         log.close();
@@ -107,17 +105,18 @@ record Storage(DataFolder folder, RocksEngine engine, SegmentedLog log, Witness 
     }
   }
 
-  /** Resets the log, if a crash came between the engine's taking a checkpoint and the log's. */
-  private static boolean finishInstall(DataFolder folder, SegmentedLog log, TxId engine) {
-    var installed = InstalledPosition.read(folder.path()).filter(at -> at.id().equals(engine));
-    if (installed.isEmpty()) {
+  /** Says whether the node has been confirmed, so that the permit is now spent. */
+  @CanIgnoreReturnValue
+  boolean spendPermitIfConfirmed() {
+    if (!log.isIntact()) {
       return false;
     }
-    log.log().reset(installed.get());
-    if (log.writer().step() != LogWriter.Step.SYNCED) {
-      throw new UncheckedIOException(new IOException("the disk of " + folder.path() + " is full"));
+    try {
+      permit.spend();
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot empty " + permit.file(), e);
     }
-    return true;
   }
 
   /**
@@ -135,10 +134,7 @@ record Storage(DataFolder folder, RocksEngine engine, SegmentedLog log, Witness 
         FileDisk.sync(folder.path());
       }
     }
-  }
-
-  boolean hasSetAside() {
-    return Files.exists(folder.path().resolve(SET_ASIDE));
+    folder.claimAfresh();
   }
 
   /** Deletes what was set aside. Call it once a peer is known to have the state. */

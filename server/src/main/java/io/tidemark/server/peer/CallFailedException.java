@@ -6,7 +6,7 @@ public final class CallFailedException extends RuntimeException {
 
   /** What became of the request. */
   public enum Fate {
-    /** It never left this node. */
+    /** It never reached the part of the peer that serves it. */
     NEVER_SENT,
     /** It may have been served: the link broke, or the deadline passed. */
     UNKNOWN,

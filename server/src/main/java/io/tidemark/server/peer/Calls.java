@@ -15,7 +15,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Requests with one reply each. A frame is a call number, a failure flag and the body. */
+/** Requests with one reply each. A frame is a call number, a kind and the body. */
 public final class Calls {
   /** Answers peers' calls. It is called on the lane's thread, and must not block. */
   public interface Server {
@@ -24,31 +24,35 @@ public final class Calls {
 
   private static final int MAX_IN_FLIGHT = 16_384;
   private static final int HEADER_BYTES = Long.BYTES + 1;
+  private static final int REQUEST = 0;
+  private static final int REPLY = 1;
+  private static final int FAILURE = 2;
+  private static final int NOT_SERVED = 3;
 
   private record Pending(Connection connection, CompletableFuture<byte[]> reply) {}
 
   private final Peers peers;
-  private final Lane lane;
+  private final Topic topic;
   private final EventLoop loop;
   private final Server server;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Pending> inFlight = new ConcurrentHashMap<>();
 
-  Calls(Peers peers, Lane lane, EventLoop loop, Server server) {
+  Calls(Peers peers, Topic topic, Server server) {
     this.peers = peers;
-    this.lane = lane;
-    this.loop = loop;
+    this.topic = topic;
+    this.loop = peers.lane(topic.lane()).loop();
     this.server = server;
   }
 
   /** Completes on the lane's thread, with the reply or a {@link CallFailedException}. */
   public CompletableFuture<byte[]> call(String peer, byte[] request, Duration deadline) {
-    Connection connection = peers.pick(peer, lane);
+    Connection connection = peers.pick(peer, topic.lane(), request.length);
     if (connection == null || inFlight.size() >= MAX_IN_FLIGHT) {
       return neverSent(peer);
     }
     long number = lastNumber.incrementAndGet();
-    ByteBuf frame = frameOf(number, false, request);
+    ByteBuf frame = frameOf(topic, number, REQUEST, request);
     var reply = new CompletableFuture<byte[]>();
     inFlight.put(number, new Pending(connection, reply));
     if (!connection.send(frame)) {
@@ -69,20 +73,22 @@ public final class Calls {
     return reply;
   }
 
-  LaneHandler handler() {
-    return new LaneHandler() {
+  TopicHandler handler() {
+    return new TopicHandler() {
       @Override
       public void frame(Connection connection, ByteBuf frame) {
         long number = frame.readLong();
-        boolean failed = frame.readBoolean();
+        int kind = frame.readByte();
         byte[] body = ByteBufUtil.getBytes(frame);
-        if (!connection.isDialled()) {
+        if (kind == REQUEST) {
           serve(connection, number, body);
           return;
         }
         Pending call = inFlight.get(number);
         if (call != null && call.connection().equals(connection)) {
-          if (failed) {
+          if (kind == NOT_SERVED) {
+            fail(call.reply(), Fate.NEVER_SENT, connection.peer() + " is still starting");
+          } else if (kind == FAILURE) {
             fail(call.reply(), Fate.REJECTED, connection.peer() + ": " + new String(body, UTF_8));
           } else {
             call.reply().complete(body);
@@ -101,18 +107,29 @@ public final class Calls {
     };
   }
 
+  /**
+   * Refuses a request on a topic that this node has not opened, so that its caller need not wait.
+   */
+  static void refuse(Connection connection, Topic topic, ByteBuf frame) {
+    long number = frame.readLong();
+    if (frame.readByte() == REQUEST) {
+      connection.reply(frameOf(topic, number, NOT_SERVED, new byte[0]));
+    }
+  }
+
   private void serve(Connection connection, long number, byte[] request) {
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(body -> server.serve(connection.peer(), body))
-            .thenApply(reply -> frameOf(number, false, reply))
-            .exceptionally(failure -> frameOf(number, true, describe(failure).getBytes(UTF_8)))
+            .thenApply(reply -> frameOf(topic, number, REPLY, reply))
+            .exceptionally(
+                failure -> frameOf(topic, number, FAILURE, describe(failure).getBytes(UTF_8)))
             .thenAccept(connection::reply);
   }
 
-  private ByteBuf frameOf(long number, boolean failed, byte[] body) {
-    ByteBuf frame = Connection.newFrame(lane, HEADER_BYTES + body.length);
-    return frame.writeLong(number).writeBoolean(failed).writeBytes(body);
+  private static ByteBuf frameOf(Topic topic, long number, int kind, byte[] body) {
+    ByteBuf frame = Connection.newFrame(topic, HEADER_BYTES + body.length);
+    return frame.writeLong(number).writeByte(kind).writeBytes(body);
   }
 
   private static String describe(Throwable failure) {

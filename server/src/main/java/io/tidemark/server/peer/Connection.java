@@ -1,5 +1,8 @@
 package io.tidemark.server.peer;
 
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -7,15 +10,17 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An authenticated connection on one lane. A frame is a 4-byte length and that many bytes; an empty
- * frame is a ping, which the accepting side echoes.
+ * An authenticated connection on one lane. A frame is a 4-byte length and that many bytes, of which
+ * the first names the topic; an empty frame only keeps the connection alive.
  */
 // A failed write or close needs no listener: it ends in exceptionCaught or channelInactive.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -27,34 +32,67 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final ChannelHandlerContext beneathTls;
   private final Identity identity;
+  private final Greeting greeting;
+  private final int version;
   private final OpenLane open;
   private final boolean dialled;
   private volatile boolean heard = true;
-  private volatile boolean pinging;
-  private volatile long pingedNanos;
-  private volatile long roundTripNanos = Long.MAX_VALUE / 2;
+  private volatile boolean spoke;
+  private int silentTicks;
 
-  Connection(Channel channel, Identity identity, OpenLane open, boolean dialled) {
+  Connection(
+      Channel channel,
+      Identity identity,
+      Greeting greeting,
+      int version,
+      OpenLane open,
+      boolean dialled) {
     this.channel = channel;
     this.beneathTls = channel.pipeline().context(SslHandler.class);
     this.identity = identity;
+    this.greeting = greeting;
+    this.version = version;
     this.open = open;
     this.dialled = dialled;
   }
 
-  /** A frame with its length written, and room for a body of exactly that length. */
-  static ByteBuf newFrame(Lane lane, int bodyBytes) {
-    lane.requireFits(bodyBytes);
-    return ByteBufAllocator.DEFAULT.directBuffer(LENGTH_BYTES + bodyBytes).writeInt(bodyBytes);
+  /** A frame with its length and topic written, and room for a body of exactly that length. */
+  static ByteBuf newFrame(Topic topic, int bodyBytes) {
+    topic.lane().requireFits(1 + bodyBytes);
+    return newFrame(1 + bodyBytes).writeByte(topic.code());
   }
 
-  /** The open connection with the shortest queue; of equal ones, the first from {@code turn} on. */
-  static @Nullable Connection leastQueued(List<Connection> connections, int turn) {
+  /** The same with no topic: a greeting, or with no bytes, a keep-alive. */
+  static ByteBuf newFrame(int bytes) {
+    return ByteBufAllocator.DEFAULT.directBuffer(LENGTH_BYTES + bytes).writeInt(bytes);
+  }
+
+  static ByteBuf frameOf(Topic topic, MessageLite message) {
+    int bytes = message.getSerializedSize();
+    ByteBuf frame = newFrame(topic, bytes);
+    try {
+      var out = CodedOutputStream.newInstance(frame.nioBuffer(frame.writerIndex(), bytes));
+      message.writeTo(out);
+      out.flush();
+    } catch (IOException e) {
+      frame.release();
+      throw new UncheckedIOException(e);
+    }
+    return frame.writerIndex(frame.writerIndex() + bytes);
+  }
+
+  /** The first connection that can send so many bytes at once, or else the one done soonest. */
+  static @Nullable Connection quickest(List<Connection> connections, int bytes) {
     Connection best = null;
-    for (int i = 0, count = connections.size(); i < count; i++) {
-      Connection next = connections.get(Math.floorMod(turn + i, count));
-      if (next.isOpen() && (best == null || next.room() > best.room())) {
+    double least = Double.POSITIVE_INFINITY;
+    for (Connection next : connections) {
+      double load = next.load(bytes);
+      if (load <= 1) {
+        return next;
+      }
+      if (load < least) {
         best = next;
+        least = load;
       }
     }
     return best;
@@ -68,6 +106,24 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return identity;
   }
 
+  /** Tells one run of the peer from another, and from a copy of it. */
+  long process() {
+    return greeting.getProcess();
+  }
+
+  /** The version of the protocol that the two ends have agreed on. */
+  int version() {
+    return version;
+  }
+
+  Lane lane() {
+    return open.lane();
+  }
+
+  int stream() {
+    return greeting.getStream();
+  }
+
   /** Whether this node dialled it. */
   boolean isDialled() {
     return dialled;
@@ -77,9 +133,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return channel.isActive();
   }
 
-  /** How many more bytes its queue takes. */
-  private long room() {
-    return channel.bytesBeforeUnwritable();
+  private double load(int moreBytes) {
+    long room = channel.bytesBeforeUnwritable();
+    long queued = Math.max(0, lane().maxQueuedBytes() - room);
+    return room == 0 ? Double.MAX_VALUE : SendWindow.of(channel).load(queued + moreBytes);
+  }
+
+  void useSystemsCongestionControl() {
+    Congestion.leaveToSystem(channel);
   }
 
   /** Takes over the frame. False means that none of it was sent, or ever will be. */
@@ -90,6 +151,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       frame.release();
       return false;
     }
+    spoke = true;
     open.traffic().sent.add(frame.readableBytes());
     channel.writeAndFlush(frame, channel.voidPromise());
     return true;
@@ -104,33 +166,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return sent;
   }
 
-  /** Sends a ping, unless the last one is still out. */
-  void ping() {
-    if (!pinging) {
-      pinging = true;
-      pingedNanos = System.nanoTime();
-      if (!send(newFrame(open.lane(), 0))) {
-        pinging = false;
-      }
+  /** Sends an empty frame, unless something else has been sent since the last call. */
+  void keepAlive() {
+    if (!spoke && channel.isWritable()) {
+      channel.writeAndFlush(newFrame(0), channel.voidPromise());
     }
+    spoke = false;
   }
 
-  /** The shortest recent round trip of a ping. */
-  long roundTripNanos() {
-    return roundTripNanos;
-  }
-
-  void requireAuthor(String member) {
-    if (!member.equals(peer())) {
-      throw new IllegalArgumentException(peer() + " spoke in another member's name");
-    }
-  }
-
-  /** Whether anything has arrived since the last call. */
-  boolean takeHeard() {
-    boolean was = heard;
+  /** Counts one tick, and returns for how many in a row nothing has arrived. */
+  int countSilence() {
+    silentTicks = heard ? 0 : silentTicks + 1;
     heard = false;
-    return was;
+    return silentTicks;
   }
 
   void close() {
@@ -139,28 +187,29 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
     if (frame.skipBytes(LENGTH_BYTES).isReadable()) {
-      open.handler().frame(this, frame);
-    } else if (dialled) {
-      long slowlyRising = roundTripNanos + roundTripNanos / 16;
-      roundTripNanos = Math.min(System.nanoTime() - pingedNanos, slowlyRising);
-      heard = true;
-      pinging = false;
-    } else {
-      send(newFrame(open.lane(), 0));
+      TopicHandler handler = open.handlers().get((int) frame.readByte());
+      if (handler != null) {
+        handler.frame(this, frame);
+      }
     }
+  }
+
+  /** Part of a frame counts too, since a large one may take long. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    heard = true;
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    open.handler().closed(this);
+    open.handlers().values().forEach(handler -> handler.closed(this));
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException) {
+    if (cause instanceof IOException && !(cause instanceof InvalidProtocolBufferException)) {
       LOG.debug("Lost the {} connection with {}", open.lane(), peer(), cause);
     } else {
       LOG.warn("Closing the {} connection with {}", open.lane(), peer(), cause);

@@ -1,48 +1,79 @@
 package io.tidemark.server.peer;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.consensus.message.MessageCodec;
-import java.util.List;
-import java.util.concurrent.Executor;
+import io.tidemark.consensus.message.Route;
+import io.tidemark.wire.v1.Peer;
+import java.io.IOException;
 import java.util.function.Consumer;
 
 /**
- * Sends the consensus core's messages. They may be dropped or reordered, which the core expects;
- * what it has in flight to a follower also bounds what waits here.
+ * Carries the consensus core's messages, and relays entries along the route that the leader chose.
+ * Any may be dropped or reordered, which the core expects; what it has in flight to a follower also
+ * bounds what waits here.
  */
 public final class ConsensusLanes {
   private final Peers peers;
-  private final BulkLane bulk;
-  private final Executor bulkThread;
+  private final String self;
+  private final Consumer<Message> receiver;
+  private final Messages<Peer.Consensus> control;
 
-  ConsensusLanes(Peers peers, BulkLane bulk, Executor bulkThread) {
+  ConsensusLanes(Peers peers, String self, Consumer<Message> receiver) {
     this.peers = peers;
-    this.bulk = bulk;
-    this.bulkThread = bulkThread;
-  }
-
-  static LaneHandler controlHandler(Consumer<Message> receiver) {
-    return (connection, frame) -> {
-      Message message = MessageCodec.decode(frame.nioBuffer());
-      connection.requireAuthor(message.from().member());
-      receiver.accept(message);
-    };
+    this.self = self;
+    this.receiver = receiver;
+    peers.lane(Lane.BULK).serve(Topic.ENTRIES, this::receiveBulk);
+    control = peers.open(Topic.CONSENSUS, Peer.Consensus.parser(), this::receive);
   }
 
   public void send(String to, Message.Control message) {
-    boolean striped = message instanceof Message.Ack && peers.isConnected(to, Lane.ACK);
-    Connection connection = peers.pick(to, striped ? Lane.ACK : Lane.CONTROL);
-    if (connection != null) {
-      byte[] body = MessageCodec.encode(message);
-      ByteBuf frame = Connection.newFrame(Lane.CONTROL, body.length);
-      connection.send(frame.writeBytes(body));
+    control.send(to, MessageCodec.encode(message));
+  }
+
+  /** Packs and encodes the message once, off the calling thread, and starts it on its route. */
+  public void sendBulk(Route route, Message.Bulk message) {
+    peers.lane(Lane.BULK).loop().execute(() -> encodeAndSend(route, message));
+  }
+
+  private void encodeAndSend(Route route, Message.Bulk message) {
+    var routed = Peer.Routed.newBuilder().setMessage(MessageCodec.encode(message));
+    for (Route.Hop hop : route.hops()) {
+      routed.addHops(Peer.Routed.Hop.newBuilder().setFrom(hop.from()).setTo(hop.to()));
+    }
+    ByteBuf frame = Connection.frameOf(Topic.ENTRIES, routed.build());
+    passOn(route, frame);
+    frame.release();
+  }
+
+  private void receive(String peer, Peer.Consensus message) {
+    if (!message.getFrom().getName().equals(peer)) {
+      throw new IllegalArgumentException(peer + " spoke in another member's name");
+    }
+    receiver.accept(MessageCodec.decode(message));
+  }
+
+  /** Passes the frame on before unpacking it, and without waiting for the core thread. */
+  private void receiveBulk(Connection connection, ByteBuf frame) throws IOException {
+    CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame.nioBuffer()).newCodedInput();
+    in.enableAliasing(true);
+    Peer.Routed routed = Peer.Routed.parseFrom(in);
+    var route =
+        new Route(
+            routed.getHopsList().stream().map(h -> new Route.Hop(h.getFrom(), h.getTo())).toList());
+    Peer.Consensus message = routed.getMessage();
+    if (message.hasAppend() && route.hops().contains(new Route.Hop(connection.peer(), self))) {
+      passOn(route, frame);
+      receive(route.author(), message);
+    } else {
+      receive(connection.peer(), message);
     }
   }
 
-  /** Encodes the message once, off the calling thread, and gets it to all of these members. */
-  public void sendBulk(List<String> to, Message.Bulk message) {
-    List<String> members = List.copyOf(to);
-    bulkThread.execute(() -> bulk.send(members, message));
+  private void passOn(Route route, ByteBuf frame) {
+    for (String member : route.next(self)) {
+      peers.send(member, Lane.BULK, frame.retainedSlice(0, frame.writerIndex()));
+    }
   }
 }

@@ -1,61 +1,89 @@
 package io.tidemark.server.peer;
 
-import io.tidemark.server.config.NodeConfig;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
+import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
+import java.net.ProtocolException;
+import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.List;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
-/** Knows who may be connected, and which lanes are open. */
+/** Knows who may be connected, and what they must agree on. */
 final class Doorman {
   private final NodeTls tls;
-  private final List<String> peers;
-  private final String members;
   private final Predicate<Identity> revoked;
-  private final Map<Lane, OpenLane> lanes = new ConcurrentHashMap<>();
+  private final Versions versions;
+  private final long incarnation;
+  private final long process = new SecureRandom().nextLong();
+  private final Map<String, OpenLane> lanes = new HashMap<>();
 
-  Doorman(NodeTls tls, NodeConfig config, Predicate<Identity> revoked) {
+  Doorman(
+      NodeTls tls,
+      Predicate<Identity> revoked,
+      Versions versions,
+      long incarnation,
+      Collection<OpenLane> open) {
     this.tls = tls;
-    this.peers = config.peers().stream().map(NodeConfig.Member::name).toList();
-    this.members = Integer.toHexString(config.memberNames().hashCode());
     this.revoked = revoked;
+    this.versions = versions;
+    this.incarnation = incarnation;
+    open.forEach(lane -> lanes.put(lane.lane().name(), lane));
   }
 
-  /** A hash of the members' names, which both sides of a connection must share. */
-  String members() {
-    return members;
-  }
-
-  void open(OpenLane lane) {
-    if (lanes.putIfAbsent(lane.lane(), lane) != null) {
-      throw new IllegalStateException("the " + lane.lane() + " lane is already open");
-    }
-  }
-
-  boolean isOpen(Lane lane) {
-    return lanes.containsKey(lane);
-  }
-
-  OpenLane lane(Lane lane) throws IOException {
-    OpenLane open = lanes.get(lane);
-    if (open == null) {
-      throw new IOException("this node does not serve the " + lane + " lane yet");
+  /** The lane that a greeting asks for. */
+  OpenLane lane(Greeting greeting) throws ProtocolException {
+    OpenLane open = lanes.get(greeting.getLane());
+    if (open == null || Integer.compareUnsigned(greeting.getStream(), open.lane().streams()) >= 0) {
+      throw new ProtocolException("the stream that was asked for is not open");
     }
     return open;
   }
 
-  /** Who completed this handshake, provided that it is a peer in good standing. */
+  Greeting greeting(String lane, int stream) {
+    return Greeting.newBuilder()
+        .setOldestVersion(versions.oldest())
+        .setNewestVersion(versions.newest())
+        .setProcess(process)
+        .setIncarnation(incarnation)
+        .setLane(lane)
+        .setStream(stream)
+        .build();
+  }
+
+  static Greeting parse(ByteBuf frame) throws IOException {
+    if (frame.toString(US_ASCII).startsWith("tidemark-peer ")) {
+      throw new ProtocolException(
+          "it runs release 0.1.0, which cannot talk to later ones. To upgrade: stop all, then"
+              + " start all");
+    }
+    return Greeting.parseFrom(frame.nioBuffer());
+  }
+
+  /** The version to speak with the sender of this greeting, unless the two must not talk. */
+  int agreeWith(Greeting theirs) throws ProtocolException {
+    if (!theirs.getRefusal().isEmpty()) {
+      throw new ProtocolException("it refuses this node, because " + theirs.getRefusal());
+    }
+    int version =
+        versions.agreeWith(new Versions(theirs.getOldestVersion(), theirs.getNewestVersion()));
+    if (theirs.getIncarnation() != incarnation) {
+      throw new ProtocolException("the two configurations belong to different incarnations");
+    }
+    return version;
+  }
+
+  /** Who completed this handshake, provided that it is a node in good standing. */
   Identity identify(SSLSession session) throws IOException {
     Identity identity = tls.identifyNode(session);
-    if (!peers.contains(identity.principal().name())) {
-      throw new SSLPeerUnverifiedException(identity.principal() + " is not one of the members");
-    }
     if (!isInGoodStanding(identity)) {
       throw new SSLPeerUnverifiedException(
           "the certificate of " + identity.principal() + " is revoked or has expired");

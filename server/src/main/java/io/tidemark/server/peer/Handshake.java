@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
@@ -14,7 +13,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,31 +26,72 @@ import org.jspecify.annotations.Nullable;
 // Every failure closes the channel, and so reaches `result` through channelInactive.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
-  record Established(Greeting greeting, Connection connection) {}
+  /** The last word on whether to talk to this process of a node. */
+  interface Check {
+    void require(String peer, long process) throws ProtocolException;
+  }
+
+  /** A node has proved its name, and is not talked to for the reason in the message. */
+  static final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final String peer;
+
+    private RefusedException(String peer, IOException reason) {
+      super(reason.getMessage(), reason);
+      this.peer = peer;
+    }
+  }
+
+  /**
+   * Decodes the greeting and no more. The accepting side may send as soon as it has greeted, so
+   * whatever follows stays in this decoder, which passes it on when it is replaced.
+   */
+  private static final class OneFrame extends LengthFieldBasedFrameDecoder {
+    private boolean decoded;
+
+    OneFrame() {
+      super(Connection.LENGTH_BYTES + MAX_GREETING_BYTES, 0, Connection.LENGTH_BYTES);
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+      Object frame = decoded ? null : super.decode(context, in);
+      decoded |= frame != null;
+      return frame;
+    }
+  }
 
   private static final int TIMEOUT_SECONDS = 3;
+  private static final int MAX_GREETING_BYTES = 1024;
   private static final int MAX_UNFLUSHED_MESSAGES = 64;
 
   private final Doorman doorman;
   private final SslHandler tls;
-  private final @Nullable Greeting wanted;
-  private final CompletableFuture<Established> result = new CompletableFuture<>();
+  private final @Nullable Greeting request;
+  private final Check check;
+  private final CompletableFuture<Connection> result = new CompletableFuture<>();
   private @Nullable Identity identity;
 
-  private Handshake(Doorman doorman, SslHandler tls, @Nullable Greeting wanted) {
+  private Handshake(Doorman doorman, SslHandler tls, @Nullable Greeting request, Check check) {
     this.doorman = doorman;
     this.tls = tls;
-    this.wanted = wanted;
+    this.request = request;
+    this.check = check;
   }
 
   /**
    * Begins on a connected channel, on its thread.
    *
-   * @param wanted what to ask for, or null on the accepting side
+   * @param request what to ask for, or null on the accepting side
    */
-  static CompletableFuture<Established> begin(
-      Channel channel, SslContext context, Doorman doorman, @Nullable Greeting wanted) {
-    var handshake = new Handshake(doorman, context.newHandler(channel.alloc()), wanted);
+  static CompletableFuture<Connection> begin(
+      Channel channel,
+      SslContext context,
+      Doorman doorman,
+      @Nullable Greeting request,
+      Check check) {
+    var handshake = new Handshake(doorman, context.newHandler(channel.alloc()), request, check);
     var result = handshake.result;
     var timeout =
         channel
@@ -65,13 +107,18 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             channel.close();
           }
         });
-    channel.pipeline().addLast(handshake.tls, frames(Greeting.MAX_BYTES), handshake);
+    channel.pipeline().addLast(handshake.tls, new OneFrame(), handshake);
     return result;
   }
 
   private static LengthFieldBasedFrameDecoder frames(int maxBodyBytes) {
     int prefix = Connection.LENGTH_BYTES;
     return new LengthFieldBasedFrameDecoder(prefix + maxBodyBytes, 0, prefix);
+  }
+
+  private static void send(Channel channel, Greeting greeting) {
+    byte[] body = greeting.toByteArray();
+    channel.writeAndFlush(Connection.newFrame(body.length).writeBytes(body));
   }
 
   @Override
@@ -82,49 +129,61 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         return;
       }
       identity = doorman.identify(tls.engine().getSession());
-      if (wanted != null) {
-        context.writeAndFlush(wanted.toFrame(doorman.members()));
+      if (request != null) {
+        send(context.channel(), request);
       }
     }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-    Greeting greeting = Greeting.parse(frame.skipBytes(Connection.LENGTH_BYTES), doorman.members());
-    if (identity == null || result.isDone() || (wanted != null && !wanted.equals(greeting))) {
+    frame.skipBytes(Connection.LENGTH_BYTES);
+    if (identity == null || result.isDone()) {
       throw new IOException("it greeted out of turn");
     }
-    Lane lane = greeting.lane();
-    OpenLane open = doorman.lane(lane);
     Channel channel = context.channel();
-    var connection = new Connection(channel, identity, open, wanted != null);
-    int limit = lane.maxQueuedBytes();
-    Congestion.review(channel);
-    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit - 1, limit));
+    String peer = identity.principal().name();
+    try {
+      Greeting theirs = Doorman.parse(frame);
+      int version = doorman.agreeWith(theirs);
+      check.require(peer, theirs.getProcess());
+      OpenLane open = doorman.lane(request == null ? theirs : request);
+      moveToLane(
+          channel, open, new Connection(channel, identity, theirs, version, open, request != null));
+    } catch (IOException e) {
+      if (request == null) {
+        send(channel, Greeting.newBuilder().setRefusal(String.valueOf(e.getMessage())).build());
+      }
+      throw new RefusedException(peer, e);
+    }
+  }
 
-    EventLoop loop = open.loop();
+  private void moveToLane(Channel channel, OpenLane open, Connection connection) {
+    int limit = open.lane().maxQueuedBytes();
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit - 1, limit));
     channel
         .deregister()
         .addListener(
-            _ -> loop.register(channel).addListener(_ -> finish(channel, greeting, connection)));
+            _ -> open.loop().register(channel).addListener(_ -> finish(channel, connection)));
   }
 
-  private void finish(Channel channel, Greeting greeting, Connection connection) {
+  private void finish(Channel channel, Connection connection) {
     if (!channel.isActive()) {
       result.completeExceptionally(new IOException("the connection was closed"));
       return;
     }
-    channel
-        .pipeline()
-        .replace(
-            LengthFieldBasedFrameDecoder.class, null, frames(greeting.lane().maxMessageBytes()));
-    channel
-        .pipeline()
-        .replace(this, null, new FlushConsolidationHandler(MAX_UNFLUSHED_MESSAGES, true));
-    channel.pipeline().addLast(connection);
-    if (result.complete(new Established(greeting, connection)) && wanted == null) {
-      channel.writeAndFlush(greeting.toFrame(doorman.members()));
+    Lane lane = connection.lane();
+    channel.pipeline().remove(this);
+    // Entries are batches already, and a relay's copy must leave before its own is unpacked.
+    if (lane != Lane.BULK) {
+      channel.pipeline().addLast(new FlushConsolidationHandler(MAX_UNFLUSHED_MESSAGES, true));
     }
+    channel.pipeline().addLast(connection);
+    if (request == null) {
+      send(channel, doorman.greeting(lane.name(), connection.stream()));
+    }
+    channel.pipeline().replace(OneFrame.class, null, frames(lane.maxMessageBytes()));
+    result.complete(connection);
   }
 
   @Override

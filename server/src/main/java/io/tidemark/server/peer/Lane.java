@@ -1,37 +1,41 @@
 package io.tidemark.server.peer;
 
-import io.tidemark.consensus.message.MessageCodec;
+import io.tidemark.log.Entry;
 
-/** A kind of traffic with connections of its own. The name is sent in the handshake. */
+/**
+ * A kind of traffic with connections and a thread of its own, so that no other can hold it up. Each
+ * has several streams: a lost packet stalls its own for a round trip, and one cannot fill a long
+ * link. The name is sent in the handshake.
+ */
 public enum Lane {
-  /** Votes and heartbeats. Its health stands for that of the whole link. */
-  CONTROL(1, 64 << 10, 1 << 20),
-  /**
-   * Acknowledgements. Each covers those before it, so one on another stream makes up for a loss.
-   */
-  ACK(4, 64 << 10, 1 << 20),
-
-  /** Log entries. One TCP stream cannot fill a long link, so there are several. */
-  BULK(4, BulkFrame.MAX_HEADER_BYTES + MessageCodec.MAX_MESSAGE_BYTES, 16 << 20),
-  /** Clients' writes on their way to the leader, and the replies. */
-  FORWARD(8, 32 << 20, 8 << 20),
-  /** Short questions to the leader, such as the status of an ID. */
-  QUESTION(1, 4 << 20, 8 << 20),
-  /** Checkpoints. */
-  TRANSFER(1, 16 << 20, 32 << 20);
+  /** Small and urgent messages. */
+  CONTROL(4, 1, 64 << 10, 1 << 20),
+  /** Log entries. */
+  BULK(12, 4, Entry.MAX_PAYLOAD_BYTES + (64 << 10), 6 << 20),
+  /** Proposals on their way to the leader, and its answers. */
+  FORWARD(8, 2, 32 << 20, 8 << 20),
+  /** Requests with one reply each. */
+  CALLS(4, 4, 16 << 20, 32 << 20);
 
   private final int streams;
+  private final int spareStreams;
   private final int maxMessageBytes;
   private final int maxQueuedBytes;
 
-  Lane(int streams, int maxMessageBytes, int maxQueuedBytes) {
+  Lane(int streams, int spareStreams, int maxMessageBytes, int maxQueuedBytes) {
     this.streams = streams;
+    this.spareStreams = spareStreams;
     this.maxMessageBytes = maxMessageBytes;
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
   int streams() {
     return streams;
+  }
+
+  /** How many of them, the last, take only what the others cannot. See {@link Congestion}. */
+  int spareStreams() {
+    return spareStreams;
   }
 
   public int maxMessageBytes() {

@@ -1,8 +1,20 @@
 package io.tidemark.server.peer;
 
 import io.netty.channel.EventLoop;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A lane that this node serves. All of its connections share a thread, so one wake-up serves them.
+ * One lane of this node, to all peers. Its connections share a thread, so one wake-up serves them.
+ *
+ * @param handlers by the code of their topic
  */
-record OpenLane(Lane lane, LaneHandler handler, EventLoop loop, Traffic traffic) {}
+record OpenLane(Lane lane, EventLoop loop, Traffic traffic, Map<Integer, TopicHandler> handlers) {
+  OpenLane(Lane lane, EventLoop loop) {
+    this(lane, loop, new Traffic(), new ConcurrentHashMap<>());
+  }
+
+  void serve(Topic topic, TopicHandler handler) {
+    handlers.put(topic.code(), handler);
+  }
+}

@@ -2,20 +2,27 @@ package io.tidemark.server.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's links to the other members. Each lane is opened once, by the part of the node that
- * serves it. Links come up once {@link #openConsensus} has been called.
+ * This node's links to the other members. Each topic is opened once, by the part of the node that
+ * serves it. Receivers are called on their lane's thread, and must not block.
  */
 public final class Peers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
@@ -33,8 +40,8 @@ public final class Peers implements AutoCloseable {
   private static final long REFUSAL_LOG_GAP_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Sockets sockets = new Sockets();
-  private final Map<String, Link> links = new TreeMap<>();
-  private final Map<Lane, Traffic> traffic = new EnumMap<>(Lane.class);
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Map<Lane, OpenLane> lanes = new EnumMap<>(Lane.class);
   private final NodeConfig config;
   private final NodeTls tls;
   private final Doorman doorman;
@@ -50,15 +57,23 @@ public final class Peers implements AutoCloseable {
    *     called on the set-up thread, so it must be quick
    */
   public Peers(NodeConfig config, NodeTls tls, Predicate<Identity> revoked) throws IOException {
+    this(config, tls, revoked, Versions.SPOKEN);
+  }
+
+  Peers(NodeConfig config, NodeTls tls, Predicate<Identity> revoked, Versions versions)
+      throws IOException {
     this.config = config;
     this.tls = tls;
-    this.doorman = new Doorman(tls, config, revoked);
-    for (NodeConfig.Member peer : config.peers()) {
-      links.put(peer.name(), new Link(peer.name(), peer.peer(), sockets, tls, doorman));
-    }
     for (Lane lane : Lane.values()) {
-      traffic.put(lane, new Traffic());
+      lanes.put(lane, new OpenLane(lane, sockets.newLoop(lane.name().toLowerCase(Locale.ROOT))));
     }
+    for (Topic topic : Topic.values()) {
+      if (topic.lane() == Lane.CALLS) {
+        lane(Lane.CALLS).serve(topic, (from, frame) -> Calls.refuse(from, topic, frame));
+      }
+    }
+    this.doorman = new Doorman(tls, revoked, versions, config.incarnation(), lanes.values());
+    takeUp(config);
     try {
       sockets.listen(config.listen().peer(), this::accept);
     } catch (IOException e) {
@@ -69,40 +84,55 @@ public final class Peers implements AutoCloseable {
     var _ = sockets.setUpLoop().scheduleWithFixedDelay(this::tick, 0, tickMillis, MILLISECONDS);
   }
 
-  /** Opens the lanes of consensus. The receiver is called on several threads. */
+  /** Opens the topics of consensus. The receiver is called on two threads. */
   public ConsensusLanes openConsensus(Consumer<Message> receiver) {
-    EventLoop bulkLoop = newLoop(Lane.BULK);
-    var bulk = new BulkLane(this, config, receiver);
-    open(Lane.BULK, bulk, bulkLoop);
-    EventLoop controlLoop = newLoop(Lane.CONTROL);
-    open(Lane.ACK, ConsensusLanes.controlHandler(receiver.andThen(bulk::overhear)), controlLoop);
-    open(Lane.CONTROL, ConsensusLanes.controlHandler(receiver), controlLoop);
-    return new ConsensusLanes(this, bulk, bulkLoop);
+    return new ConsensusLanes(this, config.name(), receiver);
   }
 
-  /** Opens {@link Lane#FORWARD} or {@link Lane#QUESTION} for messages in both directions. */
-  public Exchange openExchange(Lane lane, Exchange.Handler handler) {
-    var exchange = new Exchange(this, lane);
-    open(lane, exchange.dispatchingTo(handler), newLoop(lane));
-    return exchange;
+  /** Opens a topic for messages that have no reply. The receiver is told which peer sent each. */
+  public <M extends MessageLite> Messages<M> open(
+      Topic topic, Parser<M> parser, BiConsumer<String, M> receiver) {
+    if (topic.lane() == Lane.FORWARD) {
+      return openForward(topic, parser, receiver);
+    }
+    lane(topic.lane())
+        .serve(
+            topic,
+            (connection, frame) ->
+                receiver.accept(connection.peer(), parser.parseFrom(frame.nioBuffer())));
+    return (peer, message) -> send(peer, topic.lane(), Connection.frameOf(topic, message));
   }
 
-  /** Opens a lane, such as {@link Lane#TRANSFER}, for calls in both directions. */
-  public Calls openCalls(Lane lane, Calls.Server server) {
-    EventLoop loop = newLoop(lane);
-    var calls = new Calls(this, lane, loop, server);
-    open(lane, calls.handler(), loop);
+  private <M extends MessageLite> Messages<M> openForward(
+      Topic topic, Parser<M> parser, BiConsumer<String, M> receiver) {
+    lane(Lane.FORWARD)
+        .serve(
+            topic,
+            (connection, frame) -> {
+              Link link = links.get(connection.peer());
+              byte[] message = link == null ? null : link.redundancy().receive(connection, frame);
+              if (message != null) {
+                receiver.accept(connection.peer(), parser.parseFrom(message));
+              }
+            });
+    return (peer, message) -> {
+      Link link = links.get(peer);
+      if (link != null) {
+        link.forward(topic, message.toByteArray());
+      }
+    };
+  }
+
+  /** Opens a topic for requests with one reply each, in both directions. */
+  public Calls openCalls(Topic topic, Calls.Server server) {
+    var calls = new Calls(this, topic, server);
+    lane(topic.lane()).serve(topic, calls.handler());
     return calls;
   }
 
-  /** Takes up changed peer addresses. The names of the members cannot change. */
+  /** Takes up changed addresses, links to new members, and drops those that have left. */
   public void reconfigure(NodeConfig changed) {
-    for (NodeConfig.Member peer : changed.peers()) {
-      Link link = links.get(peer.name());
-      if (link != null) {
-        sockets.setUpLoop().execute(() -> link.moveTo(peer.peer()));
-      }
-    }
+    sockets.setUpLoop().execute(() -> takeUp(changed));
   }
 
   /** Whether a message to {@code peer} on this lane would be sent now. */
@@ -111,22 +141,31 @@ public final class Peers implements AutoCloseable {
   }
 
   public Traffic traffic(Lane lane) {
-    return Objects.requireNonNull(traffic.get(lane));
+    return lane(lane).traffic();
   }
 
   /** All bytes sent to peers, on all lanes. */
   public long sentBytes() {
-    return traffic.values().stream().mapToLong(Traffic::sentBytes).sum();
+    return lanes.values().stream().map(OpenLane::traffic).mapToLong(Traffic::sentBytes).sum();
   }
 
-  long roundTripNanos(String peer) {
-    Connection control = pick(peer, Lane.CONTROL);
-    return control == null ? Long.MAX_VALUE : control.roundTripNanos();
+  OpenLane lane(Lane lane) {
+    return Objects.requireNonNull(lanes.get(lane));
   }
 
-  @Nullable Connection pick(String peer, Lane lane) {
+  /** Takes over the frame, and drops it if the link is down or full. */
+  void send(String peer, Lane lane, ByteBuf frame) {
+    Connection connection = pick(peer, lane, frame.readableBytes());
+    if (connection == null) {
+      frame.release();
+    } else {
+      connection.send(frame);
+    }
+  }
+
+  @Nullable Connection pick(String peer, Lane lane, int bytes) {
     Link link = links.get(peer);
-    return link == null ? null : link.pick(lane);
+    return link == null ? null : link.pick(lane, bytes);
   }
 
   List<Connection> connections(String peer, Lane lane) {
@@ -134,12 +173,16 @@ public final class Peers implements AutoCloseable {
     return link == null ? List.of() : link.connections(lane);
   }
 
-  private void open(Lane lane, LaneHandler handler, EventLoop loop) {
-    doorman.open(new OpenLane(lane, handler, loop, traffic(lane)));
-  }
-
-  private EventLoop newLoop(Lane lane) {
-    return sockets.newLoop(lane.name().toLowerCase(Locale.ROOT));
+  private void takeUp(NodeConfig changed) {
+    Set<String> left = new HashSet<>(links.keySet());
+    for (NodeConfig.Member peer : changed.peers()) {
+      left.remove(peer.name());
+      links
+          .computeIfAbsent(
+              peer.name(), name -> new Link(config.self(), peer, sockets, tls, doorman))
+          .moveTo(peer.peer());
+    }
+    left.forEach(name -> Objects.requireNonNull(links.remove(name)).close());
   }
 
   private void tick() {
@@ -159,21 +202,41 @@ public final class Peers implements AutoCloseable {
       return;
     }
     handshakes++;
-    var from = channel.remoteAddress();
+    String from = ((InetSocketAddress) channel.remoteAddress()).getHostString();
     var _ =
-        Handshake.begin(channel, tls.forPeers(), doorman, null)
+        Handshake.begin(channel, tls.forPeers(), doorman, null, this::requireMember)
             .whenCompleteAsync(
-                (established, failure) -> {
+                (connection, failure) -> {
                   handshakes--;
-                  if (failure == null) {
-                    Objects.requireNonNull(links.get(established.connection().peer()))
-                        .accept(established);
-                  } else if (System.nanoTime() - refusalLoggedNanos >= REFUSAL_LOG_GAP_NANOS) {
-                    refusalLoggedNanos = System.nanoTime();
-                    LOG.warn("Refused a peer connection from {}: {}", from, failure.toString());
+                  if (failure != null) {
+                    refused(from, failure);
+                  } else if (links.containsKey(connection.peer())) {
+                    Objects.requireNonNull(links.get(connection.peer())).accept(connection);
+                  } else {
+                    connection.close();
                   }
                 },
                 sockets.setUpLoop());
+  }
+
+  private void requireMember(String peer, long process) throws ProtocolException {
+    Link link = links.get(peer);
+    if (link == null) {
+      throw new ProtocolException(
+          "the configuration of %s does not list %s".formatted(config.name(), peer));
+    }
+    link.requireOriginal(process);
+  }
+
+  private void refused(String from, Throwable failure) {
+    Link link =
+        failure instanceof Handshake.RefusedException refusal ? links.get(refusal.peer) : null;
+    if (link != null) {
+      link.refused(from, String.valueOf(failure.getMessage()));
+    } else if (System.nanoTime() - refusalLoggedNanos >= REFUSAL_LOG_GAP_NANOS) {
+      refusalLoggedNanos = System.nanoTime();
+      LOG.warn("Refused a peer connection from {}: {}", from, failure.toString());
+    }
   }
 
   @Override

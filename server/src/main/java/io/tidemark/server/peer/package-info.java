@@ -2,9 +2,8 @@
  * The links between nodes: mutual TLS, in {@link io.tidemark.server.peer.Lane}s that cannot hold
  * each other up. Start at {@link io.tidemark.server.peer.Peers}.
  *
- * <p>A node dials every peer once for each stream of each lane, and sends on those connections;
- * replies come back on the connections that asked. Only a member of this cluster with a node's
- * certificate gets past the handshake.
+ * <p>It only moves frames: routes, lateness and repeats are the business of those who send. Only a
+ * member of this cluster with a node's certificate gets past the handshake.
  *
  * <p>One set-up thread owns dialling, handshakes and the watch for dead links. A finished
  * connection moves to its lane's thread, where handlers are called and must not block. Any thread

@@ -1,7 +1,10 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.message.Route;
+import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
 import java.util.List;
 
@@ -12,10 +15,16 @@ import java.util.List;
 public interface Environment {
   void send(String to, Message.Control message);
 
-  void sendBulk(List<String> to, Message.Bulk message);
+  void sendBulk(Route route, Message.Bulk message);
 
-  /** Delivers an inquiry to a member, which may be this one, or drops it. */
-  void send(String to, Inquiry message);
+  /** Delivers a question or its answer to a member, which may be this one, or drops it. */
+  void send(String to, ReadIndex message);
+
+  /** Delivers answers to {@link Proposer#receive} on a node, perhaps this one, or drops them. */
+  void send(String to, Sequenced message);
+
+  /** Has another thread pass these to this node's {@link Proposer#runForOthers}. */
+  void delegate(List<Delegated> requests);
 
   void witness(WitnessState state);
 
@@ -28,4 +37,11 @@ public interface Environment {
 
   /** Runs {@code work} on a thread that may wait for the disk, then {@code then} on the core's. */
   void offload(Runnable work, Runnable then);
+
+  /**
+   * False while something outside the log, such as the archive, may know of commits that it lacks.
+   */
+  default boolean mayServe(TermHistory terms, TxId committed) {
+    return true;
+  }
 }

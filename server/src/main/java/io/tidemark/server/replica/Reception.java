@@ -6,20 +6,15 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.Inquiry.Proof;
-import io.tidemark.server.replica.Inquiry.Vouch;
+import io.tidemark.consensus.MemberChange;
+import io.tidemark.log.Membership;
+import io.tidemark.server.replica.ReadIndex.Proof;
+import io.tidemark.server.replica.ReadIndex.Vouch;
 import io.tidemark.server.replica.Watches.Until;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.txn.Prepared;
-import io.tidemark.store.txn.Preparer;
-import io.tidemark.store.txn.Request;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,28 +24,37 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Reception implements ReplicaService {
   private static final TidemarkException FAR_BEHIND =
-      TidemarkException.unavailable("this node is far behind the leader; ask another node");
+      TidemarkException.unavailable(
+          "this node is far behind the leader, or stuck; ask another node");
 
   private final Replica replica;
   private final Store store;
-  private final Preparer preparer;
+  private final Proposer proposer;
   private final Core core;
   private final LongSupplier clock;
-  private final Steering steering;
+  private final ReplicaAdmin admin;
+  private final MemberChanges changes;
 
-  public Reception(Replica replica, Store store, Preparer preparer, Core core, LongSupplier clock) {
+  public Reception(Replica replica, Store store, Proposer proposer, Core core, LongSupplier clock) {
     this.replica = replica;
     this.store = store;
     this.core = core;
     this.clock = clock;
-    this.preparer = preparer;
-    steering = new Steering(replica, clock);
-    core.afterStep(steering::check);
+    this.proposer = proposer;
+    admin = new ReplicaAdmin(replica, clock);
+    core.afterStep(admin::check);
+    changes = new MemberChanges(replica.consensus(), clock);
+    core.afterStep(changes::check);
   }
 
   @Override
   public Standing standing() {
     return replica.standing();
+  }
+
+  @Override
+  public boolean hasLease() {
+    return standing().hasLease(clock.getAsLong());
   }
 
   @Override
@@ -67,48 +71,12 @@ public final class Reception implements ReplicaService {
 
   @Override
   public void submit(List<? extends Write> writes) {
-    prepare(writes, replica.writes().intake()::put);
+    proposer.submit(writes);
   }
 
   @Override
-  public boolean hasRoom() {
-    return replica.writes().intake().hasRoom();
-  }
-
-  @Override
-  public void submitShipped(List<? extends Write> writes) {
-    prepare(writes, replica.writes().intake()::add);
-  }
-
-  @Override
-  public List<byte @Nullable []> ship(List<Request> calls) {
-    List<byte @Nullable []> runs = new ArrayList<>(calls.size());
-    try (Snapshot snapshot = store.snapshot()) {
-      boolean ofThisTerm = snapshot.version().term() == standing().term();
-      calls.forEach(call -> runs.add(ofThisTerm ? preparer.ship(snapshot, call) : null));
-      return runs;
-    } catch (TidemarkException noSnapshot) {
-      return Collections.nCopies(calls.size(), null);
-    }
-  }
-
-  private void prepare(List<? extends Write> writes, Consumer<List<Prepared<Write>>> intake) {
-    Standing standing = standing();
-    if (!standing.leading()) {
-      refuse(writes, WritePath.NOT_LEADING);
-      return;
-    }
-    List<Prepared<Write>> batch = new ArrayList<>(writes.size());
-    try (Snapshot snapshot = store.snapshot()) {
-      for (Write write : writes) {
-        batch.add(preparer.prepare(snapshot, write.request(), write));
-      }
-    } catch (TidemarkException noSnapshot) {
-      refuse(writes, noSnapshot);
-      return;
-    }
-    intake.accept(batch);
-    core.wakeIfIdle();
+  public Proposer proposer() {
+    return proposer;
   }
 
   @Override
@@ -126,13 +94,6 @@ public final class Reception implements ReplicaService {
   @Override
   public CompletableFuture<TxStatus> whenFinal(TxId id) {
     return watch(id, Until.FINAL, Watches.NO_DEADLINE);
-  }
-
-  @Override
-  public Finals newFinals(Executor thread) {
-    var finals = new Finals(replica::standing, thread);
-    replica.watches().add(finals);
-    return finals;
   }
 
   @Override
@@ -190,17 +151,22 @@ public final class Reception implements ReplicaService {
 
   @Override
   public CompletableFuture<String> transferLeadership(@Nullable String to) {
-    return completedFuture(steering).thenComposeAsync(s -> s.transfer(to), core);
+    return completedFuture(admin).thenComposeAsync(s -> s.transfer(to), core);
+  }
+
+  @Override
+  public void retire() {
+    core.execute(replica.consensus()::retire);
+  }
+
+  @Override
+  public CompletableFuture<Membership> changeMembers(MemberChange change) {
+    return completedFuture(change).thenComposeAsync(changes::begin, core);
   }
 
   @Override
   public CompletableFuture<String> recover() {
-    return CompletableFuture.supplyAsync(steering::recover, core);
-  }
-
-  private void refuse(List<? extends Write> writes, TidemarkException reason) {
-    List<Write> own = List.copyOf(writes); // The caller may reuse its list.
-    core.execute(() -> own.forEach(write -> write.refused(reason)));
+    return CompletableFuture.supplyAsync(admin::recover, core);
   }
 
   private CompletableFuture<TxStatus> statusGiven(Vouch vouch, TxId id) {
@@ -214,7 +180,7 @@ public final class Reception implements ReplicaService {
   }
 
   private CompletableFuture<Vouch> askLeader(Proof proof) {
-    CompletableFuture<Vouch> answer = replica.inquiries().next(proof);
+    CompletableFuture<Vouch> answer = replica.readIndexes().next(proof);
     core.wakeIfIdle();
     return answer;
   }
@@ -228,7 +194,7 @@ public final class Reception implements ReplicaService {
     }
     return replica.farBehind()
         ? CompletableFuture.failedFuture(FAR_BEHIND)
-        : watch(id, until, nowNanos + Inquiries.DEADLINE_NANOS);
+        : watch(id, until, nowNanos + ReadIndexClient.DEADLINE_NANOS);
   }
 
   private CompletableFuture<TxStatus> watch(TxId id, Until until, long deadlineNanos) {

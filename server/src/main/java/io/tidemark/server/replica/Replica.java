@@ -5,9 +5,11 @@ import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.Settings;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.Membership;
 import io.tidemark.log.WitnessState;
 import io.tidemark.store.Store;
 import java.util.ArrayList;
@@ -25,6 +27,9 @@ public final class Replica {
   /** About a second of market close. */
   private static final long FAR_BEHIND_VERSIONS = 100_000;
 
+  /** A follower that is behind and has applied nothing for this long counts as far behind. */
+  private static final long STALLED_NANOS = 1_000_000_000;
+
   private final Log log;
   private final Environment environment;
   private final LongSupplier clock;
@@ -32,17 +37,20 @@ public final class Replica {
   private final Applier applier;
   private final Consensus consensus;
   private final WritePath writes;
-  private final Inquiries inquiries;
-  private final Vouching vouching;
+  private final ReadIndexClient readIndexes;
+  private final ReadIndexServer readIndexServer;
   private final Watches watches = new Watches();
   private final Reporter reporter;
+  private final Utilization utilization;
 
   private long catchUpSeqno = Long.MAX_VALUE;
+  private long appliedSeqno = -1;
+  private long keptUpNanos;
   private volatile Standing standing;
   private volatile boolean farBehind;
 
   /**
-   * Starts on a recovered log that {@link #fits} the store's position.
+   * Starts on a recovered log that continues from the store's position.
    *
    * @param clock monotonic nanoseconds that count suspended time
    */
@@ -59,21 +67,12 @@ public final class Replica {
     this.clock = clock;
     applier = new Applier(log, store, environment, clock);
     consensus = new Consensus(settings, log, store.head(), witness, new Outlet(), clock, random);
-    writes = new WritePath(consensus, log, store, environment);
-    inquiries = new Inquiries(random.nextLong() >>> 2, this::sendLater);
-    vouching = new Vouching(consensus, this::sendLater);
+    writes = new WritePath(consensus, log, store, environment, settings.inFlightBytes());
+    readIndexes = new ReadIndexClient(random.nextLong() >>> 2, this::sendLater);
+    readIndexServer = new ReadIndexServer(consensus, this::sendLater);
     reporter = new Reporter(consensus, store, applier, writes);
+    utilization = new Utilization(clock.getAsLong());
     standing = currentStanding();
-  }
-
-  /**
-   * Whether a recovered log continues from an engine's position. If it does not, one of them is
-   * damaged or was restored alone, and the node must start empty.
-   */
-  public static boolean fits(Log log, TxId engine) {
-    return log.base().seqno() <= engine.seqno()
-        && engine.seqno() <= log.last().seqno()
-        && log.terms().termAt(engine.seqno()) == engine.term();
   }
 
   public Standing standing() {
@@ -84,11 +83,16 @@ public final class Replica {
     consensus.receive(message);
   }
 
-  public void receive(String from, Inquiry message) {
+  public void receive(String from, ReadIndex message) {
     switch (message) {
-      case Inquiry.Ask ask -> vouching.add(from, ask);
-      case Inquiry.Vouch vouch -> inquiries.answer(vouch);
+      case ReadIndex.Ask ask -> readIndexServer.add(from, ask);
+      case ReadIndex.Vouch vouch -> readIndexes.answer(vouch);
     }
+  }
+
+  /** Takes this node's own proposal, or another's after {@link Proposer#unpack}. */
+  public void receive(String from, Proposal proposal) {
+    writes.receive(from, proposal);
   }
 
   /** Answers {@link Environment#readLog}. */
@@ -106,30 +110,30 @@ public final class Replica {
    * @return how long the owner may wait for input before the next step, in nanoseconds
    */
   public long step() {
+    long startNanos = clock.getAsLong();
     consensus.advance();
     boolean behind = applier.follow(consensus.committed());
     if (writes.sequence(clock.getAsLong())) {
       consensus.advance();
       behind = applier.follow(consensus.committed());
     }
-    if (applier.stuck(clock.getAsLong())) {
-      consensus.giveWay();
-    }
-    vouching.beginRounds();
+    consensus.applied(applier.applied().seqno(), applier.stuck(clock.getAsLong()));
+    readIndexServer.beginRounds();
 
     Standing now = currentStanding();
     standing = now;
-    farBehind = consensus.announcedSeqno() - now.applied().seqno() > FAR_BEHIND_VERSIONS;
 
     long nowNanos = clock.getAsLong();
-    vouching.answer(now, nowNanos);
-    inquiries.ask(now.leader(), nowNanos);
+    measureLag(now.applied().seqno(), nowNanos);
+    readIndexServer.answer(now, nowNanos);
+    readIndexes.ask(now.leader(), nowNanos);
     outbox.forEach(Runnable::run);
     outbox.clear();
-    writes.answer(now);
+    writes.answer(now, utilization.percent(), nowNanos);
     watches.answer(now, nowNanos);
     applier.answered();
     reporter.observe(now);
+    utilization.add(startNanos, clock.getAsLong());
     return behind ? 0 : writes.idleNanos(nowNanos);
   }
 
@@ -140,7 +144,7 @@ public final class Replica {
    * @return whether to go on: call {@link Store#beginReset}, replace the engine, then call {@link
    *     #finishInstall}
    */
-  public boolean beginInstall(TxId checkpoint) {
+  boolean beginInstall(TxId checkpoint) {
     if (applier.suspended() || !consensus.wants(checkpoint)) {
       return false;
     }
@@ -151,16 +155,21 @@ public final class Replica {
   }
 
   /** Goes on from the checkpoint that the engine now holds. */
-  public void finishInstall(LogPosition checkpoint) {
+  void finishInstall(LogPosition checkpoint) {
     if (consensus.wants(checkpoint.id())) {
       consensus.install(checkpoint);
     }
     applier.restart();
   }
 
-  /** Followers that are catching up need the log after this sequence number. */
+  /** Members that are catching up need the log after this sequence number. */
   public long logNeededAfter() {
     return consensus.neededAfter();
+  }
+
+  /** The members that this node counts now. */
+  public Membership membership() {
+    return consensus.membership();
   }
 
   public Report report() {
@@ -176,16 +185,21 @@ public final class Replica {
     return consensus;
   }
 
-  WritePath writes() {
-    return writes;
-  }
-
-  Inquiries inquiries() {
-    return inquiries;
+  ReadIndexClient readIndexes() {
+    return readIndexes;
   }
 
   Watches watches() {
     return watches;
+  }
+
+  private void measureLag(long applied, long nowNanos) {
+    long lag = consensus.announcedSeqno() - applied;
+    if (lag <= 0 || applied != appliedSeqno) {
+      appliedSeqno = applied;
+      keptUpNanos = nowNanos;
+    }
+    farBehind = lag > FAR_BEHIND_VERSIONS || nowNanos - keptUpNanos > STALLED_NANOS;
   }
 
   private Standing currentStanding() {
@@ -201,11 +215,12 @@ public final class Replica {
     TxId applied = applier.applied();
     // A leader's window speaks for the cluster only if it holds the whole log.
     boolean partial = consensus.isLeader() && !applied.equals(log.last());
+    boolean mayServe = environment.mayServe(log.terms(), applier.committed());
     return new Standing(
         consensus.term(),
         consensus.leader(),
-        consensus.isLeader(),
-        consensus.confirmed() && applier.committed().seqno() >= catchUpSeqno,
+        mayServe && consensus.isLeader(),
+        mayServe && consensus.confirmed() && applier.committed().seqno() >= catchUpSeqno,
         applied,
         applier.committed(),
         log.terms(),
@@ -213,7 +228,7 @@ public final class Replica {
         partial ? Long.MIN_VALUE : leaseEndNanos);
   }
 
-  private void sendLater(String to, Inquiry message) {
+  private void sendLater(String to, ReadIndex message) {
     outbox.add(() -> environment.send(to, message));
   }
 
@@ -225,8 +240,8 @@ public final class Replica {
     }
 
     @Override
-    public void sendBulk(List<String> to, Message.Bulk message) {
-      outbox.add(() -> environment.sendBulk(to, message));
+    public void sendBulk(Route route, Message.Bulk message) {
+      outbox.add(() -> environment.sendBulk(route, message));
     }
 
     @Override

@@ -2,11 +2,11 @@ package io.tidemark.server.replica;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.MemberChange;
+import io.tidemark.log.Membership;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.txn.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +18,9 @@ public interface ReplicaService {
   /** The latest standing. One volatile read. */
   Standing standing();
 
+  /** Whether this node is in touch with a majority now. */
+  boolean hasLease();
+
   /**
    * Refuses, with {@code UNAVAILABLE}, on a follower that is far behind its leader. A request that
    * has to wait for this node to catch up is better sent elsewhere.
@@ -27,24 +30,10 @@ public interface ReplicaService {
   /** Runs the listener on the core thread after each step that changed the standing or answered. */
   void afterStep(Runnable listener);
 
-  /**
-   * Runs the transactions on the calling thread, which may read the disk and run slow procedures,
-   * and then queues them for their IDs. A node that does not lead refuses them. Blocks while the
-   * sequencer's bounded queue is full, so that the backlog forms in the caller's fair queue.
-   */
+  /** Gives the writes to this node's proposer, and returns at once. Not for the core thread. */
   void submit(List<? extends Write> writes);
 
-  /** Whether the sequencer's queue is short, so that nobody has a turn to wait for. */
-  boolean hasRoom();
-
-  /** As {@link #submit}, for a few shipped runs after {@link #hasRoom}. It never blocks. */
-  void submitShipped(List<? extends Write> writes);
-
-  /**
-   * Runs calls for the leader, on the calling thread. For each it returns the bytes to ship, or
-   * null if the leader must run it.
-   */
-  List<byte @Nullable []> ship(List<Request> calls);
+  Proposer proposer();
 
   /**
    * The ID's status, asked of the leader if it is not final here. Fails with {@code NOT_FOUND} if
@@ -54,9 +43,6 @@ public interface ReplicaService {
 
   /** Completes once the ID is final here. The caller sets the deadline, and cancels at it. */
   CompletableFuture<TxStatus> whenFinal(TxId id);
-
-  /** Gives a thread a place for its writes to wait until they are final. Ask once for each. */
-  Finals newFinals(Executor thread);
 
   /**
    * Completes once a current read here includes the ID. Fails with {@code ROLLED_BACK} if it is
@@ -87,6 +73,12 @@ public interface ReplicaService {
    * Completes with the new leader's name.
    */
   CompletableFuture<String> transferLeadership(@Nullable String to);
+
+  /** Keeps this node from standing in elections, as it is about to stop. */
+  void retire();
+
+  /** Only the leader accepts this. Completes with the members once the change is Committed. */
+  CompletableFuture<Membership> changeMembers(MemberChange change);
 
   /** Vouches for the disks that answer a roll call that cannot finish. Says what was done. */
   CompletableFuture<String> recover();

@@ -1,6 +1,7 @@
 package io.tidemark.server.replica;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.Overview;
 import java.util.List;
 
 /**
@@ -19,11 +20,8 @@ public record Report(
     boolean writable,
     int failuresSurvivable,
     String limitedBy,
-    List<Member> members,
+    List<Overview.Member> members,
     Counters counters) {
-
-  /** One replica. {@code lag} counts the versions that it is behind this node's log. */
-  public record Member(String name, boolean reachable, boolean confirmed, long lag) {}
 
   /** Totals since the process started, and the size and duration of the last rollback. */
   public record Counters(

@@ -39,9 +39,7 @@ final class Reporter {
         hasLease && !store.isFull() && (!standing.leading() || consensus.canPropose()),
         Math.max(0, overview.spareMembers()),
         limit(standing, overview, hasLease),
-        overview.members().stream()
-            .map(m -> new Report.Member(m.name(), m.reachable(), m.confirmed(), m.lag()))
-            .toList(),
+        overview.members(),
         new Report.Counters(
             applier.appliedBytes() + writes.proposedBytes(),
             leaderChanges,
@@ -66,8 +64,6 @@ final class Reporter {
           ? "the window is full: replication is not keeping up"
           : "the window is full: the storage engine is not keeping up";
     }
-    return standing.leading() && !consensus.canPropose()
-        ? "the leader is handing over, or its log's disk is not keeping up"
-        : "";
+    return overview.stalled() ? "its disk has stopped taking writes" : "";
   }
 }

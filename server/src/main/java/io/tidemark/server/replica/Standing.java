@@ -36,8 +36,47 @@ public record Standing(
     return serving && nowNanos < leaseEndNanos;
   }
 
-  /** Committed or Invalid if the watermark settles the ID, and otherwise null. */
+  /**
+   * Committed or Invalid if the watermark settles the ID, and otherwise null. It stays null for an
+   * ID that has an {@link #unanswerable} error.
+   */
   public @Nullable TxStatus finalStatus(TxId id) {
+    TxStatus status = statusInThisHistory(id);
+    return status == TxStatus.INVALID && unanswerable(id) != null ? null : status;
+  }
+
+  /** The error for an ID that will never have a status here, as it is of another history. */
+  public @Nullable TidemarkException unanswerable(TxId id) {
+    if (statusInThisHistory(id) != TxStatus.INVALID) {
+      return null;
+    }
+    // A leader issues IDs only after committing an entry, which stays in the history for ever.
+    if (id.seqno() > 0 && id.term() < terms.termAt(1)) {
+      return TidemarkException.about(
+          ErrorCode.NOT_FOUND,
+          id,
+          id + " was not issued by this cluster; it may be from before a restore");
+    }
+    if (!terms.isLost(id)) {
+      return null;
+    }
+    return TidemarkException.about(
+        ErrorCode.LOST,
+        id,
+        ("transaction %s was lost: the cluster was restored or recovered to a point before it. It"
+                + " may have been Committed, and its writes are not in the present state")
+            .formatted(id));
+  }
+
+  /** Throws the ID's {@link #unanswerable} error, if it has one. */
+  public void requireAnswerable(TxId id) {
+    TidemarkException error = unanswerable(id);
+    if (error != null) {
+      throw error;
+    }
+  }
+
+  private @Nullable TxStatus statusInThisHistory(TxId id) {
     if (id.term() > committed.term()) {
       return null; // Whatever its sequence number, it may simply not have been issued.
     }
@@ -58,13 +97,7 @@ public record Standing(
     if (!serving) {
       return null;
     }
-    // A leader issues IDs only after committing an entry, which stays in the history for ever.
-    if (committed.seqno() > 0 && id.seqno() > 0 && id.term() < terms.termAt(1)) {
-      throw TidemarkException.about(
-          ErrorCode.NOT_FOUND,
-          id,
-          id + " was not issued by this cluster; it may be from before a restore");
-    }
+    requireAnswerable(id);
     if (id.seqno() == 0 && id.term() > 0) {
       throw notIssued(id);
     }
@@ -113,6 +146,7 @@ public record Standing(
    */
   public boolean vouch(TxId version, long nowNanos) {
     requireServing();
+    requireAnswerable(version);
     TxStatus settled = finalStatus(version);
     if (settled == TxStatus.INVALID) {
       throw rolledBack(version);

@@ -4,11 +4,9 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import java.time.Duration;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +36,6 @@ final class Watches {
   private final AtomicInteger size = new AtomicInteger();
   private final Waiters forVisible = new Waiters();
   private final Waiters forFinal = new Waiters();
-  private final List<Finals> threads = new CopyOnWriteArrayList<>();
-  private TxId settled = TxId.ZERO;
   private long nextSweepNanos = Long.MIN_VALUE;
 
   /**
@@ -60,18 +56,7 @@ final class Watches {
     return watch.result;
   }
 
-  /** Any thread. Wakes these waits from now on, for as long as the replica runs. */
-  void add(Finals thread) {
-    threads.add(thread);
-  }
-
   void answer(Standing standing, long nowNanos) {
-    // A node that does not serve answers nothing, so its return to service wakes the threads too.
-    TxId before = settled;
-    settled = standing.serving() ? standing.committed() : TxId.ZERO;
-    if (!settled.equals(before)) {
-      threads.forEach(Finals::wake);
-    }
     for (Watch watch = arrivals.poll(); watch != null; watch = arrivals.poll()) {
       if (!watch.tryAnswer(standing, nowNanos)) {
         (watch.until == Until.FINAL ? forFinal : forVisible).add(watch);
@@ -107,7 +92,11 @@ final class Watches {
     public boolean tryAnswer(Standing standing, long nowNanos) {
       TxStatus status = until.statusIn(standing, id, nowNanos);
       if (status == null) {
-        return false;
+        TidemarkException never = standing.serving() ? standing.unanswerable(id) : null;
+        if (never != null) {
+          fail(never);
+        }
+        return never != null;
       }
       size.decrementAndGet();
       result.complete(status);

@@ -1,190 +1,272 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.api.TidemarkException;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxId;
-import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
+import io.tidemark.server.replica.Receipts.Receipt;
+import io.tidemark.server.replica.Sequenced.Why;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Prepared;
+import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Rerun;
 import io.tidemark.store.txn.Sequencer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes writes from the intake to their IDs. The sequencer runs only while this node may propose,
- * so every outcome, a conflict included, was computed under the lease.
+ * The leader's side of the write path. It takes {@link Proposal}s from every node's proposer, its
+ * own included, gives their writes to the sequencer, and answers with {@link Sequenced} messages
+ * that also carry credit. The sequencer runs only while this node may propose to the log, so every
+ * outcome, a conflict included, was computed under the lease.
  */
 final class WritePath {
-  /** Each entry costs every replica a message, a sync and a reply, so entries are spaced out. */
-  private static final long ENTRY_SPACING_NANOS = 1_000_000;
+  /**
+   * Group commit. Each entry costs every replica a message, a sync and a reply, so about this many
+   * are begun in the time that one takes to commit, and what arrives between two shares the next.
+   */
+  private static final int ENTRIES_PER_COMMIT = 8;
 
-  /** This many transactions in one spacing mean that cores are scarcer than milliseconds. */
-  private static final int BUSY_TRANSACTIONS = 64;
+  private static final long LONGEST_SPACING_NANOS = 2_000_000;
+
+  /** Nor does an entry begin while the last is being synced here, unless that takes this long. */
+  private static final long LONGEST_SYNC_NANOS = 1_000_000;
 
   private static final long TICK_NANOS = 5_000_000;
 
-  /** The longest that one step sequences for, so that a backlog cannot delay heartbeats. */
+  /** The most that one step sequences, so that a backlog cannot delay heartbeats. */
   private static final int STEP_TRANSACTIONS = 1024;
 
   /** The same in keys, since one transaction can have very many. */
   private static final int STEP_KEYS = 20_000;
 
-  /** How long writes wait for a leader that cannot propose, before they are refused. */
-  private static final long PATIENCE_NANOS = 500_000_000;
+  /** How long proposals wait for a leader that cannot take them, before they are returned. */
+  private static final long PATIENCE_NANOS = 2_000_000_000L;
 
-  static final TidemarkException NOT_LEADING =
-      TidemarkException.unavailable("this node does not lead; nothing was written");
+  /** A byte that waits here takes this much credit away, so that backlogs stay at the proposers. */
+  private static final int QUEUE_WEIGHT = 12;
 
-  private static final TidemarkException STALLED =
-      TidemarkException.unavailable(
-          "the leader has no majority or its disk is not keeping up; nothing was written");
+  /** A write takes about this many times more memory here than it is charged. */
+  private static final int MEMORY_WEIGHT = 4;
+
+  /** However little replication takes at a time, every node can propose something. */
+  private static final long LEAST_CREDIT = 4096;
 
   private final Consensus consensus;
   private final Log log;
   private final Store store;
   private final Environment environment;
-  private final Intake intake = new Intake();
-  private final List<Answer> answers = new ArrayList<>();
+  private final long mostCredit;
 
+  /** The last term that this node led. Once closed, it still answers what it is sent. */
   private @Nullable Term term;
-  private long nextEntryNanos = Long.MIN_VALUE;
-  private int spacings = 1;
+
   private long lastAbleNanos;
   private long proposedBytes;
   private boolean able;
 
-  WritePath(Consensus consensus, Log log, Store store, Environment environment) {
+  /**
+   * Starts without a term.
+   *
+   * @param inFlightBytes what replication may have on its way to one follower
+   */
+  WritePath(Consensus consensus, Log log, Store store, Environment environment, int inFlightBytes) {
     this.consensus = consensus;
     this.log = log;
     this.store = store;
     this.environment = environment;
-  }
-
-  Intake intake() {
-    return intake;
+    mostCredit = Math.max(LEAST_CREDIT, 2L * inFlightBytes);
   }
 
   long proposedBytes() {
     return proposedBytes;
   }
 
+  /** A proposal for another term is dropped: only that term's leader knows if it is a repeat. */
+  void receive(String from, Proposal proposal) {
+    followRole();
+    if (term != null && term.number == proposal.term()) {
+      term.receive(from, proposal);
+    }
+  }
+
   /**
-   * Gives IDs to the transactions that wait, or refuses them.
+   * Gives IDs to the writes that wait, or returns them.
    *
    * @return whether the log grew
    */
   boolean sequence(long nowNanos) {
-    if (term != null && (!consensus.isLeader() || term.number != consensus.term())) {
-      abandon();
-    }
+    followRole();
     TxId last = log.last();
-    // First the writes, then the lease. In the other order, a write that came during a pause
-    // between
-    // the two would run on state that is known to be Invalid.
-    intake.collect();
     able = consensus.canPropose() && store.head().equals(last);
-    if (able || !consensus.isLeader()) {
+    boolean hasRoom = able && !store.isFull();
+    if (hasRoom || !consensus.isLeader()) {
       lastAbleNanos = nowNanos;
     }
-    if (!consensus.isLeader()) {
-      refuseWaiting(NOT_LEADING);
-    } else if (!able) {
-      if (nowNanos - lastAbleNanos > PATIENCE_NANOS) {
-        refuseWaiting(STALLED);
+    if (term != null) {
+      if (term.closed || nowNanos - lastAbleNanos > PATIENCE_NANOS) {
+        term.returnWaiting();
       }
-    } else {
-      if (term == null) {
-        term = new Term(consensus.term());
+      if (able) {
+        term.sequence(nowNanos);
       }
-      term.sequence(nowNanos);
     }
     return log.last().seqno() > last.seqno();
   }
 
-  /** Refuses what has no ID yet. */
+  /** Ends the term, and returns to their proposers the writes that have no ID yet. */
   void abandon() {
-    if (term != null) {
+    if (term != null && !term.closed) {
       term.close();
-      term = null;
     }
   }
 
-  /** Tells the writers what this step decided. The standing must be published by now. */
-  void answer(Standing standing) {
-    for (Answer answer : answers) {
-      switch (answer.outcome()) {
-        case Outcome.Refused(var error) -> answer.write().refused(error);
-        case Outcome.Applied applied -> {
-          TxStatus status = standing.finalStatus(applied.id());
-          if (status == null) {
-            answer.write().pending(applied);
-          } else {
-            answer.write().settled(applied, status);
-          }
-        }
-      }
+  /** Tells the proposers what this step decided. The standing must be published by now. */
+  void answer(Standing standing, int busyPercent, long nowNanos) {
+    if (term != null) {
+      term.answer(standing, busyPercent, nowNanos);
     }
-    answers.clear();
   }
 
-  /** How long the core may sleep. While entries are flowing, new writes need not wake it. */
+  /** How long the core may sleep. While entries are flowing, proposals need not wake it. */
   long idleNanos(long nowNanos) {
-    if (able && nowNanos < nextEntryNanos) {
-      return nextEntryNanos - nowNanos;
+    if (able && term != null && term.sequencer.hasWork()) {
+      return 0;
     }
-    return able && !intake.isEmpty() ? 0 : TICK_NANOS;
+    if (!able || term == null) {
+      return TICK_NANOS;
+    }
+    long dueNanos = term.nextEntryNanos();
+    if (nowNanos < dueNanos) {
+      return dueNanos - nowNanos;
+    }
+    return term.waiting.isEmpty() || store.isFull() ? TICK_NANOS : 0;
   }
 
-  private void refuseWaiting(TidemarkException reason) {
-    var refused = new Outcome.Refused(reason);
-    for (var waiting = intake.poll(); waiting != null; waiting = intake.poll()) {
-      answers.add(new Answer(waiting.token(), refused));
+  private void followRole() {
+    if (term != null && (!consensus.isLeader() || term.number != consensus.term())) {
+      abandon();
+    }
+    if (consensus.isLeader() && (term == null || term.number != consensus.term())) {
+      term = new Term(consensus.term());
     }
   }
 
-  private record Answer(Write write, Outcome outcome) {}
+  private record Boot(String node, long boot) {}
+
+  private record Waiting(Proposal proposal, Receipt receipt, long bytes, long arrivedSeqno) {}
 
   /** One term of leadership, and its sequencer. */
-  private final class Term implements Sequencer.Output<Write> {
+  private final class Term implements Sequencer.Output<Slot> {
     private final long number;
-    private final Sequencer<Write> sequencer;
-    private final Queue<Rerun<Write>> returned = new ArrayDeque<>();
+    private final Sequencer<Slot> sequencer;
+    private final Map<Boot, Receipts> proposers = new LinkedHashMap<>();
+    private final Set<String> nodes = new HashSet<>();
+
+    /** Bounded by the credit that was granted. */
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+
+    private final List<Delegated> delegated = new ArrayList<>();
+    private final Queue<Rerun<Slot>> returned = new ArrayDeque<>();
+    private long waitingBytes;
+    private long committedSeqno;
     private boolean closed;
+    private long lastEntryNanos = Long.MIN_VALUE;
+
+    // One entry at a time is timed until it commits.
+    private long timedSeqno;
+    private long timedNanos;
+    private long commitNanos;
 
     Term(long number) {
       this.number = number;
       sequencer = new Sequencer<>(store, number, this);
     }
 
+    void receive(String from, Proposal proposal) {
+      nodes.add(from);
+      Receipt receipt =
+          proposers
+              .computeIfAbsent(
+                  new Boot(from, proposal.boot()), _ -> new Receipts(from, number, proposal.boot()))
+              .admit(proposal);
+      if (receipt != null) {
+        long bytes = proposal.flat().length;
+        if (bytes == 0) {
+          bytes = proposal.slots().stream().mapToLong(own -> requireNonNull(own.run).bytes()).sum();
+        }
+        waiting.add(new Waiting(proposal, receipt, bytes, store.drained().seqno()));
+        holdFloor();
+        waitingBytes += bytes;
+      }
+    }
+
     void sequence(long nowNanos) {
-      // A rerun holds keys that others wait for, so it does not wait for the next entry.
-      if (nowNanos < nextEntryNanos && returned.isEmpty()) {
+      // A rerun holds keys that others wait for, so it does not wait for a sync.
+      if (nowNanos < nextEntryNanos() && returned.isEmpty() && !sequencer.hasWork()) {
         return;
       }
       resumeReturned();
-      List<Prepared<Write>> taken = new ArrayList<>();
+      List<Prepared<Slot>> runs = new ArrayList<>();
       int keys = 0;
-      Prepared<Write> next;
-      while (taken.size() < STEP_TRANSACTIONS
+      while (runs.size() < STEP_TRANSACTIONS
           && keys < STEP_KEYS
-          && (next = intake.poll()) != null) {
-        keys += next.keys();
-        taken.add(next);
+          && !waiting.isEmpty()
+          && !store.isFull()) {
+        for (Prepared<Slot> run : place(takeWaiting())) {
+          keys += run.keys();
+          runs.add(run);
+        }
       }
-      sequencer.submitAll(taken);
+      sequencer.submitAll(runs); // Together, so that one pass checks all their ranges.
+      holdFloor();
       sequencer.flush(nowNanos);
-      if (!taken.isEmpty() && taken.size() < STEP_TRANSACTIONS && keys < STEP_KEYS) {
-        spacings = taken.size() < BUSY_TRANSACTIONS * spacings ? 1 : 2;
-        nextEntryNanos = nowNanos + ENTRY_SPACING_NANOS * spacings;
+      // A step that was cut short goes on at once.
+      if (!runs.isEmpty() && waiting.isEmpty()) {
+        lastEntryNanos = nowNanos;
+        if (timedSeqno == 0 && log.last().seqno() > committedSeqno) {
+          timedSeqno = log.last().seqno();
+          timedNanos = nowNanos;
+        }
       }
+    }
+
+    long nextEntryNanos() {
+      long spacing = Math.min(commitNanos / ENTRIES_PER_COMMIT, LONGEST_SPACING_NANOS);
+      boolean synced = log.durable().equals(log.last());
+      return lastEntryNanos + (synced ? spacing : Math.max(spacing, LONGEST_SYNC_NANOS));
+    }
+
+    /** Returns the proposal's runs, and delegates the requests that nobody has run yet. */
+    private List<Prepared<Slot>> place(Waiting next) {
+      List<Slot> slots = next.proposal().slots();
+      List<Prepared<Slot>> runs = new ArrayList<>(slots.size());
+      for (int index = 0; index < slots.size(); index++) {
+        Slot slot = slots.get(index);
+        slot.receipt = next.receipt();
+        slot.index = index;
+        if (slot.run != null) {
+          runs.add(slot.run);
+          slot.run = null; // The slot may outlive this run, as the token of the next.
+        } else {
+          Request request = requireNonNull(slot.request);
+          delegated.add(new Delegated(number, request, outcome -> outcome(slot, outcome)));
+        }
+      }
+      return runs;
     }
 
     @Override
@@ -195,12 +277,37 @@ final class WritePath {
     }
 
     @Override
-    public void outcome(Write write, Outcome outcome) {
-      answers.add(new Answer(write, outcome));
+    @SuppressWarnings("ReferenceEquality") // Only the very result that was proposed goes unsaid.
+    public void outcome(Slot slot, Outcome outcome) {
+      Receipt receipt = requireNonNull(slot.receipt);
+      switch (outcome) {
+        case Outcome.Applied applied
+            when applied.result() == slot.proposed && !applied.duplicate() ->
+            receipt.pass(slot.index, applied.id().seqno());
+        case Outcome.Applied applied -> {
+          receipt.await(applied.id().seqno());
+          receipt.add(new Sequenced.Decided(receipt.number, slot.index, outcome));
+        }
+        case Outcome.Refused _ when outcome == Preparer.RUN_IT_HERE -> {
+          Why why = slot.proposed == null ? Why.FOREIGN : Why.STALE;
+          receipt.add(new Sequenced.Returned(receipt.number, slot.index, why));
+        }
+        case Outcome.Refused(var error) when isNotTaken(error.code()) ->
+            receipt.add(new Sequenced.Returned(receipt.number, slot.index, Why.NOT_TAKEN));
+        case Outcome.Refused _ ->
+            receipt.add(new Sequenced.Decided(receipt.number, slot.index, outcome));
+      }
+    }
+
+    /** Whether a refusal is only about this leader, so that the proposer should try again. */
+    private boolean isNotTaken(ErrorCode code) {
+      return closed
+          ? code == ErrorCode.UNAVAILABLE
+          : code == ErrorCode.OVERLOADED && store.usage().fraction() >= 1;
     }
 
     @Override
-    public void rerun(Rerun<Write> rerun) {
+    public void rerun(Rerun<Slot> rerun) {
       environment.offload(
           rerun::run,
           () -> {
@@ -211,11 +318,67 @@ final class WritePath {
           });
     }
 
+    void answer(Standing standing, int busyPercent, long nowNanos) {
+      if (standing.committed().term() == number) {
+        committedSeqno = standing.committed().seqno();
+      }
+      if (timedSeqno > 0 && timedSeqno <= committedSeqno) {
+        timedSeqno = 0;
+        commitNanos = nowNanos - timedNanos;
+      }
+      long credit = credit();
+      for (Receipts proposer : proposers.values()) {
+        Sequenced news;
+        while ((news = proposer.news(credit, busyPercent, committedSeqno, nowNanos)) != null) {
+          environment.send(proposer.node(), news);
+        }
+      }
+      if (!delegated.isEmpty()) {
+        environment.delegate(List.copyOf(delegated));
+        delegated.clear();
+      }
+    }
+
+    /** An equal part for each node of the least room in the log, the window and replication. */
+    private long credit() {
+      if (closed || !able || nodes.isEmpty()) {
+        return 0;
+      }
+      Store.Usage window = store.usage();
+      double windowRoom = window.limits().bytes() * (1 - window.fraction()) / MEMORY_WEIGHT;
+      long room = Math.min(mostCredit, (long) windowRoom);
+      return Math.max(0, room - QUEUE_WEIGHT * waitingBytes) / nodes.size();
+    }
+
+    void returnWaiting() {
+      while (!waiting.isEmpty()) {
+        Waiting next = takeWaiting();
+        for (int index = 0; index < next.proposal().count(); index++) {
+          next.receipt().add(new Sequenced.Returned(next.receipt().number, index, Why.NOT_TAKEN));
+        }
+      }
+      holdFloor();
+    }
+
     /** A closed sequencer refuses what it is given. */
     void close() {
       closed = true;
       sequencer.close();
       resumeReturned();
+      returnWaiting();
+    }
+
+    private Waiting takeWaiting() {
+      Waiting next = waiting.remove();
+      waitingBytes -= next.bytes();
+      return next;
+    }
+
+    /** A run must not go stale by waiting here, or a backlog would feed itself. */
+    private void holdFloor() {
+      store
+          .window()
+          .holdFloorForQueue(waiting.isEmpty() ? Long.MAX_VALUE : waiting.element().arrivedSeqno());
     }
 
     private void resumeReturned() {

@@ -6,6 +6,9 @@
  * publishes a {@link io.tidemark.server.replica.Standing}, and only then lets that step's messages
  * and replies out. So nobody anywhere learns of an ID or a commit that this node's published
  * standing does not yet show, and any thread can answer from the standing alone.
+ *
+ * <p>Both ends of the write path are here: every node's {@link
+ * io.tidemark.server.replica.Proposer}, and the leader's {@code WritePath}.
  */
 @NullMarked
 package io.tidemark.server.replica;

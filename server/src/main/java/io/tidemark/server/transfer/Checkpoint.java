@@ -4,14 +4,13 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** A frozen copy of this node's committed state, kept in a folder until it is closed. */
@@ -26,21 +25,11 @@ record Checkpoint(Path folder, Manifest manifest) implements AutoCloseable {
         throw new IOException(
             "the log has %s where the state has %s".formatted(position.id(), version));
       }
-      return new Checkpoint(folder, new Manifest(id, position, filesIn(folder)));
+      return new Checkpoint(folder, new Manifest(id, position, RocksEngine.filesOf(folder)));
     } catch (IOException | RuntimeException e) {
       Folders.deleteTree(folder);
       throw e;
     }
-  }
-
-  private static List<Manifest.File> filesIn(Path folder) throws IOException {
-    List<Manifest.File> files = new ArrayList<>();
-    try (var paths = Files.list(folder)) {
-      for (Path path : paths.sorted().toList()) {
-        files.add(new Manifest.File(path.getFileName().toString(), Files.size(path)));
-      }
-    }
-    return List.copyOf(files);
   }
 
   /** The encoded chunk. Any thread may read. */

@@ -1,6 +1,7 @@
 package io.tidemark.server.transfer;
 
 import io.tidemark.log.Envelope;
+import io.tidemark.store.engine.StateFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
@@ -33,7 +34,7 @@ record Chunk(int file, long offset) {
         .iterator();
   }
 
-  Manifest.File fileIn(Manifest manifest) {
+  StateFile fileIn(Manifest manifest) {
     return manifest.files().get(file);
   }
 

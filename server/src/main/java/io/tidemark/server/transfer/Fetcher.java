@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,10 @@ import org.slf4j.LoggerFactory;
 /** The taking side. One thread at a time runs it, and may be interrupted. */
 final class Fetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
-  private static final int CHUNKS_IN_FLIGHT = 8;
+
+  /** Enough for 300 MB a second at a round trip of 80 ms, and less than a link may queue. */
+  private static final int CHUNKS_IN_FLIGHT = 24;
+
   private static final Duration HOLD_EVERY = Duration.ofSeconds(2);
   private static final long REPORT_EVERY_BYTES = 4L << 30;
 
@@ -36,6 +40,7 @@ final class Fetcher {
 
   private final Folders folders;
   private final Neighbours neighbours;
+  private final CatchUp catchUp;
 
   /** Failures since each source last delivered a whole file. */
   private final Map<String, Integer> failures = new HashMap<>();
@@ -43,9 +48,18 @@ final class Fetcher {
   private @Nullable String unfinishedSource;
   private long installedSeqno = -1;
 
-  Fetcher(Folders folders, Neighbours neighbours) {
+  /** The log's source has trimmed through here, so an earlier checkpoint is of no use. */
+  private volatile long neededSeqno;
+
+  Fetcher(Folders folders, Neighbours neighbours, CatchUp catchUp) {
+    this.catchUp = catchUp;
     this.folders = folders;
     this.neighbours = neighbours;
+  }
+
+  /** Any thread, also during an attempt. */
+  void need(long throughSeqno) {
+    neededSeqno = throughSeqno;
   }
 
   /** Makes one attempt. The consensus core keeps asking for as long as it needs a checkpoint. */
@@ -58,20 +72,23 @@ final class Fetcher {
     try {
       fetch(source, throughSeqno, installer);
     } catch (IOException | ExecutionException | RuntimeException e) {
-      failures.merge(source, 1, Integer::sum);
+      failures.merge(
+          source, e instanceof Incoming.DamagedFileException ? PATIENCE : 1, Integer::sum);
       LOG.warn("The checkpoint from {} was interrupted: {}", source, e.toString());
     }
   }
 
   private @Nullable String chooseSource(String leader, long throughSeqno) {
-    List<String> sources = new ArrayList<>(neighbours.sourcesThrough(throughSeqno, leader));
     if (unfinishedSource != null && failures.getOrDefault(unfinishedSource, 0) < PATIENCE) {
-      if (sources.contains(unfinishedSource)) {
+      if (neighbours.hasReached(unfinishedSource, throughSeqno)) {
         return unfinishedSource;
       }
       failures.merge(unfinishedSource, 1, Integer::sum);
       return null;
     }
+    List<String> sources =
+        new ArrayList<>(
+            neighbours.sourcesThrough(throughSeqno, leader, Set.copyOf(failures.keySet())));
     sources.sort(Comparator.comparing(source -> failures.getOrDefault(source, 0)));
     return sources.isEmpty() ? null : sources.getFirst();
   }
@@ -104,7 +121,7 @@ final class Fetcher {
     unfinishedSource = null;
 
     var _ = neighbours.ask(source, new Request.Done());
-    // Checking a large checkpoint takes far longer than a hold lasts.
+    // An install may wait for a stalled disk for longer than a hold lasts.
     Thread holder = Thread.startVirtualThread(() -> holdUntilInterrupted(position.seqno()));
     try {
       InstalledPosition.write(folders, position);
@@ -121,11 +138,12 @@ final class Fetcher {
     Incoming.discard(folders);
     installedSeqno = position.seqno();
     failures.clear();
-    neighbours.hold(position.seqno());
+    catchUp.begin();
   }
 
   private void waitForRoom(String source, Incoming incoming) throws InterruptedException {
     var _ = neighbours.ask(source, new Request.Done());
+    neighbours.hold(Request.Hold.NOTHING);
     LOG.error(
         "This node cannot catch up: a checkpoint needs {} more bytes in {}. Free that much; or, if"
             + " all other members are up, stop this node and start it with an empty data folder",
@@ -157,6 +175,10 @@ final class Fetcher {
       while (missing.hasNext() && asked.size() < CHUNKS_IN_FLIGHT) {
         Chunk chunk = missing.next();
         asked.add(new Asked(chunk, neighbours.ask(source, new Request.Read(manifest.id(), chunk))));
+      }
+      if (manifest.position().seqno() < neededSeqno) {
+        throw new IOException(
+            "the log after it was trimmed, as a disk is short. A newer one will share most files");
       }
       Asked oldest = asked.remove();
       incoming.write(oldest.chunk(), oldest.reply().get());

@@ -1,15 +1,19 @@
 package io.tidemark.server.transfer;
 
+import io.tidemark.log.UnknownFormatException;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.store.engine.StateFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.zip.CRC32C;
 
 /**
  * A checkpoint being put together on disk. Whole files survive a restart; a partial one does not.
@@ -25,26 +29,40 @@ final class Incoming {
   private final Path folder;
   private final Disk disk;
   private final Set<String> whole;
+  private final CRC32C checksum = new CRC32C();
 
   /**
-   * Goes on with what is in the folder if that is the same checkpoint, and otherwise empties it.
+   * A file does not match the checksum that it was written with, so the source's own is damaged.
+   */
+  static final class DamagedFileException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DamagedFileException(StateFile file) {
+      super(file.name() + " does not match its checksum");
+    }
+  }
+
+  /**
+   * Keeps the files of an earlier attempt that this checkpoint has too, as most old ones will be.
    */
   Incoming(Folders folders, Manifest manifest) {
-    if (!manifestIn(folders).equals(Optional.of(manifest))) {
-      discard(folders);
-      new FileDisk(folders.root()).replace(MANIFEST, ByteBuffer.wrap(manifest.encode()));
-    }
     this.manifest = manifest;
     this.folder = folders.incoming();
     this.disk = new FileDisk(folder);
-    this.whole = new HashSet<>(disk.list());
+    Set<StateFile> earlier = Set.copyOf(manifestIn(folders).map(Manifest::files).orElse(List.of()));
+    this.whole = new HashSet<>();
+    manifest.files().stream().filter(earlier::contains).map(StateFile::name).forEach(whole::add);
+    whole.retainAll(Set.copyOf(disk.list()));
+    disk.list().stream().filter(name -> !whole.contains(name)).forEach(disk::delete);
+    disk.syncFolder();
+    new FileDisk(folders.root()).replace(MANIFEST, ByteBuffer.wrap(manifest.encode()));
   }
 
   /** The checkpoint that was being fetched last, if it was not finished with. */
   static Optional<Manifest> manifestIn(Folders folders) {
     try {
       return Optional.of(Manifest.decode(Files.readAllBytes(folders.root().resolve(MANIFEST))));
-    } catch (IOException missingOrDamaged) {
+    } catch (IOException | UnknownFormatException unusable) {
       return Optional.empty();
     }
   }
@@ -68,7 +86,7 @@ final class Incoming {
   long missingBytes() {
     return manifest.files().stream()
         .filter(file -> !whole.contains(file.name()))
-        .mapToLong(Manifest.File::bytes)
+        .mapToLong(StateFile::bytes)
         .sum();
   }
 
@@ -79,8 +97,12 @@ final class Incoming {
 
   void write(Chunk chunk, byte[] encoded) throws IOException {
     ByteBuffer data = chunk.decode(manifest, encoded);
-    Manifest.File target = chunk.fileIn(manifest);
+    StateFile target = chunk.fileIn(manifest);
     long end = chunk.offset() + data.remaining();
+    if (chunk.offset() == 0) {
+      checksum.reset();
+    }
+    checksum.update(data.duplicate());
     try (Disk.File file = chunk.offset() == 0 ? disk.create(PARTIAL) : disk.open(PARTIAL)) {
       file.write(chunk.offset(), data);
       if (end == target.bytes() || end % SYNC_EVERY_BYTES == 0) {
@@ -88,6 +110,9 @@ final class Incoming {
       }
     }
     if (end == target.bytes()) {
+      if ((int) checksum.getValue() != target.crc32c()) {
+        throw new DamagedFileException(target);
+      }
       disk.rename(PARTIAL, target.name());
       whole.add(target.name());
     }

@@ -13,7 +13,7 @@ import java.util.Optional;
  * engine and resetting the log, the next start resets the log to it.
  */
 public final class InstalledPosition {
-  private static final Envelope FORMAT = new Envelope("TMIP", 1, "installed position");
+  private static final Envelope FORMAT = new Envelope("TMIP", 1, 2, "installed position");
   private static final String NAME = "installed";
 
   private InstalledPosition() {}

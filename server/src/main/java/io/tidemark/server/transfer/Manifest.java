@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.log.Envelope;
 import io.tidemark.log.LogPosition;
+import io.tidemark.store.engine.StateFile;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -17,20 +18,18 @@ import java.util.regex.Pattern;
  * @param id random; two checkpoints of one position may have different files
  * @param position where the log goes on
  */
-record Manifest(long id, LogPosition position, List<File> files) {
-  private static final Envelope FORMAT = new Envelope("TMCP", 1, "checkpoint");
+record Manifest(long id, LogPosition position, List<StateFile> files) {
+  private static final Envelope FORMAT = new Envelope("TMCP", 2, "checkpoint");
   private static final Pattern PLAIN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
 
-  record File(String name, long bytes) {
-    File {
-      if (!PLAIN_NAME.matcher(name).matches() || bytes < 0) {
-        throw new IllegalArgumentException("a checkpoint's files need plain names and sizes");
-      }
+  Manifest {
+    if (files.stream().anyMatch(f -> !PLAIN_NAME.matcher(f.name()).matches() || f.bytes() < 0)) {
+      throw new IllegalArgumentException("a checkpoint's files need plain names and sizes");
     }
   }
 
   long totalBytes() {
-    return files.stream().mapToLong(File::bytes).sum();
+    return files.stream().mapToLong(StateFile::bytes).sum();
   }
 
   byte[] encode() {
@@ -38,7 +37,7 @@ record Manifest(long id, LogPosition position, List<File> files) {
     int bound = 512 + start.length + files.size() * 256;
     ByteBuffer out = ByteBuffer.allocate(bound).putLong(id);
     out.put(start).putInt(files.size());
-    files.forEach(file -> putText(out, file.name()).putLong(file.bytes()));
+    files.forEach(file -> putText(out, file.name()).putLong(file.bytes()).putInt(file.crc32c()));
     return FORMAT.wrap(out.flip()).array();
   }
 
@@ -51,9 +50,9 @@ record Manifest(long id, LogPosition position, List<File> files) {
       long id = in.getLong();
 
       var position = LogPosition.decode(in);
-      List<File> files = new ArrayList<>();
+      List<StateFile> files = new ArrayList<>();
       for (int left = in.getInt(); left > 0; left--) {
-        files.add(new File(getText(in), in.getLong()));
+        files.add(new StateFile(getText(in), in.getLong(), in.getInt()));
       }
       return new Manifest(id, position, List.copyOf(files));
     } catch (BufferUnderflowException | IllegalArgumentException e) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.transfer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.primitives.Longs;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.CallFailedException;
@@ -8,19 +10,30 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The other members, as a replica that is catching up deals with them. */
 final class Neighbours {
   private static final Duration BRIEF_DEADLINE = Duration.ofSeconds(1);
   private static final Duration DEADLINE = Duration.ofMinutes(1);
 
+  /** One missed answer should not make a replica copy the whole state from another region. */
+  private static final int TRIES = 3;
+
+  private static final Executor A_LITTLE_LATER =
+      CompletableFuture.delayedExecutor(500, MILLISECONDS);
+
   private record Answer(NodeConfig.Member member, long seqno, long roundTripNanos) {}
 
-  private final NodeConfig config;
+  private final Supplier<NodeConfig> config;
   private final Calls calls;
 
-  Neighbours(NodeConfig config, Calls calls) {
+  Neighbours(Supplier<NodeConfig> config, Calls calls) {
     this.config = config;
     this.calls = calls;
   }
@@ -32,27 +45,74 @@ final class Neighbours {
 
   /** Asks everyone to keep the log after {@code seqno}, since any of them may lead by then. */
   void hold(long seqno) {
-    for (NodeConfig.Member member : config.peers()) {
+    for (NodeConfig.Member member : config.get().peers()) {
       var _ = calls.call(member.name(), new Request.Hold(seqno).encode(), BRIEF_DEADLINE);
     }
   }
 
   /**
    * The members whose state has reached {@code seqno}, best first: this region before others, the
-   * leader after its followers, and then the nearer.
+   * leader after its followers, and then the nearer. It waits for no further answer once it has one
+   * that none could better: from a follower in this region that is not among the {@code doubted}.
    */
-  List<String> sourcesThrough(long seqno, String leader) {
-    var answers = config.peers().stream().map(this::askPosition).toList();
+  List<String> sourcesThrough(long seqno, String leader, Set<String> doubted) {
+    var answers = config.get().peers().stream().map(peer -> askPosition(peer, TRIES)).toList();
+    var all = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new));
+    Predicate<Answer> isBest =
+        answer ->
+            answer.seqno() >= seqno
+                && isNear(answer)
+                && !answer.member().name().equals(leader)
+                && !doubted.contains(answer.member().name());
+    var best = new CompletableFuture<Answer>();
+    for (var answer : answers) {
+      var _ = answer.thenAccept(given -> given.filter(isBest).ifPresent(best::complete));
+    }
+    CompletableFuture.anyOf(best, all).join();
     return answers.stream()
-        .flatMap(answer -> answer.join().stream())
+        .flatMap(answer -> answer.getNow(Optional.empty()).stream())
         .filter(answer -> answer.seqno() >= seqno)
         .sorted(
-            Comparator.comparing(
-                    (Answer answer) -> !answer.member().region().equals(config.self().region()))
+            Comparator.comparing((Answer answer) -> !isNear(answer))
                 .thenComparing(answer -> answer.member().name().equals(leader))
                 .thenComparingLong(Answer::roundTripNanos))
         .map(answer -> answer.member().name())
         .toList();
+  }
+
+  /** Whether that member answers, and its state has reached {@code seqno}. */
+  boolean hasReached(String name, long seqno) {
+    return config.get().peers().stream()
+        .filter(peer -> peer.name().equals(name))
+        .flatMap(peer -> askPosition(peer, TRIES).join().stream())
+        .anyMatch(answer -> answer.seqno() >= seqno);
+  }
+
+  private boolean isNear(Answer answer) {
+    return answer.member().region().equals(config.get().self().region());
+  }
+
+  /** The highest sequence number in any member's state, if most of them answer. */
+  CompletableFuture<OptionalLong> furthest() {
+    var answers = config.get().peers().stream().map(this::askPosition).toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> {
+              var given = answers.stream().flatMap(one -> one.join().stream()).toList();
+              return 2 * given.size() > answers.size()
+                  ? given.stream().mapToLong(Answer::seqno).max()
+                  : OptionalLong.empty();
+            });
+  }
+
+  private CompletableFuture<Optional<Answer>> askPosition(NodeConfig.Member member, int tries) {
+    return askPosition(member)
+        .thenCompose(
+            answer ->
+                answer.isPresent() || tries == 1
+                    ? CompletableFuture.completedFuture(answer)
+                    : CompletableFuture.completedFuture(member)
+                        .thenComposeAsync(again -> askPosition(again, tries - 1), A_LITTLE_LATER));
   }
 
   private CompletableFuture<Optional<Answer>> askPosition(NodeConfig.Member member) {

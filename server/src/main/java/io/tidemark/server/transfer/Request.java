@@ -1,6 +1,7 @@
 package io.tidemark.server.transfer;
 
-import java.nio.ByteBuffer;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.wire.v1.Peer.TransferRequest;
 
 /** What a replica that is catching up asks of another. */
 sealed interface Request {
@@ -8,7 +9,10 @@ sealed interface Request {
   record Position() implements Request {}
 
   /** Keep the log after {@code seqno} for a while. */
-  record Hold(long seqno) implements Request {}
+  record Hold(long seqno) implements Request {
+    /** Ends a hold. */
+    static final long NOTHING = Long.MAX_VALUE;
+  }
 
   /** The reply is a manifest: that of {@code resumeId} if it is still kept, or else a new one. */
   record Offer(long resumeId) implements Request {}
@@ -20,27 +24,28 @@ sealed interface Request {
   record Done() implements Request {}
 
   default byte[] encode() {
-    var out = ByteBuffer.allocate(1 + Long.BYTES + Integer.BYTES + Long.BYTES);
+    var out = TransferRequest.newBuilder();
     switch (this) {
-      case Position() -> out.put((byte) 'P');
-      case Hold(long seqno) -> out.put((byte) 'H').putLong(seqno);
-      case Offer(long resumeId) -> out.put((byte) 'O').putLong(resumeId);
+      case Position() -> out.setPosition(true);
+      case Hold(long seqno) -> out.setHold(seqno);
+      case Offer(long resumeId) -> out.setOffer(resumeId);
       case Read(long id, Chunk chunk) ->
-          out.put((byte) 'R').putLong(id).putInt(chunk.file()).putLong(chunk.offset());
-      case Done() -> out.put((byte) 'D');
+          out.getReadBuilder().setCheckpoint(id).setFile(chunk.file()).setOffset(chunk.offset());
+      case Done() -> out.setDone(true);
     }
-    return out.array();
+    return out.build().toByteArray();
   }
 
-  static Request decode(byte[] bytes) {
-    var in = ByteBuffer.wrap(bytes);
-    return switch (in.get()) {
-      case 'P' -> new Position();
-      case 'H' -> new Hold(in.getLong());
-      case 'O' -> new Offer(in.getLong());
-      case 'R' -> new Read(in.getLong(), new Chunk(in.getInt(), in.getLong()));
-      case 'D' -> new Done();
-      default -> throw new IllegalArgumentException("unknown transfer request");
+  static Request decode(byte[] bytes) throws InvalidProtocolBufferException {
+    var in = TransferRequest.parseFrom(bytes);
+    var read = in.getRead();
+    return switch (in.getKindCase()) {
+      case POSITION -> new Position();
+      case HOLD -> new Hold(in.getHold());
+      case OFFER -> new Offer(in.getOffer());
+      case READ -> new Read(read.getCheckpoint(), new Chunk(read.getFile(), read.getOffset()));
+      case DONE -> new Done();
+      case KIND_NOT_SET -> throw new IllegalArgumentException("unknown transfer request");
     };
   }
 }

@@ -1,78 +1,149 @@
 package io.tidemark.server.transfer;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogWriter;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
+import io.tidemark.log.TermHistory.Gap;
 import io.tidemark.log.Vote;
 import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Pem;
+import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.history.Restore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 
 /**
- * Fills a node of a new cluster from a backup. One node is enough, since the others copy from it at
- * their first roll call; restoring the same backup on several gives them the same state.
+ * Fills a node of a new cluster with an earlier state. One node is enough, since the others copy
+ * from it at their first roll call; restoring the same on several gives them the same state.
  *
- * @param backedUp the old cluster's version that the backup held
- * @param position the same state's version in the new cluster
+ * <p>The restored IDs keep their terms. One more transaction, the restore's mark, follows them in a
+ * term above all earlier ones, and the term history records the gap before it.
+ *
+ * @param restored the last transaction that was kept
+ * @param position the mark, where the new cluster's own history begins
  */
-public record Restoration(TxId backedUp, TxId position) {
-  private static final long LEAST_TERM_JUMP = 1000;
+public record Restoration(TxId restored, TxId position) {
+  /** Fills an empty engine. */
+  public interface Loader {
+    /** Returns the term history through the engine's position. */
+    TermHistory load(RocksEngine engine) throws IOException;
+  }
 
-  /** After a failure the node refuses to start, until a restore succeeds. */
-  public static Restoration run(InputStream backup, NodeConfig config) throws IOException {
-    var restore = new Restore(backup);
-    if (restore.cluster().equals(config.cluster())) {
-      throw new IOException(
-          "the backup is of this same cluster, whose history it would fork. Make a new cluster with"
-              + " 'tidemark init'; or, if this node has only lost its disk, start it empty");
-    }
-    long term = firstTerm(config, restore.version());
-    try (var data = DataFolder.openToRestore(config.data(), config.cluster(), config.name())) {
+  /** Restores a backup. After a failure the node refuses to start, until a restore succeeds. */
+  public static Restoration run(InputStream in, NodeConfig config, Map<Bytes, Bytes> revoked)
+      throws IOException {
+    var backup = new Restore(in);
+    long term = firstTerm(config, backup.cluster(), backup.version().term());
+    Loader loader =
+        engine -> {
+          // Without the terms no old ID can be vouched for, so the rows become the mark's.
+          backup.into(engine, backup.terms().isPresent() ? backup.version() : new TxId(term, 1));
+          return backup
+              .terms()
+              .map(terms -> TermHistory.decode(ByteBuffer.wrap(terms.array())))
+              .orElse(TermHistory.EMPTY);
+        };
+    return new Restoration(backup.version(), run(config, term, revoked, loader).position());
+  }
+
+  /**
+   * Restores whatever the loader supplies, and resumes in {@code term}.
+   *
+   * @param revoked rows of the table of revocations, which hold even if they are of a later time
+   */
+  public static Restoration run(
+      NodeConfig config, long term, Map<Bytes, Bytes> revoked, Loader loader) throws IOException {
+    try (var data = DataFolder.openToRestore(config.data(), config.lineage(), config.name())) {
       Folders.deleteTree(data.enginePath());
       Folders.deleteTree(data.logPath());
       var options =
           EngineOptions.DEFAULT.withMemoryBytes(Memory.given().engineBytes(config.budget()));
-      TxId position;
+      TxId restored;
+      LogPosition start;
       try (var engine = RocksEngine.open(data.enginePath(), options)) {
-        position = restore.into(engine, term, System.currentTimeMillis());
+        TermHistory terms = loader.load(engine);
+        restored = engine.position();
+        start = resume(engine, terms, term, revoked);
       }
-      startLog(data, term, position, restore.version());
+      startLog(data, start);
       data.finishRestore();
-      return new Restoration(restore.version(), position);
+      return new Restoration(restored, start.id());
     }
   }
 
-  /**
-   * The old cluster may have gone on after the backup, and may itself have been restored. So terms
-   * start at the second at which the new cluster's authority was made: every node knows it, and it
-   * is above all terms of an older cluster, unless that held an election every second.
-   */
-  private static long firstTerm(NodeConfig config, TxId backedUp) throws IOException {
-    var authority = Pem.readCertificates(config.tls().ca()).getFirst();
-    long founded = authority.getNotBefore().toInstant().getEpochSecond();
-    return Math.max(founded, backedUp.term() + LEAST_TERM_JUMP);
+  /** Adds the mark to a loaded engine, and says where the log goes on. */
+  public static LogPosition resume(
+      Engine engine, TermHistory terms, long term, Map<Bytes, Bytes> revoked) {
+    TxId restored = engine.position();
+    Hasher hash =
+        Hashing.farmHashFingerprint64().newHasher().putUnencodedChars(restored.toString());
+    var mark = new BatchWriter();
+    mark.begin(term, restored.seqno() + 1, 0);
+    try (View view = engine.view()) {
+      revoked.forEach(
+          (key, by) -> {
+            byte[] stored = Space.of(Table.REVOKED).key(key);
+            if (view.get(stored) == null) {
+              mark.insert(stored, by.array());
+              hash.putBytes(stored);
+            }
+          });
+    }
+    mark.endTransaction();
+    engine.apply(List.of(mark.seal()));
+    long firstSeqno = restored.term() == term ? restored.seqno() : restored.seqno() + 1;
+    // Nodes that were restored to different states differ in their hash, and so notice.
+    return new LogPosition(
+        engine.flush(), hash.hash().asLong(), terms.afterGap(Gap.RESTORE, term, firstSeqno));
   }
 
-  private static void startLog(DataFolder data, long term, TxId position, TxId backedUp)
+  /**
+   * The old cluster may have gone on after the backup, and may have been restored before. So terms
+   * start at the millisecond of the new cluster's {@code init}: every node knows it, and it is
+   * above all terms of an older cluster, unless that held an election every millisecond.
+   */
+  public static long firstTerm(NodeConfig config, String oldCluster, long highestOldTerm)
       throws IOException {
+    if (!oldCluster.equals(config.cluster())) {
+      Instant made =
+          CertificateAuthority.issuedAt(Pem.readCertificates(config.tls().ca()).getFirst());
+      long founded = config.incarnation() > 0 ? config.incarnation() : made.toEpochMilli();
+      return Math.max(founded, highestOldTerm + 1);
+    }
+    if (config.incarnation() <= highestOldTerm) {
+      throw new IOException(
+          "that state is of this same cluster, or a later one, whose history it would fork. Make a"
+              + " new cluster with 'tidemark init --from'; or, if this node has only lost its disk,"
+              + " start it empty");
+    }
+    return config.incarnation();
+  }
+
+  private static void startLog(DataFolder data, LogPosition start) throws IOException {
     try (var opened =
         SegmentedLog.open(data.logDisk(), LogOptions.DEFAULT, new SecureRandom(), 0)) {
-      opened.log().saveVote(new Vote(term, null));
-      if (position.seqno() > 0) {
-        // Nodes restored from different backups differ in their hash, and so notice.
-        long hash = (backedUp.term() << 40) ^ backedUp.seqno();
-        opened.log().reset(new LogPosition(position, hash, TermHistory.EMPTY.with(term, 1)));
-      }
+      opened.log().saveVote(new Vote(start.id().term(), null));
+      opened.log().reset(start);
       opened.writer().step();
       if (opened.writer().step() != LogWriter.Step.IDLE) {
         throw new IOException("the disk of " + data.path() + " is full");

@@ -1,9 +1,11 @@
 package io.tidemark.server.transfer;
 
 import com.google.common.primitives.Longs;
+import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogReader;
 import io.tidemark.store.engine.Engine;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,11 +15,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The giving side. It keeps at most one checkpoint and one hold on the log for each peer, and lets
- * both go once that peer has been quiet for a minute.
+ * both go once that peer has been quiet for ten minutes, which outlasts a restart.
  */
 final class Source {
   private static final Logger LOG = LoggerFactory.getLogger(Source.class);
-  private static final long QUIET_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long QUIET_NANOS = Duration.ofMinutes(10).toNanos();
 
   /** A checkpoint keeps files that compaction has replaced. Below this much free disk, it goes. */
   private static final long RESERVE_BYTES = 512L << 20;
@@ -28,16 +30,20 @@ final class Source {
 
   private final Engine engine;
   private final LogReader log;
-  private final Throttle throttle;
+  private final Pacer pacer;
   private final Map<String, Hold> holds = new ConcurrentHashMap<>();
   private final Map<String, Checkpoint> offered = new ConcurrentHashMap<>();
+  private long sweptSeqno;
 
-  Source(Folders folders, Engine engine, LogReader log, Throttle throttle) {
+  /** With no writes to make way for, as after a restore, it sends as fast as it can. */
+  private volatile boolean committing;
+
+  Source(Folders folders, Engine engine, LogReader log, Pacer pacer) {
     this.folders = folders;
 
     this.engine = engine;
     this.log = log;
-    this.throttle = throttle;
+    this.pacer = pacer;
     Folders.deleteTree(folders.outgoing());
   }
 
@@ -56,7 +62,9 @@ final class Source {
           throw new IOException("that checkpoint is no longer kept");
         }
         hold(peer, checkpoint.manifest().position().seqno());
-        throttle.await(chunk.dataBytes(checkpoint.manifest()));
+        if (committing) {
+          awaitTurn(chunk.dataBytes(checkpoint.manifest()));
+        }
         yield checkpoint.read(chunk);
       }
       case Request.Done() -> {
@@ -90,6 +98,8 @@ final class Source {
 
   /** Drops what has lapsed, and says how much of the log the rest still needs. */
   long sweep(long nowNanos) {
+    committing = engine.position().seqno() != sweptSeqno;
+    sweptSeqno = engine.position().seqno();
     if (folders.data().toFile().getUsableSpace() < RESERVE_BYTES) {
       offered.keySet().forEach(peer -> discard(offered.remove(peer)));
     }
@@ -108,6 +118,16 @@ final class Source {
   private static void discard(@Nullable Checkpoint checkpoint) {
     if (checkpoint != null) {
       checkpoint.close();
+    }
+  }
+
+  /** All that this node sends shares one rate, so that settlement keeps the rest. */
+  private void awaitTurn(int bytes) throws InterruptedIOException {
+    try {
+      Thread.sleep(Duration.ofNanos(pacer.delayNanos(bytes, System.nanoTime())));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the node is stopping");
     }
   }
 }

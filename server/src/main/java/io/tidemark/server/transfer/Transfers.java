@@ -2,20 +2,23 @@ package io.tidemark.server.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.peer.Lane;
 import io.tidemark.server.peer.Peers;
+import io.tidemark.server.peer.Topic;
 import io.tidemark.store.engine.Engine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** A node's part in transfers: it gives checkpoints, and fetches one when it needs to. */
 public final class Transfers implements AutoCloseable {
@@ -33,7 +36,7 @@ public final class Transfers implements AutoCloseable {
     default void makeRoom() throws IOException {}
   }
 
-  private static final long BYTES_PER_SECOND = 128L << 20;
+  private static final long BYTES_PER_SECOND = 320L << 20;
 
   // As many threads as requests in flight, which each peer bounds.
   private final ExecutorService threads =
@@ -42,13 +45,23 @@ public final class Transfers implements AutoCloseable {
   private final AtomicBoolean fetching = new AtomicBoolean();
   private final Source source;
   private final Fetcher fetcher;
+  private final CatchUp catchUp;
+  private final Engine engine;
 
   /** Opens the transfer lane. The data folder must be locked already. */
-  public Transfers(NodeConfig config, Peers peers, Engine engine, LogReader log) {
-    var folders = new Folders(config.data());
-    source = new Source(folders, engine, log, new Throttle(BYTES_PER_SECOND));
-    var calls = peers.openCalls(Lane.TRANSFER, this::serve);
-    fetcher = new Fetcher(folders, new Neighbours(config, calls));
+  public Transfers(Supplier<NodeConfig> config, Peers peers, Engine engine, LogReader log) {
+    var folders = new Folders(config.get().data());
+    source =
+        new Source(
+            folders,
+            engine,
+            log,
+            new Pacer(BYTES_PER_SECOND, Chunk.MAX_DATA_BYTES, Duration.ofMinutes(1)));
+    var calls = peers.openCalls(Topic.TRANSFER, this::serve);
+    var neighbours = new Neighbours(config, calls);
+    this.engine = engine;
+    catchUp = new CatchUp(folders, neighbours);
+    fetcher = new Fetcher(folders, neighbours, catchUp);
     if (Incoming.manifestIn(folders).stream()
         .anyMatch(left -> left.position().seqno() <= engine.position().seqno())) {
       Incoming.discard(folders);
@@ -72,6 +85,7 @@ public final class Transfers implements AutoCloseable {
    * never waits. A failed attempt is taken up again by the next call.
    */
   public void checkpointNeeded(String leader, long throughSeqno, Installer installer) {
+    fetcher.need(throughSeqno);
     if (threads.isShutdown() || !fetching.compareAndSet(false, true)) {
       return;
     }
@@ -89,9 +103,13 @@ public final class Transfers implements AutoCloseable {
 
   /**
    * Transfers need the log after this sequence number. Call it before each trim of the log: it also
-   * deletes abandoned checkpoints, so it may wait for the disk.
+   * deletes abandoned checkpoints and renews this node's holds on others, so it may wait for the
+   * disk.
    */
   public long logNeededAfter() {
+    if (!fetching.get()) {
+      catchUp.step(engine.position().seqno());
+    }
     return source.sweep(System.nanoTime());
   }
 

@@ -7,9 +7,9 @@
  * Memory use is a few chunks, whatever the size of the data. The work blocks, so it runs on threads
  * of its own and never on the core thread or an event loop.
  *
- * <p>Invariants: a file gets its real name only when it is whole and synced; a checkpoint's log
- * position is on disk before the engine takes the checkpoint; and while a transfer makes progress,
- * every member keeps the log that follows it.
+ * <p>Invariants: a file gets its real name only when it is synced and matches its checksum; a
+ * checkpoint's log position is on disk before the engine takes the checkpoint; and while a transfer
+ * makes progress, and until its receiver has caught up, every member keeps the log that follows it.
  */
 @NullMarked
 package io.tidemark.server.transfer;

@@ -47,6 +47,11 @@ class ConfigFileTest {
   }
 
   @Test
+  void aByteOrderMarkChangesNothing() throws IOException {
+    assertThat(read("\uFEFF" + FILE)).isEqualTo(read(FILE));
+  }
+
+  @Test
   void aWrittenFileReadsBackEqual() throws IOException {
     NodeConfig config = read(FILE);
     ConfigFile.write(config, folder.resolve("copy.toml"));

@@ -3,6 +3,9 @@ package io.tidemark.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.Overview;
+import io.tidemark.log.Membership.Suffrage;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.replica.Report;
 import io.tidemark.server.replica.Standing;
@@ -51,7 +54,12 @@ class RepairTest {
         true,
         spare,
         "",
-        NAMES.stream().map(n -> new Report.Member(n, true, !unconfirmed.contains(n), 0)).toList(),
+        NAMES.stream().map(name -> voter(name, !unconfirmed.contains(name))).toList(),
         new Report.Counters(0, 0, 0, 0, 0));
+  }
+
+  private static Overview.Member voter(String name, boolean confirmed) {
+    return new Overview.Member(
+        new NodeId(name, 0), Suffrage.VOTER, true, confirmed, false, false, 0, null);
   }
 }

@@ -13,11 +13,12 @@ import io.tidemark.api.Role;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
+import io.tidemark.wire.v1.Peer.Greeting;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,8 +26,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Who gets past the handshake of node "a". */
 class AdmissionTest {
-  private static final String MEMBERS = Integer.toHexString(List.of("a", "b", "c").hashCode());
-  private static final String CONTROL = "tidemark-peer 3 " + MEMBERS + " CONTROL 0";
+  private static final String WELCOME = "";
+  private static final String HUNG_UP = "hung up";
+  private static final Greeting CONTROL =
+      Greeting.newBuilder()
+          .setOldestVersion(Versions.SPOKEN.oldest())
+          .setNewestVersion(Versions.SPOKEN.newest())
+          .setLane("CONTROL")
+          .build();
 
   private TestNetwork network;
   private Peers a;
@@ -43,7 +50,15 @@ class AdmissionTest {
     network.close();
   }
 
-  private boolean isWelcomed(Credential credential, String greeting) throws IOException {
+  private boolean isWelcomed(Credential credential, Greeting greeting) throws IOException {
+    return refusal(credential, greeting.toByteArray()).equals(WELCOME);
+  }
+
+  private String refusalOfB(Greeting.Builder greeting) throws IOException {
+    return refusal(issueNode(network.authority, "b"), greeting.build().toByteArray());
+  }
+
+  private String refusal(Credential credential, byte[] greeting) throws IOException {
     var tls =
         (JdkSslContext)
             SslContextBuilder.forClient()
@@ -55,15 +70,14 @@ class AdmissionTest {
     try (var socket =
         tls.context().getSocketFactory().createSocket(address.host(), address.port())) {
       socket.setSoTimeout(30_000);
-      var frame = ByteBuffer.allocate(4 + greeting.length());
-      socket
-          .getOutputStream()
-          .write(frame.putInt(greeting.length()).put(greeting.getBytes(US_ASCII)).array());
-      return socket.getInputStream().read() >= 0;
+      var frame = ByteBuffer.allocate(4 + greeting.length);
+      socket.getOutputStream().write(frame.putInt(greeting.length).put(greeting).array());
+      var in = new DataInputStream(socket.getInputStream());
+      return Greeting.parseFrom(in.readNBytes(in.readInt())).getRefusal();
     } catch (SocketTimeoutException e) {
       throw e;
     } catch (IOException refused) {
-      return false;
+      return HUNG_UP;
     }
   }
 
@@ -79,17 +93,37 @@ class AdmissionTest {
 
   @Test
   void anUnknownGreetingIsRefused() throws IOException {
-    Credential b = issueNode(network.authority, "b");
-    assertThat(isWelcomed(b, CONTROL.replace("peer 3", "peer 4"))).isFalse();
-    assertThat(isWelcomed(b, CONTROL.replace("CONTROL 0", "CONTROL 9"))).isFalse();
-    assertThat(isWelcomed(b, "x".repeat(5000))).isFalse();
+    assertThat(refusalOfB(CONTROL.toBuilder().setStream(99))).contains("not open");
+    assertThat(refusalOfB(CONTROL.toBuilder().setStream(-1))).contains("not open");
+    assertThat(refusalOfB(CONTROL.toBuilder().setLane("NONE"))).contains("not open");
+    assertThat(refusalOfB(CONTROL.toBuilder().setLane("x".repeat(5000)))).isEqualTo(HUNG_UP);
+    assertThat(refusalOfB(CONTROL.toBuilder().setIncarnation(7))).contains("incarnations");
   }
 
   @Test
-  void aNodeThatListsOtherMembersIsRefused() throws IOException {
-    String fewer = Integer.toHexString(List.of("a", "b").hashCode());
-    assertThat(isWelcomed(issueNode(network.authority, "b"), CONTROL.replace(MEMBERS, fewer)))
-        .isFalse();
+  void aLaterReleaseIsWelcomedIfItStillSpeaksThisVersion() throws IOException {
+    Greeting later = CONTROL.toBuilder().setNewestVersion(99).build();
+
+    assertThat(refusalOfB(later.toBuilder())).isEqualTo(WELCOME);
+    assertThat(refusalOfB(later.toBuilder().setOldestVersion(98)))
+        .contains("one release at a time");
+  }
+
+  @Test
+  void theFirstReleaseIsToldFromItsGreeting() throws IOException {
+    byte[] greeting = "tidemark-peer 3 1ecc1 CONTROL 0".getBytes(US_ASCII);
+
+    assertThat(refusal(issueNode(network.authority, "b"), greeting))
+        .contains("0.1.0", "stop all, then start all");
+  }
+
+  @Test
+  void aCopyOfARunningNodeIsRefusedAndNamed() throws IOException {
+    network.start("b").openConsensus(_ -> {});
+    await("b is connected", () -> a.isConnected("b", Lane.CONTROL));
+
+    assertThat(refusalOfB(CONTROL.toBuilder()))
+        .contains("another process answers as b at " + network.addresses.get("b"), "a copy");
   }
 
   @Test

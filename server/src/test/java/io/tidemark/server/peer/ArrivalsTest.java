@@ -11,19 +11,25 @@ import org.junit.jupiter.api.Test;
 
 class ArrivalsTest {
   private static final long MILLI = 1_000_000;
-  private static final long ROUND_TRIP = 64 * MILLI;
 
   private final Arrivals arrivals = new Arrivals(0);
 
   @Test
   void eachMessageIsNewOnceHoweverItsCopiesAreOrdered() {
-    List<Long> numbers = LongStream.rangeClosed(1, 5000).boxed().toList();
+    List<Long> numbers = LongStream.rangeClosed(1, 1000).boxed().toList();
     List<Long> copies = new ArrayList<>(numbers);
     copies.addAll(numbers);
     Collections.shuffle(copies, new Random(1));
 
-    var taken = copies.stream().filter(number -> arrivals.add(number, ROUND_TRIP, 0)).sorted();
+    var taken = copies.stream().filter(number -> arrivals.add(number, 0)).sorted();
     assertThat(taken).containsExactlyElementsOf(numbers);
+  }
+
+  @Test
+  void aMessageTooOldToTellIsLetThrough() {
+    assertThat(arrivals.add(5000, 0)).isTrue();
+    assertThat(arrivals.add(5000 - 1024, 0)).isTrue();
+    assertThat(arrivals.add(5000, 0)).isFalse();
   }
 
   @Test
@@ -44,10 +50,10 @@ class ArrivalsTest {
   private void run(long fromMillis, long toMillis, int lostEvery) {
     for (long now = fromMillis; now <= toMillis; now++) {
       if (now % lostEvery != 1) {
-        arrivals.add(now, ROUND_TRIP, now * MILLI);
+        arrivals.add(now, now * MILLI);
       }
       if (now % lostEvery == 65) {
-        arrivals.add(now - 64, ROUND_TRIP, now * MILLI);
+        arrivals.add(now - 64, now * MILLI);
       }
     }
   }

@@ -7,12 +7,16 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A proxy whose present connections can be made to go silent for good, without being closed. */
 final class SilentCut implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final Set<Socket> heardFrom = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> ended = ConcurrentHashMap.newKeySet();
   private volatile int cuts;
 
   SilentCut(Address target) throws IOException {
@@ -25,6 +29,17 @@ final class SilentCut implements AutoCloseable {
 
   synchronized void cut() {
     cuts++;
+  }
+
+  /** Starts a new count of {@link #idleEnds}. */
+  void beginWatch() {
+    heardFrom.clear();
+  }
+
+  /** How many ends of connections have sent nothing since the watch began. */
+  int idleEnds() {
+    return (int)
+        sockets.stream().filter(end -> !ended.contains(end) && !heardFrom.contains(end)).count();
   }
 
   private void acceptAll(Address target) {
@@ -48,11 +63,13 @@ final class SilentCut implements AutoCloseable {
     byte[] buffer = new byte[1 << 16];
     try {
       for (int read = 0; read >= 0 && cuts == born; read = from.getInputStream().read(buffer)) {
+        heardFrom.add(from);
         to.getOutputStream().write(buffer, 0, read);
       }
     } catch (IOException closedByEitherEnd) {
       // Nothing more to copy.
     }
+    ended.addAll(List.of(from, to));
   }
 
   @Override

@@ -11,8 +11,10 @@ import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.identity.Pem;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +34,7 @@ public final class TestNetwork implements AutoCloseable {
   final Set<String> revokedNames = ConcurrentHashMap.newKeySet();
 
   private final Path folder;
+  private final List<Socket> reservations = new ArrayList<>();
   private final List<Peers> started = new ArrayList<>();
 
   public TestNetwork(Path folder, String... names) throws IOException {
@@ -46,10 +49,13 @@ public final class TestNetwork implements AutoCloseable {
         new Principal(name, Role.NODE), List.of("localhost"), Duration.ofDays(1));
   }
 
-  static Address freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return Address.loopback(socket.getLocalPort());
-    }
+  /** A socket that is bound and does not listen keeps others off the port, but not a listener. */
+  Address freeAddress() throws IOException {
+    var reservation = new Socket();
+    reservations.add(reservation);
+    reservation.setReuseAddress(true);
+    reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return Address.loopback(reservation.getLocalPort());
   }
 
   public static void await(String what, BooleanSupplier condition) {
@@ -79,7 +85,9 @@ public final class TestNetwork implements AutoCloseable {
             home.resolve("ca.pem"), home.resolve("cert.pem"), home.resolve("key.pem")),
         members,
         List.of(),
-        NodeConfig.Budget.DEFAULT);
+        NodeConfig.Budget.DEFAULT,
+        0,
+        null);
   }
 
   public Peers start(String name) throws IOException {
@@ -99,15 +107,29 @@ public final class TestNetwork implements AutoCloseable {
   }
 
   Peers start(NodeConfig config) throws IOException {
+    return start(config, Versions.SPOKEN);
+  }
+
+  Peers start(NodeConfig config, Versions versions) throws IOException {
     certified(config.name());
     started.add(
         new Peers(
-            config, NodeTls.load(config), who -> revokedNames.contains(who.principal().name())));
+            config,
+            NodeTls.load(config),
+            who -> revokedNames.contains(who.principal().name()),
+            versions));
     return started.getLast();
   }
 
   @Override
   public void close() {
     started.forEach(Peers::close);
+    try {
+      for (Socket reservation : reservations) {
+        reservation.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -5,18 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.log.TermHistory;
 import io.tidemark.server.peer.TestNetwork;
 import io.tidemark.store.history.Backup;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestorationTest {
+  private static final TermHistory TERMS = TermHistory.EMPTY.with(7, 1);
+
   private TestNetwork network;
   private byte[] backup;
 
@@ -24,8 +29,11 @@ class RestorationTest {
   void takeBackup(@TempDir Path folder) throws IOException {
     network = new TestNetwork(folder, "old", "n1", "n2");
     var out = new ByteArrayOutputStream();
+    var terms = ByteBuffer.allocate(TERMS.encodedBytes());
+    TERMS.encode(terms);
     try (var old = new Machine(network.config("old")).commit(7, 20);
-        var parts = new Backup(old.engine.view(), "c0")) {
+        var view = old.engine.view();
+        var parts = Backup.of(view, "c0", Bytes.wrap(terms.array()))) {
       for (Bytes part = parts.next(); part != null; part = parts.next()) {
         out.write(part.array());
       }
@@ -34,14 +42,14 @@ class RestorationTest {
   }
 
   private Restoration restore(byte[] bytes, String node) throws IOException {
-    return Restoration.run(new ByteArrayInputStream(bytes), network.certified(node));
+    return Restoration.run(new ByteArrayInputStream(bytes), network.certified(node), Map.of());
   }
 
   @Test
   void nodesRestoredApartAgreeAndUseTermsThatTheOldClusterCannotReach() throws IOException {
     Restoration first = restore(backup, "n1");
     assertThat(restore(backup, "n2")).isEqualTo(first);
-    assertThat(first.backedUp()).isEqualTo(new TxId(7, 20));
+    assertThat(first.restored()).isEqualTo(new TxId(7, 20));
     assertThat(first.position().term()).isGreaterThan(1_000_000_000);
 
     try (var n1 = new Machine(network.config("n1"));
@@ -49,6 +57,8 @@ class RestorationTest {
       assertThat(n1.digest()).isEqualTo(n2.digest());
       assertThat(n1.digest().keys()).isEqualTo(20);
       assertThat(n1.log.log().last()).isEqualTo(first.position());
+      assertThat(n1.log.log().terms().termAt(20)).isEqualTo(7);
+      assertThat(n1.log.log().terms().isLost(new TxId(7, 21))).isTrue();
       assertThat(n1.log.log().vote().term()).isEqualTo(first.position().term());
     }
   }

@@ -4,20 +4,31 @@ import static io.tidemark.server.peer.TestNetwork.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.peer.Lane;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.TestNetwork;
+import io.tidemark.server.peer.Topic;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.engine.StateFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TransfersTest {
   private record Member(Machine machine, Peers peers, Transfers transfers) {
     long sentBytes() {
-      return peers.traffic(Lane.TRANSFER).sentBytes();
+      return peers.traffic(Lane.CALLS).sentBytes();
     }
   }
 
@@ -63,7 +74,7 @@ class TransfersTest {
   private Member start(String name, Machine machine) throws IOException {
     Peers peers = connect(name);
     var transfers =
-        new Transfers(network.config(name), peers, machine.engine, machine.log.reader());
+        new Transfers(() -> network.config(name), peers, machine.engine, machine.log.reader());
     opened.push(transfers);
     return new Member(machine, peers, transfers);
   }
@@ -71,7 +82,7 @@ class TransfersTest {
   private Member startBehind(String... sources) throws IOException {
     Member behind = start("w2", machine("w2"));
     for (String source : sources) {
-      await(source + " is connected", () -> behind.peers.isConnected(source, Lane.TRANSFER));
+      await(source + " is connected", () -> behind.peers.isConnected(source, Lane.CALLS));
     }
     return behind;
   }
@@ -114,6 +125,50 @@ class TransfersTest {
   }
 
   @Test
+  void aNeighbourThatMissesOneQuestionIsStillPreferredToAnotherRegion() throws IOException {
+    start("e1", machine("e1").commit(2, 20));
+    Source near = sourceOn(machine("w1").commit(2, 15));
+    var questions = new AtomicInteger();
+    answerAs(
+        "w1",
+        request -> {
+          if (request instanceof Request.Position && questions.incrementAndGet() == 1) {
+            throw new IOException("not now");
+          }
+          return near.serve("w2", request);
+        });
+    Member behind = startBehind("e1", "w1");
+
+    catchUp(behind, 10, into(behind));
+
+    assertThat(installed.join().seqno()).isEqualTo(15);
+  }
+
+  @Test
+  void aSilentMemberIsNotWaitedForOnceANeighbourWillDo() throws IOException {
+    var questions = new AtomicInteger();
+    var _ =
+        connect("e1")
+            .openCalls(
+                Topic.TRANSFER,
+                (_, _) -> {
+                  questions.incrementAndGet();
+                  return new CompletableFuture<>();
+                });
+    start("w1", machine("w1").commit(2, 15));
+    Peers behind = connect("w2");
+    var calls = behind.openCalls(Topic.TRANSFER, (_, _) -> new CompletableFuture<>());
+    await(
+        "both are connected",
+        () -> behind.isConnected("e1", Lane.CALLS) && behind.isConnected("w1", Lane.CALLS));
+    var neighbours = new Neighbours(() -> network.config("w2"), calls);
+
+    assertThat(neighbours.sourcesThrough(10, "e1", Set.of())).containsExactly("w1");
+
+    assertThat(questions).hasValueLessThan(3);
+  }
+
+  @Test
   void aSourceThatGaveABadCheckpointIsPassedOver() throws IOException {
     Member leader = start("e1", machine("e1").commit(2, 20));
     start("w1", machine("w1").commit(2, 15));
@@ -144,24 +199,116 @@ class TransfersTest {
       giver.commit(term, term == 1 ? 24 : 25).engine.flush();
     }
     var source = sourceOn(giver);
-    var fullChunks = new AtomicInteger();
-    Peers peers =
-        answerAs(
-            "e1",
-            request -> {
-              byte[] reply = source.serve("w2", request);
-              if (reply.length > Chunk.MAX_DATA_BYTES && fullChunks.incrementAndGet() == 6) {
-                reply[1000] ^= 1;
-              }
-              return reply;
-            });
+    var offered = new CompletableFuture<Manifest>();
+    Multiset<Chunk> reads = ConcurrentHashMultiset.create();
+    answerAs(
+        "e1",
+        request -> {
+          byte[] reply = source.serve("w2", request);
+          if (request instanceof Request.Offer) {
+            offered.complete(Manifest.decode(reply));
+          } else if (request instanceof Request.Read(_, Chunk chunk)
+              && reads.add(chunk, 1) == 0
+              && chunk.equals(secondOfLastLargeFile(offered.join()))) {
+            reply[1000] ^= 1;
+          }
+          return reply;
+        });
     Member behind = startBehind("e1");
 
     catchUp(behind, 75, into(behind));
-
     assertThat(behind.machine.digest()).isEqualTo(giver.digest());
-    assertThat(fullChunks).hasValueGreaterThan(6);
-    assertThat(peers.traffic(Lane.TRANSFER).sentBytes()).isBetween(8_500_000L, 11_000_000L);
+    Chunk damaged = secondOfLastLargeFile(offered.join());
+    assertThat(reads.count(damaged)).isEqualTo(2);
+    assertThat(reads.elementSet())
+        .filteredOn(chunk -> chunk.file() < damaged.file())
+        .hasSizeGreaterThan(5)
+        .allMatch(chunk -> reads.count(chunk) == 1);
+  }
+
+  private static Chunk secondOfLastLargeFile(Manifest manifest) {
+    int file = manifest.files().size() - 1;
+    while (manifest.files().get(file).bytes() < 2 * Chunk.MAX_DATA_BYTES) {
+      file--;
+    }
+    return new Chunk(file, Chunk.MAX_DATA_BYTES);
+  }
+
+  @Test
+  void aFileThatRottedAtItsSourceIsNeverInstalled() throws IOException {
+    Member leader = start("e1", machine("e1").commit(2, 20));
+    Machine rotten = machine("w1").commit(2, 20);
+    rotten.engine.flush();
+    try (Stream<Path> files = Files.walk(rotten.data.enginePath())) {
+      Path file = files.filter(path -> path.toString().endsWith(".blob")).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    }
+    Member near = start("w1", rotten);
+    Member behind = startBehind("e1", "w1");
+
+    catchUp(behind, 10, into(behind));
+    assertThat(near.sentBytes()).isGreaterThan(100_000);
+    assertThat(behind.machine.digest()).isEqualTo(leader.machine.digest());
+  }
+
+  @Test
+  void aCopyThatTheLogHasLeftBehindGoesOnFromTheFilesThatANewerOneShares() throws IOException {
+    Machine giver = machine("e1").commit(1, 100);
+    Source source = sourceOn(giver);
+    Member behind = start("w2", machine("w2"));
+    Set<String> fetchedAgain = ConcurrentHashMap.newKeySet();
+    var offered = new CompletableFuture<Manifest>();
+    answerAs(
+        "e1",
+        request -> {
+          byte[] reply = source.serve("w2", request);
+          if (request instanceof Request.Offer) {
+            offered.complete(Manifest.decode(reply));
+          } else if (request instanceof Request.Read(_, Chunk chunk)) {
+            fetchedAgain.add(chunk.fileIn(offered.join()).name());
+          }
+          return reply;
+        });
+    await("e1 is connected", () -> behind.peers.isConnected("e1", Lane.CALLS));
+    var first = Manifest.decode(source.serve("w2", new Request.Offer(0)));
+    var begun = new Incoming(new Folders(behind.machine.data.path()), first);
+    for (Iterator<Chunk> chunks = begun.missing(); chunks.hasNext(); ) {
+      Chunk chunk = chunks.next();
+      begun.write(chunk, source.serve("w2", new Request.Read(first.id(), chunk)));
+    }
+    giver.commit(2, 5);
+
+    catchUp(behind, 101, into(behind));
+    assertThat(behind.machine.digest()).isEqualTo(giver.digest());
+    assertThat(first.files().stream().map(StateFile::name).filter(name -> name.endsWith(".blob")))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(fetchedAgain);
+  }
+
+  @Test
+  void everyMemberHoldsItsLogUntilTheReplicaHasCaughtUpEvenAfterARestart() throws IOException {
+    start("w1", machine("w1").commit(2, 20));
+    Member first = startBehind("w1");
+    catchUp(first, 10, into(first));
+    await(
+        "the install ends",
+        () -> Files.exists(first.machine.data.path().resolve("transfer/catching-up")));
+    first.transfers.close();
+    first.peers.close();
+
+    // The leader starts only now, so it was not the source, and holds nothing from the copy.
+    Member leader = start("e1", machine("e1").commit(2, 30));
+    Member behind = start("w2", first.machine);
+    for (long seqno : new long[] {20, 25, Long.MAX_VALUE}) {
+      await(
+          "the leader holds the log after " + seqno,
+          () ->
+              behind.transfers.logNeededAfter() > 0 && leader.transfers.logNeededAfter() == seqno);
+      behind.machine.engine.apply(
+          List.of(new Batch(2, behind.machine.engine.position().seqno() + 1, 5, new byte[0])));
+    }
   }
 
   @Test
@@ -181,13 +328,13 @@ class TransfersTest {
     source.serve("w2", new Request.Offer(0));
     assertThat(source.sweep(System.nanoTime())).isEqualTo(3);
 
-    long later = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    long later = System.nanoTime() + Duration.ofMinutes(11).toNanos();
     assertThat(source.sweep(later)).isEqualTo(Long.MAX_VALUE);
     assertThat(new Folders(giver.data.path()).outgoing()).isEmptyDirectory();
   }
 
   @Test
-  void theLogIsHeldForAsLongAsTheCheckpointIsBeingChecked() throws IOException {
+  void theLogIsHeldForAsLongAsTheCheckpointIsBeingInstalled() throws IOException {
     Source source = sourceOn(machine("e1").commit(1, 3));
     var holds = new AtomicInteger();
     answerAs(
@@ -214,7 +361,7 @@ class TransfersTest {
   void aReplicaWithoutRoomTriesToMakeSomeAndHoldsNobodysLog() throws IOException {
     Machine giver = machine("e1").commit(1, 3);
     Source source = sourceOn(giver);
-    var huge = List.of(new Manifest.File("huge", 1L << 60));
+    var huge = List.of(new StateFile("huge", 1L << 60, 0));
     byte[] offer = new Manifest(1, giver.log.reader().positionAt(3), huge).encode();
     List<Request> asked = new CopyOnWriteArrayList<>();
     answerAs(
@@ -247,7 +394,7 @@ class TransfersTest {
 
     assertThat(roomsMade).hasValue(1);
     assertThat(installed).isNotDone();
-    assertThat(source.sweep(System.nanoTime())).isEqualTo(Long.MAX_VALUE);
+    await("the hold ends", () -> source.sweep(System.nanoTime()) == Long.MAX_VALUE);
   }
 
   private interface Answers {
@@ -258,7 +405,7 @@ class TransfersTest {
   private Peers answerAs(String name, Answers answers) throws IOException {
     Peers peers = connect(name);
     peers.openCalls(
-        Lane.TRANSFER,
+        Topic.TRANSFER,
         (_, request) -> {
           try {
             return CompletableFuture.completedFuture(answers.to(Request.decode(request)));
@@ -274,6 +421,6 @@ class TransfersTest {
         new Folders(machine.data.path()),
         machine.engine,
         machine.log.reader(),
-        new Throttle(1L << 40));
+        new Pacer(1L << 40, 0, Duration.ZERO));
   }
 }

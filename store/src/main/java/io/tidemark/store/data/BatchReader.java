@@ -1,11 +1,14 @@
 package io.tidemark.store.data;
 
+import io.tidemark.api.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Walks the writes of a batch in order, without allocating: {@link #open}, then {@link #next} until
- * it says no. Reuse one reader for many batches. Malformed bytes are a {@link FormatException}.
+ * Walks a batch in order. Call {@link #open}, and then {@link #next} for every write until it says
+ * no; or {@link #nextTransaction}, and {@link #nextWrite} within each. The rows that remember a
+ * request come as its transaction's first writes. Reuse one reader for many batches. Malformed
+ * bytes are a {@link FormatException}.
  */
 public final class BatchReader {
   /** What a write says about the state that it replaced. */
@@ -15,75 +18,174 @@ public final class BatchReader {
     PRESENT
   }
 
+  /** What the open transaction has yet to give. */
+  private enum Next {
+    REQUEST_ROW,
+    RESULT_ROW,
+    WRITE,
+    NOTHING
+  }
+
   private static final int FAMILIES = Family.values().length;
+  private static final int COUNTERS_BYTES = 2048;
 
   private final ByteReader in = new ByteReader();
-  private int[] spaceOffsets = new int[16];
-  private int[] spaceLengths = new int[16];
-  private int spaceCount;
+  private final Slices spaces = new Slices();
+  private final Slices names = new Slices();
+  private final EnvelopeReader envelope = new EnvelopeReader(names);
+
+  /** The {@link #spaceIndex} of each of {@link #spaces}. */
+  private int[] indexOfSpace = new int[16];
+
+  /** One more than the {@link #spaceIndex} of each family's rows that come from envelopes. */
+  private final int[] indexOfDerived = new int[FAMILIES];
+
+  private int indexes;
+  private boolean isFirstVersion;
   private long term;
   private long seqno;
-  private long endSeqno;
+  private long lastSeqno;
   private long wallMillis;
+  private Next next = Next.NOTHING;
+  private boolean hasEnvelope;
+  private int appended;
 
   private byte[] key = new byte[256];
   private int keyLength;
   private int space;
   private int tag;
+  private byte[] valueArray = Bytes.EMPTY.array();
   private int valueOffset;
   private int valueLength;
+
+  /** Counters' values, widened. It is replaced when full, so that a caller may keep a value. */
+  private byte[] counters = Bytes.EMPTY.array();
+
+  private int countersUsed;
+
   private long priorTerm;
   private long priorSeqno;
+  private long priorCounter;
   private int priorHead;
   private int priorTail;
   private int priorMiddleOffset;
   private int priorMiddleLength;
 
+  /** The batch without its transactions after {@code lastSeqno}, which is one of its own. */
+  public static Batch prefix(Batch batch, long lastSeqno) {
+    BatchReader reader = new BatchReader().open(batch);
+    while (reader.seqno < lastSeqno && reader.nextTransaction()) {
+      reader.skipWrites();
+    }
+    int count = (int) (lastSeqno - batch.firstSeqno() + 1);
+    byte[] payload = Arrays.copyOf(batch.payload(), reader.in.position());
+    return new Batch(batch.term(), batch.firstSeqno(), count, payload);
+  }
+
   public BatchReader open(Batch batch) {
     in.reset(batch.payload(), 0, batch.payload().length);
-    spaceCount = 0;
+    spaces.clear();
+    names.clear();
+    Arrays.fill(indexOfDerived, 0);
+    indexes = 0;
     term = batch.term();
-    endSeqno = batch.lastSeqno() + 1;
-    if (in.remaining() == 0) {
-      seqno = endSeqno;
-      wallMillis = 0;
-      return this;
+    lastSeqno = batch.lastSeqno();
+    seqno = lastSeqno;
+    next = Next.NOTHING;
+    wallMillis = 0;
+    if (in.remaining() > 0) {
+      int version = in.getByte();
+      isFirstVersion = version == BatchFormat.FIRST_VERSION;
+      if (version != BatchFormat.VERSION && !isFirstVersion) {
+        throw new FormatException(
+            "batch %s has format %d, and this release reads formats %d and %d"
+                .formatted(batch.last(), version, BatchFormat.FIRST_VERSION, BatchFormat.VERSION));
+      }
+      seqno = batch.firstSeqno() - 1;
+      wallMillis = in.getNumber();
     }
-    int version = in.getByte();
-    if (version != BatchFormat.VERSION) {
-      throw new FormatException(
-          "batch %s has format %d, and this release reads format %d"
-              .formatted(batch.last(), version, BatchFormat.VERSION));
-    }
-    seqno = batch.firstSeqno();
-    wallMillis = in.getNumber();
     return this;
   }
 
   /** Moves to the next write, of this transaction or a later one. */
   public boolean next() {
-    while (seqno < endSeqno) {
-      tag = in.getByte();
-      if (tag != BatchFormat.END) {
-        readWrite();
-        return true;
+    while (!nextWrite()) {
+      if (!nextTransaction()) {
+        return false;
       }
-      seqno++;
     }
-    if (in.remaining() > 0) {
-      throw new FormatException("a batch holds more transactions than it counts");
-    }
-    return false;
+    return true;
   }
 
-  /** The leader's wall clock when it began the batch, or zero for an empty payload. */
+  /** Moves to the start of the next transaction. An empty payload has none. */
+  public boolean nextTransaction() {
+    skipWrites();
+    if (seqno == lastSeqno) {
+      if (in.remaining() > 0) {
+        throw new FormatException("a batch holds more transactions than it counts");
+      }
+      return false;
+    }
+    seqno++;
+    appended = 0;
+    int first = in.remaining() == 0 ? BatchFormat.END : in.array()[in.position()];
+    hasEnvelope =
+        !isFirstVersion && first != BatchFormat.END && (first & BatchFormat.KIND_MASK) == 0;
+    if (hasEnvelope) {
+      envelope.read(in.getByte(), in, wallMillis);
+    }
+    next = hasEnvelope && envelope.hasRequestId() ? Next.REQUEST_ROW : Next.WRITE;
+    return true;
+  }
+
+  /** Moves to this transaction's next write, if it has one. */
+  public boolean nextWrite() {
+    switch (next) {
+      case REQUEST_ROW -> {
+        byte[] row = envelope.requestRow(seqno);
+        derive(envelope.requestKey(), row, 0, row.length);
+        next = envelope.bodyLength() > RequestRow.LONGEST_BODY ? Next.RESULT_ROW : Next.WRITE;
+      }
+      case RESULT_ROW -> {
+        derive(RequestKeys.result(seqno), in.array(), envelope.bodyOffset(), envelope.bodyLength());
+        next = Next.WRITE;
+      }
+      case WRITE -> {
+        tag = in.getByte();
+        if (tag == BatchFormat.END) {
+          next = Next.NOTHING;
+        } else {
+          readWrite();
+        }
+      }
+      case NOTHING -> {}
+    }
+    return next != Next.NOTHING;
+  }
+
+  /** The wall-clock time at which the batch began, or zero for an empty payload. */
   public long wallMillis() {
     return wallMillis;
   }
 
-  /** The transaction that made this write. */
+  /** The transaction that the reader is in. */
   public long seqno() {
     return seqno;
+  }
+
+  /** That transaction's envelope. It has none if release 0.1.0 or a restore wrote it. */
+  public @Nullable Envelope envelope() {
+    return hasEnvelope ? envelope.copy() : null;
+  }
+
+  /** This and {@link #body} give the outcome of a transaction that has an envelope. */
+  public Verdict verdict() {
+    return envelope.verdict();
+  }
+
+  public Bytes body() {
+    int from = envelope.bodyOffset();
+    return Bytes.wrap(Arrays.copyOfRange(in.array(), from, from + envelope.bodyLength()));
   }
 
   /** Holds the stored key from index zero to {@link #keyLength}, until the next write. */
@@ -95,7 +197,10 @@ public final class BatchReader {
     return keyLength;
   }
 
-  /** Numbers the batch's spaces from zero, as they first appear. One may get several numbers. */
+  /**
+   * Numbers the batch's spaces from zero, as they first appear. One may get several numbers. A
+   * caller that skips writes may find numbers skipped too.
+   */
   public int spaceIndex() {
     return space;
   }
@@ -108,9 +213,9 @@ public final class BatchReader {
     return (tag & BatchFormat.KIND_MASK) == BatchFormat.DELETE;
   }
 
-  /** The batch's payload, in which the value lies. */
+  /** The array in which the value lies. Those bytes of it never change. */
   public byte[] valueArray() {
-    return in.array();
+    return valueArray;
   }
 
   public int valueOffset() {
@@ -125,15 +230,14 @@ public final class BatchReader {
   public byte @Nullable [] copyValue() {
     return isDelete()
         ? null
-        : Arrays.copyOfRange(in.array(), valueOffset, valueOffset + valueLength);
+        : Arrays.copyOfRange(valueArray, valueOffset, valueOffset + valueLength);
   }
 
   public Prior prior() {
-    return switch (tag & ~BatchFormat.KIND_MASK) {
+    return switch (tag & BatchFormat.PRIOR_MASK) {
       case 0 -> Prior.UNKNOWN;
-      case BatchFormat.PRIOR_ABSENT -> Prior.ABSENT;
       case BatchFormat.PRIOR_PATCH -> Prior.PRESENT;
-      default -> throw new FormatException("a write has the unknown tag " + tag);
+      default -> Prior.ABSENT;
     };
   }
 
@@ -147,63 +251,137 @@ public final class BatchReader {
   }
 
   public int priorLength() {
-    return priorHead + priorMiddleLength + priorTail;
+    return isCounter() ? Long.BYTES : priorHead + priorMiddleLength + priorTail;
   }
 
   public void appendPriorValue(ByteWriter out) {
-    out.put(in.array(), valueOffset, priorHead);
-    out.put(in.array(), priorMiddleOffset, priorMiddleLength);
-    out.put(in.array(), valueOffset + valueLength - priorTail, priorTail);
+    if (isCounter()) {
+      out.putLong(priorCounter);
+    } else {
+      out.put(in.array(), valueOffset, priorHead);
+      out.put(in.array(), priorMiddleOffset, priorMiddleLength);
+      out.put(in.array(), valueOffset + valueLength - priorTail, priorTail);
+    }
+  }
+
+  private void skipWrites() {
+    while (next != Next.NOTHING) {
+      next = Next.WRITE;
+      var _ = nextWrite();
+    }
+  }
+
+  private boolean isCounter() {
+    return (tag & BatchFormat.KIND_MASK) == BatchFormat.COUNTER;
+  }
+
+  private void derive(byte[] rowKey, byte[] array, int offset, int length) {
+    tag = BatchFormat.PUT | BatchFormat.PRIOR_ABSENT;
+    keyLength = 0;
+    appendToKey(rowKey, 0, rowKey.length);
+    if (indexOfDerived[rowKey[0]] == 0) {
+      indexOfDerived[rowKey[0]] = ++indexes;
+    }
+    space = indexOfDerived[rowKey[0]] - 1;
+    valueArray = array;
+    valueOffset = offset;
+    valueLength = length;
   }
 
   private void readWrite() {
-    int kind = tag & BatchFormat.KIND_MASK;
-    if (kind != BatchFormat.PUT && kind != BatchFormat.DELETE) {
+    if ((tag & BatchFormat.KIND_MASK) == 0) {
       throw new FormatException("a write has the unknown tag " + tag);
     }
+    readSpace();
     readKey();
-    valueLength = isDelete() ? 0 : in.getLength();
-    valueOffset = in.skip(valueLength);
+    long counter = isCounter() ? in.getSigned() : 0;
+    if (isCounter()) {
+      widen(counter);
+    } else {
+      valueArray = in.array();
+      valueLength = isDelete() ? 0 : in.getLength();
+      valueOffset = in.skip(valueLength);
+    }
     if (prior() == Prior.PRESENT) {
       priorTerm = term - in.getNumber();
       priorSeqno = seqno - in.getNumber();
-      priorHead = in.getInt(valueLength);
-      priorTail = in.getInt(valueLength - priorHead);
-      priorMiddleLength = in.getLength();
-      priorMiddleOffset = in.skip(priorMiddleLength);
+      if (isCounter()) {
+        priorCounter = counter - in.getSigned();
+      } else {
+        priorHead = in.getInt(valueLength);
+        priorTail = in.getInt(valueLength - priorHead);
+        priorMiddleLength = in.getLength();
+        priorMiddleOffset = in.skip(priorMiddleLength);
+      }
     }
+  }
+
+  private void widen(long counter) {
+    if (countersUsed == counters.length) {
+      counters = new byte[COUNTERS_BYTES];
+      countersUsed = 0;
+    }
+    ByteWriter.LONG.set(counters, countersUsed, counter);
+    valueArray = counters;
+    valueOffset = countersUsed;
+    valueLength = Long.BYTES;
+    countersUsed += Long.BYTES;
+  }
+
+  /** Starts the key with its space's prefix. */
+  private void readSpace() {
+    long code = isFirstVersion ? in.getNumber() : tag >>> BatchFormat.TABLE_SHIFT;
+    if (code == BatchFormat.LONG_TABLE && !isFirstVersion) {
+      code += in.getNumber();
+    }
+    boolean isNew = code == spaces.count();
+    int known = spaces.resolve(code, in);
+    if (isNew) {
+      requireSpace(in.array(), spaces.offset(known), spaces.length(known));
+      if (known == indexOfSpace.length) {
+        indexOfSpace = Arrays.copyOf(indexOfSpace, 2 * known);
+      }
+      indexOfSpace[known] = indexes++;
+    }
+    space = indexOfSpace[known];
+    keyLength = 0;
+    appendToKey(in.array(), spaces.offset(known), spaces.length(known));
   }
 
   private void readKey() {
-    space = in.getInt(spaceCount);
-    if (space == spaceCount) {
-      readSpace();
+    long part = isFirstVersion ? 2L * in.getLength() : in.getNumber();
+    for (int parts = 0; (part & 1) == 1 && parts < BatchFormat.NAMES_IN_KEY; parts++) {
+      int name = names.resolve(part >>> 1, in);
+      appendToKey(in.array(), names.offset(name), names.length(name));
+      key[keyLength++] = '/';
+      part = in.getNumber();
     }
-    int prefixLength = spaceLengths[space];
-    int userLength = in.getLength();
-    keyLength = prefixLength + userLength;
-    if (keyLength > key.length) {
-      key = new byte[keyLength];
+    if ((part & 1) == 1 || part >>> 1 > in.remaining()) {
+      throw new FormatException("a batch holds a malformed key");
     }
-    System.arraycopy(in.array(), spaceOffsets[space], key, 0, prefixLength);
-    System.arraycopy(in.array(), in.skip(userLength), key, prefixLength, userLength);
+    int length = (int) (part >>> 1);
+    appendToKey(in.array(), in.skip(length), length);
+    if ((tag & BatchFormat.PRIOR_MASK) == BatchFormat.STAMPED) {
+      Stamp.put(key, keyLength, seqno, appended++);
+      keyLength += Stamp.BYTES;
+    }
   }
 
-  private void readSpace() {
-    int length = in.getLength();
-    int offset = in.skip(length);
-    byte[] payload = in.array();
+  /** Leaves room for a slash or a stamp after what it appends. */
+  private void appendToKey(byte[] source, int offset, int length) {
+    if (keyLength + length + Stamp.BYTES > key.length) {
+      key = Arrays.copyOf(key, keyLength + length + Stamp.BYTES);
+    }
+    System.arraycopy(source, offset, key, keyLength, length);
+    keyLength += length;
+  }
+
+  private static void requireSpace(byte[] payload, int offset, int length) {
     if (length < 2
         || (payload[offset] & 0xFF) >= FAMILIES
         || payload[offset + length - 1] != 0
         || Space.prefixLength(payload, offset) != length) {
       throw new FormatException("a batch names a malformed table");
     }
-    if (spaceCount == spaceOffsets.length) {
-      spaceOffsets = Arrays.copyOf(spaceOffsets, 2 * spaceCount);
-      spaceLengths = Arrays.copyOf(spaceLengths, 2 * spaceCount);
-    }
-    spaceOffsets[spaceCount] = offset;
-    spaceLengths[spaceCount++] = length;
   }
 }

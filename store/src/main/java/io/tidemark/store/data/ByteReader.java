@@ -52,6 +52,15 @@ public final class ByteReader {
     throw new FormatException("a number is cut short or too long");
   }
 
+  public long getSigned() {
+    long folded = getNumber();
+    return folded >>> 1 ^ -(folded & 1);
+  }
+
+  public long getLong() {
+    return (long) ByteWriter.LONG.get(array, skip(Long.BYTES));
+  }
+
   /** A number that must lie between zero and {@code max}. */
   public int getInt(int max) {
     long value = getNumber();

@@ -1,9 +1,15 @@
 package io.tidemark.store.data;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing array that bytes and variable-length integers are appended to. */
 public final class ByteWriter {
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private static final int LONGEST_NUMBER = 10;
 
   private byte[] array;
@@ -31,6 +37,19 @@ public final class ByteWriter {
     return this;
   }
 
+  /** A number that is as likely to be negative, and is short if it is near zero. */
+  public ByteWriter putSigned(long value) {
+    return putNumber(value << 1 ^ value >> 63);
+  }
+
+  /** Eight bytes, most significant first. */
+  public ByteWriter putLong(long value) {
+    reserve(Long.BYTES);
+    LONG.set(array, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
   /** The bytes that {@link #putNumber} takes for a value. */
   public static int numberBytes(long value) {
     return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
@@ -46,6 +65,23 @@ public final class ByteWriter {
   /** The length, then the bytes. */
   public ByteWriter putSized(byte[] source, int offset, int length) {
     return putNumber(length).put(source, offset, length);
+  }
+
+  /**
+   * Leaves room for the length of what is appended next, which must stay below 2 MiB.
+   *
+   * @return the position to give to {@link #endSized}
+   */
+  public int beginSized() {
+    return putByte(0).putByte(0).putByte(0).size;
+  }
+
+  /** Fills in the length, as a number that is padded to three bytes. */
+  public void endSized(int start) {
+    int length = size - start;
+    array[start - 3] = (byte) (length | 0x80);
+    array[start - 2] = (byte) (length >>> 7 | 0x80);
+    array[start - 1] = (byte) (length >>> 14);
   }
 
   /** The backing array, valid up to {@link #size} and until the next append. */

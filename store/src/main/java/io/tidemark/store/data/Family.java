@@ -7,8 +7,16 @@ public enum Family {
   SMALL,
   LARGE,
   APPEND,
-  /** Request IDs. The engine forgets them after their retention, and keeps no history of them. */
-  REQUESTS;
+  /** The request IDs that release 0.1.0 stored. They are read, and no new ones are written. */
+  REQUESTS,
+  /** The rows appended to record tables, and long results. Each key ends in a {@link Stamp}. */
+  RECORD,
+  /** Request IDs that carry their own date, in order of it. They go once it is old enough. */
+  DATED,
+  /** The hashes of all other request IDs, which are kept for good. */
+  UNDATED,
+  /** The {@link RememberedKeys} of procedures, in order of generation. */
+  REMEMBERED;
 
   private static final Family[] ALL = values();
 
@@ -17,6 +25,7 @@ public enum Family {
       case SMALL -> SMALL;
       case LARGE -> LARGE;
       case APPEND -> APPEND;
+      case RECORD -> RECORD;
     };
   }
 
@@ -26,6 +35,11 @@ public enum Family {
 
   public static Family ofCode(byte code) {
     return ALL[code];
+  }
+
+  /** Whether its rows remember requests. They belong to no table, and have no history. */
+  public boolean holdsRequests() {
+    return this == REQUESTS || this == DATED || this == UNDATED;
   }
 
   @SuppressWarnings("EnumOrdinal") // The order is part of the stored format.

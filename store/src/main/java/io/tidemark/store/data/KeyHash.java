@@ -22,6 +22,11 @@ public final class KeyHash {
     return of(key, 0, key.length);
   }
 
+  /** For a key of one word. It differs from the hash of the same bytes in an array. */
+  static long of(long word) {
+    return mix(SEED ^ word);
+  }
+
   public static long of(byte[] array, int offset, int length) {
     long hash = SEED + length;
     int end = offset + length;

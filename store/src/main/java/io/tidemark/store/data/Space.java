@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * Make one per table and keep it.
  */
 public final class Space {
-  /** Request IDs and their outcomes. */
-  public static final Space REQUESTS = new Space(Family.REQUESTS, "");
-
   private final byte[] prefix;
 
   public Space(Family family, String name) {

@@ -2,6 +2,7 @@ package io.tidemark.store.embedded;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -12,13 +13,17 @@ import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
-import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import io.tidemark.store.app.Census;
+import io.tidemark.store.app.DeployedCatalogs;
+import io.tidemark.store.app.Deployment;
+import io.tidemark.store.app.Upgrades;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.period.PeriodKeeper;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Prepared;
@@ -28,9 +33,9 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.window.WindowLimits;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,9 +61,11 @@ public final class EmbeddedStore implements AutoCloseable {
   public static final Principal OWNER = new Principal("embedded", Role.ADMIN);
 
   private final Engine engine;
-  private final Catalog catalog;
+  private final DeployedCatalogs catalogs;
   private final Store store;
   private final Preparer preparer;
+  private final PeriodKeeper periods;
+  private final InstantSource clock;
 
   /** Held by the store's writer. */
   private final Object writerLock = new Object();
@@ -69,14 +76,19 @@ public final class EmbeddedStore implements AutoCloseable {
   private volatile LocalWriter writer;
   private volatile boolean closed;
 
+  /** Guarded by the drain's lock. */
+  private boolean isCommitInDoubt;
+
   private record Tables(String name, List<Table> tables, List<Procedure<?>> procedures)
       implements Application {}
 
-  private EmbeddedStore(Engine engine, Catalog catalog, TransactionOptions options) {
+  private EmbeddedStore(Engine engine, OwnCode code, TransactionOptions options) {
     this.engine = engine;
-    this.catalog = catalog;
+    this.clock = options.wallClock();
     this.store = new Store(engine, WindowLimits.defaults());
-    this.preparer = new Preparer(catalog, options);
+    this.catalogs = new DeployedCatalogs(store, List.of(), code);
+    this.preparer = new Preparer(catalogs, options);
+    this.periods = new PeriodKeeper(options.requestRetention(), options.requestRetention());
     this.writer = new LocalWriter(store, store.head().term() + 1, writerLock);
   }
 
@@ -88,22 +100,38 @@ public final class EmbeddedStore implements AutoCloseable {
   /** Opens or creates a store in a folder, with the tables and procedures of applications. */
   public static EmbeddedStore open(
       Path folder, EngineOptions options, Application... applications) {
-    Catalog catalog = Catalog.of(List.of(applications));
+    return open(folder, options, InstantSource.system(), applications);
+  }
+
+  /** Likewise, with the clock that {@link Transaction#now} and the ages of request IDs go by. */
+  public static EmbeddedStore open(
+      Path folder, EngineOptions options, InstantSource clock, Application... applications) {
+    OwnCode code = OwnCode.of(List.of(applications));
     return start(
         RocksEngine.open(folder, options),
-        catalog,
-        TransactionOptions.DEFAULT.withRequestRetention(options.requestRetention()));
+        code,
+        optionsWith(clock).withRequestRetention(options.requestRetention()));
   }
 
   /** A store for tests of procedures. It keeps every version on the heap until it is dropped. */
   public static EmbeddedStore inMemory(Application... applications) {
-    return start(new MemoryEngine(), Catalog.of(List.of(applications)), TransactionOptions.DEFAULT);
+    return inMemory(InstantSource.system(), applications);
   }
 
-  private static EmbeddedStore start(Engine engine, Catalog catalog, TransactionOptions options) {
+  /** Likewise, with the clock that {@link Transaction#now} and the ages of request IDs go by. */
+  public static EmbeddedStore inMemory(InstantSource clock, Application... applications) {
+    return start(new MemoryEngine(), OwnCode.of(List.of(applications)), optionsWith(clock));
+  }
+
+  private static TransactionOptions optionsWith(InstantSource clock) {
+    return TransactionOptions.DEFAULT.withClocks(clock, System::nanoTime);
+  }
+
+  static EmbeddedStore start(Engine engine, OwnCode code, TransactionOptions options) {
     try {
-      EmbeddedStore store = new EmbeddedStore(engine, catalog, options);
-      store.recordDeclarations();
+      EmbeddedStore store = new EmbeddedStore(engine, code, options);
+      store.execute(Request.of(OWNER, Terms.beginAfter(store.store.head())));
+      store.activate(code);
       store.commit(); // The new term is durable before it names anything, so no ID is ever reused.
       return store;
     } catch (RuntimeException e) {
@@ -112,20 +140,37 @@ public final class EmbeddedStore implements AutoCloseable {
     }
   }
 
-  private void recordDeclarations() {
-    try (Snapshot head = snapshot()) {
-      Map<String, String> unrecorded = catalog.checkDeclarations(head);
-      var _ = catalog.tables(); // Throws for one that is withheld.
-      if (!unrecorded.isEmpty()) {
-        execute(Request.of(OWNER, Operation.ServerWrite.of(Catalog.DECLARATIONS, unrecorded)));
+  /** Upgrades to the code that the store is opened with, as a cluster of one node would. */
+  private void activate(OwnCode code) {
+    var upgrades = new Upgrades(catalogs, true);
+    var census = new Census(List.of(code.holdings()), true, true);
+    Deployment before = catalogs.deployments().get(OwnCode.NAME);
+    if (before != null && before.refused() != null) {
+      update(tx -> Upgrades.want(tx, code.version()));
+    }
+    while (true) {
+      Operation step;
+      try (Snapshot head = snapshot()) {
+        step = upgrades.nextStep(head, census);
       }
+      if (step == null) {
+        break;
+      }
+      execute(Request.of(OWNER, step));
+      if (store.usage().fraction() > 0.25) {
+        commit();
+      }
+    }
+    Deployment after = catalogs.deployments().get(OwnCode.NAME);
+    if (after != null && after.refused() != null) {
+      throw TidemarkException.badRequest(after.refused().reason());
     }
   }
 
   /** The key's value at the head, or null if it is absent. */
   public @Nullable Bytes get(Table table, Bytes key) {
     try (Snapshot snapshot = snapshot()) {
-      return snapshot.get(catalog.stored(table).table(), key);
+      return snapshot.get(catalogs.at(snapshot).stored(table).table(), key);
     }
   }
 
@@ -161,7 +206,7 @@ public final class EmbeddedStore implements AutoCloseable {
               }
             });
     Outcome.Applied applied = execute(Request.of(OWNER, operation));
-    if (applied.result() instanceof Result.Declined(String reason)) {
+    if (applied.result() instanceof Result.Declined(String reason, _)) {
       RuntimeException own = thrown.get();
       throw own != null ? own : new Decline(reason);
     }
@@ -175,7 +220,11 @@ public final class EmbeddedStore implements AutoCloseable {
     return results.getLast();
   }
 
-  /** Calls a procedure as a client would. The arguments are written as JSON. */
+  /**
+   * Calls a procedure as a client would. The arguments are written as JSON.
+   *
+   * @throws TidemarkException {@code PROCEDURE_FAILED}, whose cause is what the procedure threw
+   */
   @CanIgnoreReturnValue
   public Outcome.Applied call(Principal caller, String procedure, Object arguments) {
     return execute(Request.of(caller, new Operation.Call(procedure, Json.write(arguments))));
@@ -209,15 +258,21 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** The state at a pending version, or at a committed one within the history's retention. */
   public Snapshot snapshotAt(TxId version) {
-    requireOpen();
+    try (Snapshot head = snapshot()) {
+      Terms.requireKept(version, head.version(), head);
+    }
     return store.snapshotAt(version);
   }
 
-  /** Makes every pending transaction durable, and returns the last. Takes some milliseconds. */
+  /**
+   * Makes every pending transaction durable, and returns the last. Takes some milliseconds. If it
+   * throws, they may be durable or not, and can no longer be rolled back: call it again.
+   */
   @CanIgnoreReturnValue
   public TxId commit() {
     synchronized (drainLock) {
       requireOpen();
+      sealIfDue();
       synchronized (writerLock) {
         store.commit(store.head());
       }
@@ -229,13 +284,18 @@ public final class EmbeddedStore implements AutoCloseable {
   public void rollback() {
     synchronized (drainLock) {
       requireOpen();
+      if (isCommitInDoubt) {
+        throw new TidemarkException(
+            ErrorCode.UNKNOWN,
+            "nothing was undone, as a commit that failed may have reached the disk; commit again");
+      }
       synchronized (writerLock) {
         long term = store.head().term() + 1;
         writer.close();
         store.rollbackTo(store.committed());
-        LocalWriter next = new LocalWriter(store, term, writerLock);
+        writer = new LocalWriter(store, term, writerLock);
+        execute(Request.of(OWNER, Terms.beginAfter(store.head())));
         store.commit(store.head());
-        writer = next;
         makeDurable();
       }
     }
@@ -259,14 +319,30 @@ public final class EmbeddedStore implements AutoCloseable {
     }
   }
 
+  /** Lets old dated request IDs go. There is no archive, so no period is ever retired. */
+  private void sealIfDue() {
+    try (Snapshot committed = store.committedSnapshot()) {
+      var facts = new PeriodKeeper.Facts(clock.millis(), 0, false);
+      Operation seal = periods.seal(committed, facts);
+      if (seal != null) {
+        execute(Request.of(OWNER, seal));
+      }
+    } catch (TidemarkException fullOrClosing) {
+      // A later commit seals it.
+    }
+  }
+
   @CanIgnoreReturnValue
   private TxId makeDurable() {
+    isCommitInDoubt = true;
     boolean more = true;
     while (more) {
       more = store.drain();
     }
     engine.maintain();
-    return engine.flush();
+    TxId durable = engine.flush();
+    isCommitInDoubt = false;
+    return durable;
   }
 
   private void requireOpen() {

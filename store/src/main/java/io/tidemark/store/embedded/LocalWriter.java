@@ -1,7 +1,6 @@
 package io.tidemark.store.embedded;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.api.TxId;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.txn.Outcome;
@@ -33,9 +32,7 @@ final class LocalWriter {
   private final Sequencer<Reply> sequencer;
   private final List<Rerun<Reply>> reruns = new ArrayList<>();
 
-  /** Starts the next term with an empty transaction. The caller holds the lock. */
   LocalWriter(Store store, long term, Object lock) {
-    store.apply(Batch.empty(new TxId(term, store.head().seqno() + 1)));
     this.lock = lock;
     this.sequencer = new Sequencer<>(store, term, new Delivery());
   }
@@ -66,7 +63,9 @@ final class LocalWriter {
   private List<Rerun<Reply>> locked(Consumer<Sequencer<Reply>> action) {
     synchronized (lock) {
       action.accept(sequencer);
-      sequencer.flush(System.nanoTime());
+      do {
+        sequencer.flush(System.nanoTime());
+      } while (sequencer.hasWork());
       List<Rerun<Reply>> sent = List.copyOf(reruns);
       reruns.clear();
       return sent;
@@ -86,6 +85,11 @@ final class LocalWriter {
     @Override
     public void rerun(Rerun<Reply> rerun) {
       reruns.add(rerun);
+    }
+
+    @Override
+    public boolean commitsByItself() {
+      return false;
     }
   }
 }

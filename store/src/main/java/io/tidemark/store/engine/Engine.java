@@ -23,7 +23,7 @@ public interface Engine extends AutoCloseable {
   /** Does a slice of upkeep, such as reclaiming. Call it every second or so, busy or idle. */
   void maintain();
 
-  /** Records that request IDs dated earlier are missing, as a restored backup's may be. */
+  /** Takes over a restored backup's {@link View#requestFloorMillis}. */
   void raiseRequestFloor(long millis);
 
   /** The last transaction applied. */
@@ -47,6 +47,11 @@ public interface Engine extends AutoCloseable {
   /** The oldest version that {@link #viewAt} can open. */
   TxId oldest();
 
+  /** Throws {@code TOO_OLD} unless the version is that new, or is kept for a pin. */
+  default void requireKept(TxId version) {
+    Refusals.requireKept(version, oldest());
+  }
+
   /**
    * Asks {@code oldestPinned} before reclaiming, and keeps history from that sequence number on,
    * past the time limit but not past the disk budget. A pin that the supplier already reports, and
@@ -59,11 +64,15 @@ public interface Engine extends AutoCloseable {
 
   /**
    * Becomes the checkpoint in {@code folder}, which is consumed, and returns its position. A crash
-   * leaves the old state or the new one. Views that were open fail with {@code UNAVAILABLE}.
+   * leaves the old state or the new one. Views that were open fail with {@code UNAVAILABLE}, and
+   * pinned versions can be opened again.
    */
   TxId replaceWith(Path folder);
 
   EngineStats stats();
+
+  /** What fills the disk. It may read from the disk, once a minute. Call it now and then. */
+  DiskUsage diskUsage();
 
   /** Flushes if it can. Views that are still open fail with {@code UNAVAILABLE} afterwards. */
   @Override

@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param memoryBytes all caches, indexes, filters and write buffers, none of them on the Java heap
  * @param historyRetention how long a version stays readable without a pin
  * @param historyBytes the disk that history may take; past it the oldest goes, pinned or not
- * @param requestRetention how long request IDs are kept; the same on every replica
+ * @param requestRetention how old a dated request ID may be
  */
 public record EngineOptions(
     long memoryBytes, Duration historyRetention, long historyBytes, Duration requestRetention) {

@@ -25,6 +25,13 @@ public final class MemoryEngine implements Engine {
   private volatile TxId flushed = TxId.ZERO;
   private volatile boolean full;
 
+  /** An engine that is at this position, and has no rows. */
+  public static MemoryEngine emptyAt(TxId position) {
+    var engine = new MemoryEngine();
+    engine.latest = engine.latest.at(position);
+    return engine;
+  }
+
   /** What a restart would find after a power loss now. This engine is unchanged. */
   public synchronized MemoryEngine afterCrash() {
     MemoryEngine restarted = new MemoryEngine();
@@ -150,7 +157,12 @@ public final class MemoryEngine implements Engine {
 
   @Override
   public EngineStats stats() {
-    return new EngineStats(0, 0, 0, 0, false);
+    return new EngineStats(0, 0, 0, 0, false, 0, 0, 0, 0, 0);
+  }
+
+  @Override
+  public DiskUsage diskUsage() {
+    return DiskUsage.NONE;
   }
 
   @Override

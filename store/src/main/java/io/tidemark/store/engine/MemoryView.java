@@ -2,6 +2,8 @@ package io.tidemark.store.engine;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Versioned;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,13 +59,16 @@ final class MemoryView implements View {
 
   @Override
   public @Nullable Versioned get(byte[] key) {
-    return valueOf(keys.get(key));
+    // It forgets at the first moment that it may, so that tests meet what a real engine can do.
+    boolean kept = !Horizon.covers(Family.ofKey(key)) || Horizon.read(this::get).keeps(key);
+    return kept ? valueOf(keys.get(key)) : null;
   }
 
   @Override
-  public Cursor scan(byte[] from, byte[] to) {
-    byte[] end = Arrays.compareUnsigned(from, to) < 0 ? to : from;
-    return new Rows(keys.subMap(from, end).entrySet().iterator());
+  public Cursor scan(ScanRange range) {
+    var rows = keys.subMap(range.from(), true, range.isEmpty() ? range.from() : range.to(), false);
+    var ordered = range.reverse() ? rows.descendingMap() : rows;
+    return FilteredRows.kept(this, range.from(), new Rows(ordered.entrySet().iterator()));
   }
 
   @Override
@@ -78,17 +83,12 @@ final class MemoryView implements View {
   }
 
   @Override
-  public long requestHorizon() {
-    return 0;
+  public Horizon latestHorizon() {
+    return Horizon.read(this::get);
   }
 
   @Override
   public long requestFloorMillis() {
-    return 0;
-  }
-
-  @Override
-  public long requestFloorAtHorizonMillis() {
     return 0;
   }
 

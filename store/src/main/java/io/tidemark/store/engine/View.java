@@ -1,6 +1,7 @@
 package io.tidemark.store.engine;
 
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Versioned;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,26 +13,33 @@ public interface View extends AutoCloseable {
   /** The key's value, or null if it is absent. May wait for the disk. */
   @Nullable Versioned get(byte[] key);
 
-  /** The keys from {@code from} up to but not including {@code to}, both of one family. */
-  Cursor scan(byte[] from, byte[] to);
+  /** The rows of a range, whose ends are of one family. */
+  Cursor scan(ScanRange range);
+
+  /** The rows from {@code from} up to but not including {@code to}. */
+  default Cursor scan(byte[] from, byte[] to) {
+    return scan(ScanRange.forward(from, to));
+  }
+
+  /**
+   * Of a range of {@code Family.RECORD}, the rows appended after one sequence number and up to and
+   * with another. It costs what that span holds, however long the record is.
+   */
+  default Cursor scanAppended(ScanRange range, long after, long through) {
+    return FilteredRows.appended(scan(range), after, through);
+  }
 
   /** The key's puts and deletes up to this version, newest first, as far as history reaches. */
   List<Revision> revisions(byte[] key, int limit);
 
-  /**
-   * Request IDs written after this sequence number are within their retention at this version, so
-   * every replica still has them.
-   */
-  long requestHorizon();
+  /** The horizon of this version or a later one, which says what may be gone. Cheap. */
+  Horizon latestHorizon();
 
   /**
-   * Request IDs of transactions dated before this wall-clock time may be gone, whatever the
-   * retention is now; zero if none is. Cheap. Ask after the read that found no ID, as it may rise.
+   * Release 0.1.0 forgot request IDs of any form, by the time of their transactions. Those before
+   * this time may be gone; it is zero if none is. Cheap.
    */
   long requestFloorMillis();
-
-  /** The floor of a copy that leaves out the request IDs up to {@link #requestHorizon}. */
-  long requestFloorAtHorizonMillis();
 
   @Override
   void close();

@@ -2,10 +2,10 @@ package io.tidemark.store.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.TxId;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.View;
 import java.nio.ByteBuffer;
@@ -16,56 +16,64 @@ import org.jspecify.annotations.Nullable;
  * a time. {@link Restore} reads it back.
  *
  * <pre>
- * backup = frame(MAGIC, FORMAT, cluster, term, seqno, request floor),
+ * backup = frame(MAGIC, FORMAT, cluster, term, seqno, request floor, term history),
  *          frame(ROWS, row*)*, frame(END, rows, SHA-256)
  * frame  = 4-byte length, 4-byte CRC-32C, body
  * </pre>
  *
- * The hash is the version's {@link StateDigest}, so a backup can be compared with any replica.
+ * Format 1 has no term history.
  */
 public final class Backup implements AutoCloseable {
   static final Bytes MAGIC = Bytes.utf8("tidemark-backup");
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
   static final int ROWS = 1;
   static final int END = 2;
 
   /** A frame ends after the row that takes it past this size. */
   private static final int FRAME_BYTES = 512 << 10;
 
-  private final View view;
-  private final byte[] cluster;
   private final Rows rows;
+  private final boolean whole;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private final ByteWriter body = new ByteWriter(FRAME_BYTES);
+  private @Nullable Bytes header;
   private long count;
-  private boolean begun;
   private boolean ended;
 
-  /** Takes over the view, and closes it. */
-  public Backup(View view, String cluster) {
-    this.cluster = cluster.getBytes(UTF_8);
-    this.view = view;
-    this.rows = new Rows(view);
+  private Backup(View view, Bytes after, @Nullable Bytes header) {
+    this.rows = new Rows(view, after, true);
+    this.header = header;
+    this.whole = header != null;
   }
 
-  public TxId version() {
-    return view.position();
+  /**
+   * A whole backup. The caller closes the view afterwards.
+   *
+   * @param terms the log's term history through the view's version, which the store cannot read
+   */
+  public static Backup of(View view, String cluster, Bytes terms) {
+    byte[] name = cluster.getBytes(UTF_8);
+    ByteWriter header = new ByteWriter(256).put(MAGIC.array(), 0, MAGIC.length());
+    header.putNumber(FORMAT).putSized(name, 0, name.length);
+    header.putNumber(view.position().term()).putNumber(view.position().seqno());
+    header.putNumber(view.requestFloorMillis());
+    header.putSized(terms.array(), 0, terms.length());
+    return new Backup(view, Bytes.EMPTY, frame(header));
   }
 
-  /** The next bytes of the backup, under 2 MiB, or null at its end. May wait for the disk. */
+  /** Only the frames of the rows after a stored key, which finish a {@link PartialBackup}. */
+  public static Backup rest(View view, Bytes after) {
+    return new Backup(view, after, null);
+  }
+
+  /** The next frame, under 2 MiB, or null at the end. May wait for the disk. */
   public @Nullable Bytes next() {
-    if (ended) {
-      return null;
+    Bytes first = header;
+    if (first != null || ended) {
+      header = null;
+      return first;
     }
     body.truncate(0);
-    if (!begun) {
-      begun = true;
-      body.put(MAGIC.array(), 0, MAGIC.length())
-          .putNumber(FORMAT)
-          .putSized(cluster, 0, cluster.length);
-      body.putNumber(version().term()).putNumber(version().seqno());
-      return frame(body.putNumber(view.requestFloorAtHorizonMillis()));
-    }
     body.putByte(ROWS);
     while (body.size() < FRAME_BYTES && rows.appendNext(body)) {
       count++;
@@ -75,15 +83,17 @@ public final class Backup implements AutoCloseable {
       return frame(body);
     }
     ended = true;
-    byte[] hash = hasher.hash().asBytes();
-    body.truncate(0);
-    return frame(body.putByte(END).putNumber(count).put(hash, 0, hash.length));
+    return whole ? end(count, hasher.hash()) : null;
   }
 
   @Override
   public void close() {
     rows.close();
-    view.close();
+  }
+
+  static Bytes end(long count, HashCode hash) {
+    byte[] bytes = hash.asBytes();
+    return frame(new ByteWriter(64).putByte(END).putNumber(count).put(bytes, 0, bytes.length));
   }
 
   static int checksum(byte[] body, int length) {

@@ -3,11 +3,7 @@ package io.tidemark.store.history;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.api.procedure.Table;
-import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.Engine;
-import io.tidemark.store.engine.Refusals;
-import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.View;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +14,8 @@ import java.util.function.LongSupplier;
  * one that is no longer kept is refused with {@code TOO_OLD}, which names the oldest available.
  */
 public final class History {
+  private static final String WORK_FOR = "work for ";
+
   private final Engine engine;
   private final Pins pins;
 
@@ -29,8 +27,7 @@ public final class History {
     Pins table = new Pins(limits, nanoClock);
     this.engine = engine;
     this.pins = table;
-    engine.holdHistory(
-        () -> table.versions().stream().mapToLong(TxId::seqno).min().orElse(Long.MAX_VALUE));
+    engine.holdHistory(table::oldestSeqno);
   }
 
   /** The oldest version that can be read or pinned. */
@@ -38,7 +35,7 @@ public final class History {
     return engine.oldest();
   }
 
-  /** Pins a version. A zero lease asks for the default, and a long one is shortened. */
+  /** Pins a version. A zero lease asks for the default, and a long one is refused. */
   public Pin pin(String owner, TxId version, Duration lease) {
     return ifKept(owner, pins.add(owner, version, lease));
   }
@@ -53,20 +50,14 @@ public final class History {
     pins.remove(owner, pinId);
   }
 
+  /** The lowest pinned sequence number. A feed may yet follow from it, so the log is kept too. */
+  public long oldestPinnedSeqno() {
+    return pins.oldestSeqno();
+  }
+
   /** The version of each live pin, oldest first. */
   public List<TxId> pinned() {
     return pins.versions();
-  }
-
-  /**
-   * A key's puts and deletes up to a version, newest first, as far back as history is kept. The
-   * list ends early once it holds a page's worth of bytes. {@code UNAVAILABLE} if the engine has
-   * not reached the version.
-   */
-  public List<Revision> revisions(Table table, Bytes key, TxId upTo, int limit) {
-    try (View view = engine.viewAt(upTo)) {
-      return view.revisions(Space.of(table).key(key), limit);
-    }
   }
 
   /** Reads the whole state at a version, so it takes as long as a full scan. */
@@ -76,21 +67,35 @@ public final class History {
     }
   }
 
-  /** Starts a backup of a version. One that takes longer than the retention needs a pin. */
-  public Backup backup(TxId version, String cluster) {
-    View view = engine.viewAt(version);
-    try {
-      return new Backup(view, cluster);
-    } catch (RuntimeException e) {
-      view.close();
-      throw e;
+  /** The digest of the rows after a stored key, up to about {@code mostBytes} of them. */
+  public StateDigest.Part digest(String owner, TxId version, Bytes after, long mostBytes) {
+    hold(owner, version);
+    try (View view = engine.viewAt(version)) {
+      var part = StateDigest.partOf(view, after, mostBytes, () -> hold(owner, version));
+      if (part.last() == null) {
+        endHold(owner, version);
+      }
+      return part;
     }
+  }
+
+  /**
+   * Pins a version for the default lease, for work that the node does on a caller's behalf.
+   * Repeating it renews that pin. It does not count against the caller's own pins.
+   */
+  public void hold(String owner, TxId version) {
+    var _ = ifKept(WORK_FOR + owner, pins.hold(WORK_FOR + owner, version));
+  }
+
+  /** Ends a {@link #hold}, if there is one. */
+  public void endHold(String owner, TxId version) {
+    pins.removeAll(WORK_FOR + owner, version);
   }
 
   /** Checked after the pin is in the table, so that reclaiming cannot slip in between. */
   private Pin ifKept(String owner, Pin pin) {
     try {
-      Refusals.requireKept(pin.version(), engine.oldest());
+      engine.requireKept(pin.version());
       return pin;
     } catch (TidemarkException tooOld) {
       pins.remove(owner, pin.id());

@@ -1,10 +1,14 @@
 package io.tidemark.store.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +45,27 @@ final class Pins {
     return grant(ids.nextLong(1, ID_BOUND), owner, version, lease);
   }
 
+  /**
+   * Renews the owner's pin of this version, or else adds one in place of the stalest if need be.
+   */
+  synchronized Pin hold(String owner, TxId version) {
+    List<Long> owned =
+        held.entrySet().stream()
+            .filter(pin -> pin.getValue().owner.equals(owner))
+            .sorted(Comparator.comparingLong(pin -> pin.getValue().deadlineNanos))
+            .map(Map.Entry::getKey)
+            .toList();
+    for (long id : owned) {
+      if (requireNonNull(held.get(id)).version.equals(version)) {
+        return grant(id, owner, version, Duration.ZERO);
+      }
+    }
+    if (owned.size() >= limits.perOwner()) {
+      held.remove(owned.getFirst());
+    }
+    return add(owner, version, Duration.ZERO);
+  }
+
   synchronized Pin renew(String owner, long id, Duration lease) {
     expire();
     Held pin = held.get(id);
@@ -55,17 +80,23 @@ final class Pins {
     held.computeIfPresent(id, (_, pin) -> pin.owner.equals(owner) ? null : pin);
   }
 
+  synchronized void removeAll(String owner, TxId version) {
+    held.values().removeIf(pin -> pin.owner.equals(owner) && pin.version.equals(version));
+  }
+
   /** The pinned versions, oldest first. */
   synchronized List<TxId> versions() {
     expire();
     return held.values().stream().map(Held::version).sorted().toList();
   }
 
+  long oldestSeqno() {
+    return versions().stream().mapToLong(TxId::seqno).min().orElse(Long.MAX_VALUE);
+  }
+
   private Pin grant(long id, String owner, TxId version, Duration asked) {
     Duration lease = asked.isPositive() ? asked : limits.defaultLease();
-    if (lease.compareTo(limits.longestLease()) > 0) {
-      lease = limits.longestLease();
-    }
+    Limits.require("a pin's lease in ms", lease.toMillis(), limits.longestLease().toMillis());
     held.put(id, new Held(owner, version, nanoClock.getAsLong() + lease.toNanos()));
     return new Pin(id, version, lease);
   }

@@ -6,13 +6,11 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Check;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.FormatException;
-import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,7 +18,8 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a {@link Backup}. One that is damaged, cut short or of an unknown format is a {@link
@@ -33,6 +32,10 @@ public final class Restore {
   private final String cluster;
   private final TxId version;
   private final long requestFloorMillis;
+  private final @Nullable Bytes terms;
+  private final Hasher hasher = Hashing.sha256().newHasher();
+  private long count;
+  private String hash = "";
 
   /** Reads the header. The caller closes the stream. */
   public Restore(InputStream stream) throws IOException {
@@ -42,14 +45,15 @@ public final class Restore {
       throw new FormatException("this is not a backup");
     }
     long format = header.getNumber();
-    if (format != Backup.FORMAT) {
+    if (format < 1 || format > Backup.FORMAT) {
       throw new FormatException(
-          "the backup has format %d, and this release reads format %d"
+          "the backup has format %d, and this release reads formats up to %d"
               .formatted(format, Backup.FORMAT));
     }
     cluster = new String(header.getBytes(header.getLength()), UTF_8);
     version = new TxId(header.getNumber(), header.getNumber());
     requestFloorMillis = header.getNumber();
+    terms = format == 1 ? null : Bytes.wrap(header.getBytes(header.getLength()));
   }
 
   /** The cluster that was backed up. */
@@ -62,53 +66,62 @@ public final class Restore {
     return version;
   }
 
+  /** The term history as {@link Backup#of} was given it. Backups of format 1 have none. */
+  public Optional<Bytes> terms() {
+    return Optional.ofNullable(terms);
+  }
+
   /** Reads the rest, only to check it. */
   public StateDigest verify() throws IOException {
-    return read(_ -> {});
+    while (nextRows() != null) {
+      // Reading checks them.
+    }
+    return new StateDigest(version, count, hash);
   }
 
   /**
-   * Loads the rest into an empty engine, as transactions {@code term.1} onwards dated {@code
-   * wallMillis}, and flushes it. Rows take those new versions. Every replica that loads the same
-   * backup in the same term gets the same state. After a failure, discard the engine's folder.
+   * Loads the rest into an empty engine, which is then at {@code position} and has no history.
+   * After a failure, discard the engine's folder.
+   *
+   * @param position the backup's {@link #version}, and rows keep theirs; or else another, which
+   *     every row takes
    */
-  public TxId into(Engine engine, long term, long wallMillis) throws IOException {
-    Check.that(engine.position().equals(TxId.ZERO), "a restore starts from an empty engine");
-    BatchWriter writer = new BatchWriter();
-    read(
-        rows -> {
-          writer.begin(term, engine.position().seqno() + 1, wallMillis);
-          rows.forEach(row -> writer.insert(row.key().array(), row.value().array()));
-          writer.endTransaction();
-          engine.apply(List.of(writer.seal()));
-        });
+  public void into(RocksEngine engine, TxId position) throws IOException {
+    for (List<Row> rows = nextRows(); rows != null; rows = nextRows()) {
+      engine.load(
+          position.equals(version)
+              ? rows
+              : rows.stream().map(row -> new Row(row.key(), row.value(), position)).toList());
+    }
     engine.raiseRequestFloor(requestFloorMillis);
-    return engine.flush();
+    engine.finishLoad(position);
   }
 
-  /** Gives each frame's rows, which have stored keys. */
-  private StateDigest read(Consumer<List<Row>> action) throws IOException {
-    Hasher hasher = Hashing.sha256().newHasher();
-    long count = 0;
+  /** The next frame's rows, which have stored keys; or null, once the end has been checked. */
+  @Nullable List<Row> nextRows() throws IOException {
     ByteReader frame = readFrame(in);
-    for (; frame.getByte() == Backup.ROWS; frame = readFrame(in)) {
-      hasher.putBytes(frame.array(), frame.position(), frame.remaining());
-      List<Row> rows = new ArrayList<>();
-      while (frame.remaining() > 0) {
-        Bytes key = Bytes.wrap(frame.getBytes(frame.getLength()));
-        TxId written = new TxId(frame.getNumber(), frame.getNumber());
-        rows.add(new Row(key, Bytes.wrap(frame.getBytes(frame.getLength())), written));
+    if (frame.getByte() != Backup.ROWS) {
+      HashCode expected = hasher.hash();
+      if (frame.getNumber() != count
+          || !Arrays.equals(frame.getBytes(frame.remaining()), expected.asBytes())
+          || in.read() >= 0) {
+        throw new FormatException("the backup's rows do not match its digest");
       }
-      action.accept(rows);
-      count += rows.size();
+      hash = expected.toString();
+      return null;
     }
-    HashCode hash = hasher.hash();
-    if (frame.getNumber() != count
-        || !Arrays.equals(frame.getBytes(frame.remaining()), hash.asBytes())
-        || in.read() >= 0) {
-      throw new FormatException("the backup's rows do not match its digest");
-    }
-    return new StateDigest(version, count, hash.toString());
+    hasher.putBytes(frame.array(), frame.position(), frame.remaining());
+    List<Row> rows = new ArrayList<>();
+    do {
+      rows.add(Rows.read(frame));
+    } while (frame.remaining() > 0);
+    count += rows.size();
+    return rows;
+  }
+
+  /** The frame that would end the backup after the rows read so far. */
+  Bytes endFrame() {
+    return Backup.end(count, hasher.hash());
   }
 
   private static ByteReader readFrame(DataInputStream in) throws IOException {

@@ -2,26 +2,50 @@ package io.tidemark.store.history;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.View;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SHA-256 hash, in hexadecimal, of every key with its value and version. Replicas that agree at a
- * version have equal digests, however much each has reclaimed: request IDs past their retention are
- * left out whether or not they are still on disk.
+ * version have equal digests, however much each has reclaimed: what is past the horizon is left out
+ * whether or not it is still on disk. So are the request IDs of release 0.1.0 if it had begun to
+ * sweep them, which each replica did at its own pace.
  */
 public record StateDigest(TxId version, long keys, String hash) {
+  private static final int ROWS_BETWEEN_PULSES = 1024;
+
+  /**
+   * The digest of a run of rows.
+   *
+   * @param last the stored key after which the next part starts; null at the end of the state
+   */
+  public record Part(StateDigest digest, @Nullable Bytes last) {}
+
   public static StateDigest of(View view) {
+    return partOf(view, Bytes.EMPTY, Long.MAX_VALUE, () -> {}).digest();
+  }
+
+  /** Ends with the row that reaches {@code mostBytes}, so replicas that agree end alike. */
+  static Part partOf(View view, Bytes after, long mostBytes, Runnable pulse) {
     Hasher hasher = Hashing.sha256().newHasher();
     ByteWriter row = new ByteWriter(4096);
     long keys = 0;
-    try (Rows rows = new Rows(view)) {
-      for (; rows.appendNext(row); keys++) {
+    long bytes = 0;
+    Bytes last = null;
+    try (Rows rows = new Rows(view, after, view.requestFloorMillis() == 0)) {
+      while (last == null && rows.appendNext(row)) {
         hasher.putBytes(row.array(), 0, row.size());
+        bytes += row.size();
         row.truncate(0);
+        last = bytes >= mostBytes ? rows.key() : null;
+        if (++keys % ROWS_BETWEEN_PULSES == 0) {
+          pulse.run();
+        }
       }
     }
-    return new StateDigest(view.position(), keys, hasher.hash().toString());
+    return new Part(new StateDigest(view.position(), keys, hasher.hash().toString()), last);
   }
 }

@@ -18,6 +18,19 @@ public final class Scheduler {
           FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
           Linker.Option.firstVariadicArg(1));
 
+  private static final MethodHandle NICE =
+      Libc.function("nice", FunctionDescriptor.ofVoid(JAVA_INT));
+
+  private static final MethodHandle GETRUSAGE =
+      Libc.function(
+          "getrusage",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
+          Linker.Option.critical(true));
+
+  private static final int RUSAGE_THREAD = 1;
+  private static final int RUSAGE_LONGS = 18;
+  private static final int VOLUNTARY_SWITCHES = 16;
+
   /** Zero on a processor whose number for it is not known here. */
   private static final long SCHED_SETATTR =
       switch (System.getProperty("os.arch")) {
@@ -49,6 +62,26 @@ public final class Scheduler {
         var _ = call(SCHED_SETATTR, attributes, 0);
       }
     }
+  }
+
+  /** Lowers the calling thread's priority by this much, for good. */
+  public static void yieldBy(int niceness) {
+    try {
+      NICE.invokeExact(niceness);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot lower a thread's priority", e);
+    }
+  }
+
+  /** How often the calling thread has given up its processor to wait. Preemption does not count. */
+  public static long sleepsOfThisThread() {
+    long[] usage = new long[RUSAGE_LONGS];
+    try {
+      var _ = (int) GETRUSAGE.invokeExact(RUSAGE_THREAD, MemorySegment.ofArray(usage));
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot read a thread's usage", e);
+    }
+    return usage[VOLUNTARY_SWITCHES];
   }
 
   private static long call(long number, MemorySegment attributes, long argument) {

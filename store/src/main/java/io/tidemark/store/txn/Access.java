@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
@@ -30,6 +31,7 @@ final class Access {
   }
 
   private static final int LARGE_BYTES = 64;
+  private static final long OWN_BYTES = 160;
 
   final StoredKey key;
   Dependence dependence = Dependence.NONE;
@@ -40,7 +42,7 @@ final class Access {
   /** The key in the run's snapshot. */
   @Nullable Versioned fetched;
 
-  /** The value that the run started from: the fetched one, or one that a rerun predicts. */
+  /** The value that the run started from: the fetched one, or one that a rerun forecasts. */
   byte @Nullable [] seen;
 
   /** Whether the run put {@link #value}, or deleted the key if that is null. */
@@ -67,6 +69,14 @@ final class Access {
   /** Names a stored key for an error message. */
   static String describe(byte[] key) {
     return "key " + Space.userKey(key) + " of " + Space.ofKey(key).name();
+  }
+
+  /** About the heap that it takes. */
+  long bytes() {
+    return OWN_BYTES
+        + key.bytes().length
+        + (seen == null ? 0 : seen.length)
+        + (value == null ? 0 : value.length);
   }
 
   boolean isRead() {
@@ -167,6 +177,27 @@ final class Access {
       }
     }
     resolved = Bytes.ofLong(total).array();
+  }
+
+  /**
+   * How far the adds leave the {@link #prior} counter below a bound that has this reason and asks
+   * to be named. Zero if they do not.
+   */
+  long shortfall(String reason) {
+    byte[] base = isSet ? value : prior == null ? null : prior.value();
+    if (!hasAdd() || (base != null && base.length != Long.BYTES)) {
+      return 0;
+    }
+    long total = LongMath.saturatedAdd(counter(base), delta);
+    long worst = 0;
+    for (Bound each : bounds()) {
+      if (each.named()
+          && each.outside().reason().equals(reason)
+          && (base != null || each.absent() == null)) {
+        worst = Math.max(worst, LongMath.saturatedSubtract(each.min(), total));
+      }
+    }
+    return worst;
   }
 
   @CanIgnoreReturnValue

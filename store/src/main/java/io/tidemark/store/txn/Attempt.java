@@ -1,9 +1,11 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
-import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt at a request, through however many runs it takes. */
 final class Attempt<T> {
@@ -14,22 +16,67 @@ final class Attempt<T> {
   final T token;
   final long arrivalMillis;
 
-  /** Its place in line, drawn when it first loses or waits. A lower ticket goes first. */
+  /**
+   * Drawn when it is parked or reaches the front of its line. The lower ticket has right of way.
+   */
   long ticket = NO_TICKET;
 
-  /** How often it lost although it was the first in its rerun. */
+  /** What its last lost run read and wrote. Null until it is deferred. */
+  @Nullable Claim claim;
+
+  /** The line that it waits in, or last did. */
+  @Nullable Line<T> line;
+
+  /** Orders it in that line. */
+  long place;
+
+  /** How many reruns it has waited for at the front of that line. */
+  int waits;
+
+  /** How long its last run took. */
+  long runNanos;
+
+  /** How often it lost although all ahead of it in its rerun got through. */
   int defeats;
 
   /** Whole tables that it reserves, because reserving the keys that it read was not enough. */
   Set<Span> tables = Set.of();
 
-  /** What it asked to have reserved when it last lost. */
-  List<StoredKey> keysRead = List.of();
+  /** Whether it runs on a follower, as a head start. */
+  boolean isEarly;
+
+  /** The heap that it is charged with while it waits. */
+  long chargedBytes;
 
   Attempt(Preparer preparer, Request request, T token, long arrivalMillis) {
     this.preparer = preparer;
     this.request = request;
     this.token = token;
     this.arrivalMillis = arrivalMillis;
+  }
+
+  /** Has it counted among the losses on a key. */
+  void noteLoss(StoredKey key) {
+    CallMonitor monitor = preparer.monitor();
+    if (monitor != null) {
+      monitor
+          .hotKeys()
+          .lost(
+              key,
+              request.operation() instanceof Operation.Call call ? call.procedure() : "commit");
+    }
+  }
+
+  /** Whether its last run took so long that it should share a rerun with nobody. */
+  boolean isSlow() {
+    return runNanos > Reservations.LATE_NANOS;
+  }
+
+  boolean wasDeferred() {
+    return claim != null;
+  }
+
+  Claim claim() {
+    return Objects.requireNonNull(claim);
   }
 }

@@ -26,39 +26,35 @@ final class ClientTransactions {
   /** About the time after which a client near the leader can read the write that beat it. */
   private static final Duration CONFLICT_WAIT = Duration.ofMillis(2);
 
-  private final Catalog catalog;
-
-  ClientTransactions(Catalog catalog) {
-    this.catalog = catalog;
-  }
+  private ClientTransactions() {}
 
   static TidemarkException conflict(byte[] key) {
     String message = Access.describe(key) + " has changed since it was read; read it again";
     return new TidemarkException(ErrorCode.CONFLICT, message, CONFLICT_WAIT, null);
   }
 
-  void run(Operation.Commit commit, Draft draft, Snapshot snapshot) {
+  static void run(Operation.Commit commit, Draft draft, Snapshot snapshot) {
     Principal caller = draft.caller();
-    commit.mutations().forEach(mutation -> requireWritable(caller, mutation));
+    Catalog catalog = draft.catalog();
+    commit.mutations().forEach(mutation -> requireWritable(catalog, caller, mutation));
     Set<StoredKey> keysRead = new HashSet<>();
     for (Operation.Read read : commit.reads()) {
-      requireReadable(caller, read.table(), read.key(), snapshot);
+      requireReadable(catalog, caller, read.table(), read.key(), snapshot);
       StoredKey key = catalog.stored(read.table()).key(read.key());
       Versioned now = draft.footprint().read(key);
       if (!Objects.equals(read.version(), now == null ? null : now.version())) {
-        throw conflict(key.bytes());
+        throw lost(draft, key);
       }
       keysRead.add(key);
     }
     for (Operation.Range range : commit.ranges()) {
       Span span = catalog.stored(range.table()).span(range.keys());
-      requireReadable(caller, range.table(), range.keys().enclosingPrefix(), snapshot);
-      draft.footprint().dependOn(span);
-      try (Cursor rows = snapshot.cursor(span)) {
+      requireReadable(catalog, caller, range.table(), range.keys().enclosingPrefix(), snapshot);
+      try (Cursor rows = draft.footprint().dependOn(span)) {
         while (rows.next()) {
           draft.step();
           if (!keysRead.contains(new StoredKey(rows.key()))) {
-            throw conflict(rows.key());
+            throw lost(draft, new StoredKey(rows.key()));
           }
         }
       }
@@ -66,9 +62,9 @@ final class ClientTransactions {
     mutate(commit.mutations(), draft);
   }
 
-  void mutate(List<Mutation> mutations, Draft draft) {
+  static void mutate(List<Mutation> mutations, Draft draft) {
     for (Mutation mutation : mutations) {
-      Table table = catalog.table(mutation.table());
+      Table table = draft.catalog().table(mutation.table());
       switch (mutation) {
         case Mutation.Put put -> draft.put(table, put.key(), put.value());
         case Mutation.Delete delete -> draft.delete(table, delete.key());
@@ -77,7 +73,12 @@ final class ClientTransactions {
     }
   }
 
-  private void requireWritable(Principal caller, Mutation mutation) {
+  private static TidemarkException lost(Draft draft, StoredKey key) {
+    draft.noteLoss(key);
+    return conflict(key.bytes());
+  }
+
+  private static void requireWritable(Catalog catalog, Principal caller, Mutation mutation) {
     if (catalog.isReserved(mutation.table())) {
       throw TidemarkException.forbidden(
           "table %s belongs to an application or to the server, and takes no raw writes"
@@ -91,7 +92,8 @@ final class ClientTransactions {
   }
 
   /** A read set must be readable, or a conflict would tell of keys that are not the caller's. */
-  private void requireReadable(Principal caller, String table, Bytes key, Snapshot snapshot) {
+  private static void requireReadable(
+      Catalog catalog, Principal caller, String table, Bytes key, Snapshot snapshot) {
     if (!caller.readsEverything()
         && !catalog.table(table).readRule().allows(caller, key, snapshot)) {
       throw TidemarkException.forbidden(

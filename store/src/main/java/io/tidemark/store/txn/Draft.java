@@ -1,26 +1,39 @@
 package io.tidemark.store.txn;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Retirement;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.StoredReader;
 import io.tidemark.store.StoredTable;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.RememberedKeys;
+import io.tidemark.store.watch.CallMonitor;
+import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.StoredKey;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of a request, as a procedure sees it. It finds tables by name in the catalog, keeps their
@@ -29,39 +42,79 @@ import org.jspecify.annotations.Nullable;
  * <p>An operation that throws may be half done, so its exception decides the outcome even if the
  * procedure catches it.
  */
-final class Draft implements Transaction {
+final class Draft implements StoredTransaction {
+  private static final int MOST_NESTED_CALLS = 16;
   private static final int STEPS_PER_CLOCK_READ = 16;
-  private static final byte[] INDEX_VALUE = new byte[0];
+  private static final Logger APPLICATION_LOG = LoggerFactory.getLogger("application");
+  private static final RateLimiter LOG_RATE = RateLimiter.create(100);
+  private static final StoredKey GENERATION =
+      new StoredTable(RememberedKeys.GENERATION).key(RememberedKeys.KEY);
 
-  private final Catalog catalog;
+  private final Catalogs catalogs;
+  private final Snapshot snapshot;
   private final TransactionOptions options;
+  private final Attempt<?> attempt;
   private final Request request;
+  private final @Nullable CallMonitor monitor;
   private final long nowMillis;
   private final long startNanos;
   private final Footprint footprint;
+  private @Nullable Catalog catalog;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
   private boolean insideOperation;
   private boolean finished;
+  private boolean onlyReads;
+  private @Nullable RunningCall running;
   private int steps;
 
+  /**
+   * The procedure that another has called, while it runs. Its application decides what it writes.
+   */
+  private @Nullable Procedure<?> called;
+
+  private int depth;
+  private int appended;
+
   Draft(
-      Catalog catalog,
+      Catalogs catalogs,
       TransactionOptions options,
       Attempt<?> attempt,
       Snapshot snapshot,
-      Map<StoredKey, Access> predicted) {
-    this.catalog = catalog;
+      Forecast forecast) {
+    this.catalogs = catalogs;
+    this.snapshot = snapshot;
     this.options = options;
+    this.attempt = attempt;
     this.request = attempt.request;
+    this.monitor = attempt.preparer.monitor();
     this.nowMillis = attempt.arrivalMillis;
     this.startNanos = options.nanoClock().getAsLong();
-    this.footprint = new Footprint(snapshot, predicted, this::step);
+    this.footprint = new Footprint(snapshot, forecast, this::step);
     this.requestId = request.requestId();
   }
 
   Footprint footprint() {
     return footprint;
+  }
+
+  /** Found at first use, since that may read the disk and fail. */
+  @Override
+  public Catalog catalog() {
+    if (catalog == null) {
+      catalog = catalogs.at(snapshot);
+    }
+    return catalog;
+  }
+
+  @Override
+  public StoredReader stored() {
+    return footprint;
+  }
+
+  @Override
+  public void set(StoredKey key, byte @Nullable [] value) {
+    footprint.set(key, value, true);
   }
 
   @Override
@@ -85,7 +138,9 @@ final class Draft implements Transaction {
   @Override
   public @Nullable Bytes get(Table table, Bytes key) {
     try {
-      byte[] value = footprint.value(enter(table).key(key));
+      StoredTable stored = enter(table);
+      Retirement.requireKept(footprint, table, key);
+      byte[] value = stored.read(footprint::value, key);
       insideOperation = false;
       return value == null ? null : Bytes.wrap(value);
     } catch (RuntimeException e) {
@@ -94,21 +149,27 @@ final class Draft implements Transaction {
   }
 
   @Override
-  public List<Row> scan(Table table, KeyRange range, int limit) {
+  public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
     try {
-      return leave(enter(table).scan(footprint, range, limit, Long.MAX_VALUE));
+      return leave(enter(table).scan(footprint, range, order, limit, Long.MAX_VALUE));
     } catch (RuntimeException e) {
       throw failed(e);
     }
   }
 
   @Override
-  public List<Row> lookup(Table table, Index index, Bytes indexKey, int limit) {
+  public List<Row> scanIndex(
+      Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
     try {
-      return leave(enter(table).lookup(footprint, index, indexKey, null, limit, Long.MAX_VALUE));
+      return leave(enter(table).scanIndex(footprint, index, indexKeys, order, after, limit));
     } catch (RuntimeException e) {
       throw failed(e);
     }
+  }
+
+  @Override
+  public Retired retired() {
+    return Horizon.decode(get(Horizon.TABLE, Horizon.KEY)).retired();
   }
 
   @Override
@@ -122,23 +183,133 @@ final class Draft implements Transaction {
   }
 
   @Override
-  public void add(Table table, Bytes key, long delta, Bound bound) {
+  public void append(Table table, Bytes owner, Bytes value) {
     try {
-      StoredTable stored = requireWritable(enter(table));
-      if (!stored.table().indexes().isEmpty()) {
-        throw TidemarkException.badRequest("table " + table.name() + " has an index: no adds");
-      }
-      footprint.counter(stored.key(key)).add(delta, Objects.requireNonNull(bound));
+      StoredKey key = requireOwn(enter(table)).appendedKey(owner, appended++);
+      Limits.require("a value's size", value.length(), Limits.VALUE_BYTES);
+      footprint.insertDerived(key, value.array());
       insideOperation = false;
     } catch (RuntimeException e) {
       throw failed(e);
     }
   }
 
+  @Override
+  public void remember(Table table, Bytes key) {
+    try {
+      Table own = requireOwn(enter(table)).table();
+      StoredKey stored = remembered(generation(), own, key);
+      // These rows have no undo records, so none may be written twice.
+      if (footprint.value(stored) == null) {
+        footprint.set(stored, Bytes.EMPTY.array(), true);
+      }
+      insideOperation = false;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public boolean remembers(Table table, Bytes key) {
+    try {
+      Table known = enter(table).table();
+      int generation = generation();
+      boolean found =
+          footprint.value(remembered(generation, known, key)) != null
+              || (generation > 0
+                  && footprint.value(remembered(generation - 1, known, key)) != null);
+      insideOperation = false;
+      return found;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public void add(Table table, Bytes key, long delta, Bound bound) {
+    try {
+      StoredTable stored = requireWritable(enter(table));
+      if (!stored.table().indexes().isEmpty()) {
+        throw TidemarkException.badRequest("table " + table.name() + " has an index: no adds");
+      }
+      StoredKey storedKey = stored.key(key);
+      byte[] before = stored.upcoming().isEmpty() ? null : footprint.value(storedKey);
+      footprint.counter(storedKey).add(delta, Objects.requireNonNull(bound));
+      if (!stored.upcoming().isEmpty()) {
+        IndexUpdates.write(footprint, stored, key, before, footprint.value(storedKey));
+      }
+      insideOperation = false;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public @Nullable Object call(String name, Object arguments) {
+    requireUsable();
+    Procedure<?> outer = called;
+    boolean outerOnlyReads = onlyReads;
+    boolean returned = false;
+    try {
+      step();
+      Limits.require("the depth of calls", ++depth, MOST_NESTED_CALLS);
+      called = catalog().procedure(name);
+      onlyReads |= called.isQuery();
+      Object result = run(called, arguments);
+      requireIntact();
+      returned = true;
+      return result;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    } finally {
+      depth--;
+      called = outer;
+      onlyReads = outerOnlyReads;
+      insideOperation = !returned;
+    }
+  }
+
+  private <A> @Nullable Object run(Procedure<A> procedure, Object arguments) {
+    Class<A> type = procedure.arguments();
+    A bound =
+        type.isInstance(arguments) ? type.cast(arguments) : Json.read(Json.write(arguments), type);
+    return procedure.body().run(this, bound);
+  }
+
+  @Override
+  public void log(Supplier<String> message) {
+    if (APPLICATION_LOG.isInfoEnabled() && LOG_RATE.tryAcquire()) {
+      APPLICATION_LOG.info(
+          "{} for {}: {}", RunFailures.nameOf(request), caller().name(), message.get());
+    }
+  }
+
+  void noteLoss(StoredKey key) {
+    attempt.noteLoss(key);
+  }
+
+  /** Notes that the procedure is about to begin. */
+  void begin(Procedure<?> procedure, Bytes arguments, RunningCall.Kind kind) {
+    onlyReads = procedure.isQuery();
+    if (kind == RunningCall.Kind.QUERY) {
+      footprint.neverValidate();
+    }
+    if (monitor != null) {
+      var call = new RunningCall(procedure.name(), arguments, caller(), request.requestId(), kind);
+      monitor.begin(call);
+      running = call;
+    }
+  }
+
   /** Ends the run, and returns how long it took. Later operations throw. */
   long finish() {
     finished = true;
-    return options.nanoClock().getAsLong() - startNanos;
+    long nanos = options.nanoClock().getAsLong() - startNanos;
+    if (monitor != null && running != null) {
+      monitor.end(running, nanos);
+      running = null;
+    }
+    return nanos;
   }
 
   /** Throws what an operation threw, if one did. */
@@ -155,7 +326,8 @@ final class Draft implements Transaction {
     if (elapsedNanos > options.timeLimit().toNanos()) {
       throw new TidemarkException(
           ErrorCode.PROCEDURE_FAILED,
-          "the transaction ran past its limit of " + options.timeLimit().toMillis() + " ms");
+          "%s ran past its limit of %s ms"
+              .formatted(RunFailures.nameOf(request), options.timeLimit().toMillis()));
     }
   }
 
@@ -164,10 +336,8 @@ final class Draft implements Transaction {
       StoredTable stored = requireWritable(enter(table));
       StoredKey storedKey = stored.key(key);
       Limits.require("a value's size", value == null ? 0 : value.length, Limits.VALUE_BYTES);
-      for (int index = 0; index < stored.table().indexes().size(); index++) {
-        moveEntry(
-            stored.indexEntry(index, key, footprint.value(storedKey)),
-            stored.indexEntry(index, key, value));
+      if (!stored.indexes().isEmpty() || !stored.upcoming().isEmpty()) {
+        IndexUpdates.write(footprint, stored, key, footprint.value(storedKey), value);
       }
       // A large row is likely on disk, and a blind write should not wait for it.
       footprint.set(storedKey, value, stored.table().layout() != Table.Layout.LARGE);
@@ -177,33 +347,53 @@ final class Draft implements Transaction {
     }
   }
 
-  private void moveEntry(@Nullable StoredKey from, @Nullable StoredKey to) {
-    if (from != null && !from.equals(to)) {
-      footprint.set(from, null, true);
-    }
-    if (to != null && !to.equals(from)) {
-      footprint.insertDerived(to, INDEX_VALUE);
-    }
+  private int generation() {
+    byte[] value = footprint.value(GENERATION);
+    return value == null ? 0 : (int) Bytes.wrap(value).asLong();
+  }
+
+  private static StoredKey remembered(int generation, Table table, Bytes key) {
+    Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
+    return new StoredKey(RememberedKeys.of(generation, table, key));
   }
 
   private StoredTable requireWritable(StoredTable stored) {
+    if (stored.table().layout() == Table.Layout.RECORD) {
+      throw TidemarkException.badRequest(
+          "record table " + stored.table().name() + " takes only appends");
+    }
+    stored.requireWritesAvailable();
+    return requireOwn(stored);
+  }
+
+  private StoredTable requireOwn(StoredTable stored) {
+    if (onlyReads) {
+      throw new TidemarkException(
+          ErrorCode.PROCEDURE_FAILED,
+          RunFailures.nameOf(request) + " is a query, and may only read");
+    }
     String table = stored.table().name();
-    if (request.operation() instanceof Operation.Call call
-        && !catalog.mayWrite(call.procedure(), table)) {
+    String writer = request.operation() instanceof Operation.Call call ? call.procedure() : null;
+    writer = called == null ? writer : called.name();
+    if (writer != null && !catalog().mayWrite(writer, table)) {
       throw TidemarkException.forbidden(
-          "procedure %s may not write table %s".formatted(call.procedure(), table));
+          "procedure %s may not write table %s".formatted(writer, table));
     }
     return stored;
   }
 
-  private StoredTable enter(Table table) {
+  private void requireUsable() {
     if (finished) {
       throw new IllegalStateException("the transaction was used after its procedure returned");
     }
     requireIntact();
+  }
+
+  private StoredTable enter(Table table) {
+    requireUsable();
     insideOperation = true;
     step();
-    return catalog.stored(table);
+    return catalog().stored(table);
   }
 
   private List<Row> leave(List<Row> rows) {

@@ -2,23 +2,29 @@ package io.tidemark.store.txn;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Order;
+import io.tidemark.store.IndexSpace;
 import io.tidemark.store.OverlayCursor;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredReader;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.txn.Access.Dependence;
+import io.tidemark.store.window.Settings;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * the snapshot with the run's own writes on top, and makes the run depend on the versions it shows.
  */
 final class Footprint implements StoredReader {
-  static final int MAX_RANGES = 1_000;
   static final long MAX_READ_BYTES = 64L << 20;
 
   /** Of what a run read, it takes about this much along into the sequencer's queue. */
@@ -38,26 +43,44 @@ final class Footprint implements StoredReader {
   /** The version that a transaction's own writes show: it has no ID yet. Not that of a deletion. */
   private static final long OWN_SEQNO = Long.MAX_VALUE;
 
+  /** An error, so that a procedure's own handlers let it pass. */
+  private static final class Stop extends Error {
+    private static final long serialVersionUID = 1;
+
+    Stop() {
+      super("only the leader runs a procedure that reads a range", null, false, false);
+    }
+  }
+
   private final Snapshot snapshot;
-  private final Map<StoredKey, Access> predicted;
+  private final Forecast forecast;
   private final Runnable onProgress;
   private final List<Access> accesses = new ArrayList<>(8);
   private final List<Span> ranges = new ArrayList<>();
+  private final List<Span> asked = new ArrayList<>();
   private @Nullable Map<StoredKey, Access> byKey;
-  private int keysRead;
+
+  /** The keys read, with repeats until there are so many that it matters. */
+  private Collection<StoredKey> keysRead = new ArrayList<>();
+
+  /** The values of scanned rows, which no access holds. */
+  private final List<byte[]> scannedValues = new ArrayList<>();
+
+  private boolean stopsAtRanges;
   private long bytesRead;
   private int keysWritten;
   private long bytesWritten;
+  private boolean validated = true;
 
   /**
    * Starts with nothing read or written.
    *
-   * @param predicted the writes of the runs ahead of this one in a rerun, not yet sequenced
+   * @param forecast the writes of the runs ahead of this one in a rerun, not yet sequenced
    * @param onProgress called for each row of a scan, so that a long one can be stopped
    */
-  Footprint(Snapshot snapshot, Map<StoredKey, Access> predicted, Runnable onProgress) {
+  Footprint(Snapshot snapshot, Forecast forecast, Runnable onProgress) {
     this.snapshot = snapshot;
-    this.predicted = predicted;
+    this.forecast = forecast;
     this.onProgress = onProgress;
   }
 
@@ -69,6 +92,24 @@ final class Footprint implements StoredReader {
     return ranges;
   }
 
+  /** The ranges to the ends that were asked for. */
+  List<Span> asked() {
+    return asked;
+  }
+
+  /** Whether these bytes are a value that the run read, or the end of one. */
+  boolean showed(Bytes bytes) {
+    byte[] end = bytes.array();
+    return Stream.concat(scannedValues.stream(), accesses.stream().map(access -> access.seen))
+        .anyMatch(
+            value ->
+                value != null
+                    && value.length >= end.length
+                    && (end.length > 0 || value.length == 0)
+                    && Arrays.equals(
+                        value, value.length - end.length, value.length, end, 0, end.length));
+  }
+
   /** Ends the run. A small request can read a lot, and thousands of them may wait at once. */
   void shrink() {
     if (bytesRead > KEPT_BYTES) {
@@ -78,6 +119,10 @@ final class Footprint implements StoredReader {
 
   /** Reads a value. The run stands as long as the value does, whoever rewrites it meanwhile. */
   byte @Nullable [] value(StoredKey key) {
+    if (Settings.covers(key.bytes(), key.bytes().length) && known(key) == null) {
+      Versioned setting = snapshot.readSetting(key); // The sequencer checks all settings at once.
+      return setting == null ? null : setting.value();
+    }
     Access access = access(key);
     if (!access.isSet) {
       depend(access, Dependence.VALUE);
@@ -88,14 +133,22 @@ final class Footprint implements StoredReader {
   @Override
   public @Nullable Versioned read(StoredKey key) {
     Access access = access(key);
+    boolean isForecast = forecast.find(key) != null;
     if (!access.isSet) {
-      depend(access, Dependence.VERSION);
+      depend(access, isForecast ? Dependence.VALUE : Dependence.VERSION);
     }
-    return access.isWrite() ? WindowView.valueOf(ownVersion(access)) : access.fetched;
+    if (access.isWrite()) {
+      return WindowView.valueOf(ownVersion(access));
+    }
+    return isForecast ? WindowView.valueOf(Forecast.shown(access.seen)) : access.fetched;
   }
 
   @Override
-  public Cursor cursor(Span span) {
+  public Cursor cursor(Span span, Order order) {
+    if (stopsAtRanges) {
+      dependOn(span, span);
+      throw new Stop();
+    }
     NavigableMap<byte[], Versioned> own = new TreeMap<>(Arrays::compareUnsigned);
     for (Access access : accesses) {
       if (access.isWrite() && span.contains(Bytes.wrap(access.key.bytes()))) {
@@ -105,14 +158,44 @@ final class Footprint implements StoredReader {
         own.put(access.key.bytes(), ownVersion(access));
       }
     }
-    return new Tracked(
-        span, new OverlayCursor(snapshot.cursor(span), own.keySet().iterator(), own::get));
+    var rows =
+        new OverlayCursor(
+            rowsBefore(span, order), OverlayCursor.keysOf(own, order), order, own::get);
+    return new Tracked(span, order, rows);
   }
 
-  /** Makes the run depend on the span: no key in it may be written meanwhile. */
-  void dependOn(Span span) {
-    Limits.require("the number of ranges read", ranges.size() + 1L, MAX_RANGES);
-    ranges.add(span);
+  /** Makes the run depend on the whole span, and shows its rows without counting them as read. */
+  Cursor dependOn(Span span) {
+    dependOn(span, span);
+    return rowsBefore(span, Order.FORWARD);
+  }
+
+  private Cursor rowsBefore(Span span, Order order) {
+    return forecast.over(snapshot.cursor(span, order), span, order);
+  }
+
+  /** For a run that is of no use if it reads a range, and so is stopped before it does. */
+  void stopAtRanges() {
+    stopsAtRanges = true;
+  }
+
+  boolean wasStopped() {
+    return stopsAtRanges && !ranges.isEmpty();
+  }
+
+  /** For a run that no sequencer will check. Its ranges need no noting, and so have no limit. */
+  void neverValidate() {
+    validated = false;
+  }
+
+  /** From now on, a write to a key in {@code read} makes the run stale. */
+  private void dependOn(Span read, Span askedFor) {
+    if (!validated) {
+      return;
+    }
+    Limits.require("the number of ranges read", ranges.size() + 1L, Limits.TRANSACTION_RANGES);
+    ranges.add(read);
+    asked.add(askedFor);
   }
 
   /**
@@ -138,8 +221,8 @@ final class Footprint implements StoredReader {
    * Puts a key without looking it up, because a row that this run has read shows it to be absent.
    */
   void insertDerived(StoredKey key, byte[] value) {
-    // A predicted row says nothing about the snapshot.
-    if (predicted.isEmpty()) {
+    // If a run ahead of this one removes the key, the snapshot may still have it.
+    if (forecast.find(key) == null) {
       access(key).isFetched = true;
     }
     set(key, value, true);
@@ -164,8 +247,12 @@ final class Footprint implements StoredReader {
     Limits.require("the size of the writes", bytesWritten, Limits.TRANSACTION_BYTES);
   }
 
-  private void countKeyRead() {
-    Limits.require("the number of keys read", ++keysRead, Limits.TRANSACTION_KEYS);
+  private void countKeyRead(StoredKey key) {
+    keysRead.add(key);
+    if (keysRead.size() > Limits.TRANSACTION_KEYS && keysRead instanceof List) {
+      keysRead = new HashSet<>(keysRead);
+    }
+    Limits.require("the number of keys read", keysRead.size(), Limits.TRANSACTION_KEYS);
   }
 
   private void countBytesRead(int bytes) {
@@ -176,7 +263,7 @@ final class Footprint implements StoredReader {
   private void depend(Access access, Dependence dependence) {
     fetch(access);
     if (!access.isRead()) {
-      countKeyRead();
+      countKeyRead(access.key);
     }
     if (access.dependence != Dependence.VERSION) {
       access.dependence = dependence;
@@ -185,7 +272,7 @@ final class Footprint implements StoredReader {
 
   private void fetch(Access access) {
     if (!access.isFetched) {
-      Access ahead = predicted.isEmpty() ? null : predicted.get(access.key);
+      Access ahead = forecast.find(access.key);
       if (ahead != null && ahead.isFetched) {
         access.fetched = ahead.fetched;
       } else {
@@ -208,7 +295,7 @@ final class Footprint implements StoredReader {
   }
 
   private Access access(StoredKey key) {
-    Access known = byKey == null ? searchFew(key) : byKey.get(key);
+    Access known = known(key);
     if (known != null) {
       return known;
     }
@@ -224,6 +311,10 @@ final class Footprint implements StoredReader {
     return access;
   }
 
+  private @Nullable Access known(StoredKey key) {
+    return byKey == null ? searchFew(key) : byKey.get(key);
+  }
+
   private @Nullable Access searchFew(StoredKey key) {
     for (int i = 0; i < accesses.size(); i++) {
       if (accesses.get(i).key.equals(key)) {
@@ -236,13 +327,17 @@ final class Footprint implements StoredReader {
   /** Records the part of a span that was really read: keys past the last row may change freely. */
   private final class Tracked implements Cursor {
     private final Span span;
+    private final Order order;
     private final Cursor rows;
+    private final boolean isIndex;
     private byte @Nullable [] last;
     private boolean exhausted;
 
-    Tracked(Span span, Cursor rows) {
+    Tracked(Span span, Order order, Cursor rows) {
+      this.order = order;
       this.span = span;
       this.rows = rows;
+      this.isIndex = IndexSpace.isIndex(span.space());
     }
 
     @Override
@@ -251,8 +346,12 @@ final class Footprint implements StoredReader {
       exhausted = !rows.next();
       if (!exhausted) {
         last = rows.key();
-        countKeyRead();
-        countBytesRead(rows.value().value().length);
+        if (!isIndex) { // An entry's row is read next, and counts for both.
+          byte[] value = rows.value().value();
+          countKeyRead(new StoredKey(last));
+          countBytesRead(value.length);
+          scannedValues.add(value);
+        }
       }
       return !exhausted;
     }
@@ -271,9 +370,11 @@ final class Footprint implements StoredReader {
     public void close() {
       rows.close();
       if (exhausted) {
-        dependOn(span);
+        dependOn(span, span);
+      } else if (last != null && order == Order.REVERSE) {
+        dependOn(new Span(Bytes.wrap(last), span.to()), span);
       } else if (last != null) {
-        dependOn(new Span(span.from(), Bytes.wrap(last).successor()));
+        dependOn(new Span(span.from(), Bytes.wrap(last).successor()), span);
       }
     }
   }

@@ -1,12 +1,18 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.RequestRow;
+import io.tidemark.store.data.Stamp;
+import io.tidemark.store.data.Verdict;
+import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The transactions since the last seal: in the window above its head, and encoded for the log. */
 final class OpenBatch {
@@ -15,12 +21,18 @@ final class OpenBatch {
 
   private static final int FULL_COUNT = 4096;
 
+  /** A call that only reads keeps its result if that costs about what a payment does. */
+  private static final int LONGEST_READ_RESULT = 1024;
+
   private final Store store;
   private final Window window;
   private final long term;
   private final BatchWriter writer = new BatchWriter();
   private long firstSeqno;
   private int count;
+
+  /** How many rows the open transaction has appended. */
+  private int appended;
 
   OpenBatch(Store store, long term) {
     this.store = store;
@@ -32,27 +44,29 @@ final class OpenBatch {
     return count == 0;
   }
 
+  /** The sequence number of the last transaction that has an ID, sealed or not. */
+  long lastSeqno() {
+    return count == 0 ? store.head().seqno() : firstSeqno + count - 1;
+  }
+
   boolean isFull() {
     return count >= FULL_COUNT || (count > 0 && writer.sizeBytes() >= FULL_BYTES);
   }
 
   /** Makes the next transaction of the resolved writes and the request's record. */
-  TxId add(List<Access> accesses, @Nullable RequestRecord record, Result result, long wallMillis) {
+  TxId add(List<Access> accesses, RequestRecord record, Result result, long wallMillis) {
     if (count == 0) {
       firstSeqno = store.head().seqno() + 1;
       writer.begin(term, firstSeqno, wallMillis);
     }
     long seqno = firstSeqno + count++;
+    describe(seqno, record, verdictOf(accesses, record, result), result);
+    appended = 0;
     for (int i = 0; i < accesses.size(); i++) {
       Access access = accesses.get(i);
       if (access.isWrite()) {
         write(seqno, access);
       }
-    }
-    if (record != null) {
-      byte[] value = record.encode(result);
-      window.write(term, seqno, record.key(), value);
-      writer.insert(record.key().bytes(), value);
     }
     writer.endTransaction();
     return new TxId(term, seqno);
@@ -74,7 +88,38 @@ final class OpenBatch {
     }
   }
 
+  private static Verdict verdictOf(List<Access> accesses, RequestRecord record, Result result) {
+    if (result instanceof Result.Declined) {
+      return record.isCancellation() ? Verdict.CANCELLED : Verdict.DECLINED;
+    }
+    return result.json().length() > LONGEST_READ_RESULT
+            && accesses.stream().noneMatch(Access::isWrite)
+        ? Verdict.READ
+        : Verdict.RETURNED;
+  }
+
+  /** Gives the log the envelope, and the window the rows that other replicas make from it. */
+  private void describe(long seqno, RequestRecord record, Verdict verdict, Result result) {
+    boolean hasBody = verdict == Verdict.RETURNED || verdict == Verdict.DECLINED;
+    Bytes body = hasBody ? result.body() : Bytes.EMPTY;
+    Envelope envelope = record.envelope();
+    writer.describe(envelope, verdict, body);
+    StoredKey key = record.key();
+    if (key != null) {
+      window.write(term, seqno, key, RequestRow.of(envelope, verdict, body, seqno).value().array());
+      if (body.length() > RequestRow.LONGEST_BODY) {
+        window.write(term, seqno, new StoredKey(RequestKeys.result(seqno)), body.array());
+      }
+    }
+  }
+
   private void write(long seqno, Access access) {
+    if (Stamp.isUnsequenced(access.key.bytes())) {
+      byte[] key = Stamp.restamped(access.key.bytes(), seqno, appended++);
+      window.write(term, seqno, new StoredKey(key), access.resolved);
+      writer.insert(key, access.resolved);
+      return;
+    }
     if (access.resolved == null && access.isPriorKnown && access.prior == null) {
       return; // Deleting an absent key changes nothing.
     }

@@ -16,8 +16,8 @@ public sealed interface Operation {
   record Call(String procedure, Bytes arguments) implements Operation {}
 
   /**
-   * A call that another replica has run, from {@link Preparer#ship}. It is refused with {@code
-   * CONFLICT} if it cannot be validated here; send the call itself then. Only nodes may send it.
+   * A request that another replica has run, from {@link Shipping#putRun}. Its outcome is {@link
+   * Preparer#RUN_IT_HERE} if it cannot be validated here. Only nodes may send it.
    */
   record Shipped(Bytes run) implements Operation {}
 
@@ -54,10 +54,16 @@ public sealed interface Operation {
   }
 
   /**
-   * Code from the program that embeds the store. It runs as a procedure does, perhaps more than
-   * once, and may write any table.
+   * Code from the server, or from the program that embeds the store. It runs as a procedure does,
+   * perhaps more than once, and may write any table.
    */
   record Inline(Consumer<Transaction> body) implements Operation {}
+
+  /**
+   * Takes the request's ID, so that the request can never run. It is a decline for the reason
+   * {@link Result#CANCELLED}, or a duplicate if the request has run already.
+   */
+  record Cancel() implements Operation {}
 
   /** A key that a client read, with the version of its value, or null if it was absent. */
   record Read(String table, Bytes key, @Nullable TxId version) {}

@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.store.data.Envelope;
 import io.tidemark.store.txn.Prepared.Ending;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
@@ -34,8 +35,9 @@ final class Prefetcher {
     for (int i = 0; i < group.size(); i++) {
       Prepared<?> prepared = group.get(i);
       sum += prepared.keys() + prepared.attempt.defeats;
-      if (prepared.ending instanceof Ending.Ran ran && ran.record() != null) {
-        sum += note(ran.record().key());
+      if (prepared.ending instanceof Ending.Ran ran) {
+        StoredKey key = ran.record().key();
+        sum += (key == null ? 0 : note(key)) + touch(ran.record().envelope());
       }
     }
     for (int i = 0; i < group.size(); i++) {
@@ -52,6 +54,12 @@ final class Prefetcher {
   private int note(StoredKey key) {
     hashes[keys++] = key.hashCode();
     return key.bytes().length;
+  }
+
+  private static int touch(Envelope envelope) {
+    return envelope.caller().name().length()
+        + envelope.procedure().length()
+        + envelope.packedId().length();
   }
 
   private static int touch(byte @Nullable [] bytes) {

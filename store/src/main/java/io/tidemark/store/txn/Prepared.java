@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Prepared<T> {
   /** How a run ended. */
   sealed interface Ending {
-    /** It becomes a transaction, with this record if the request has an ID. */
-    record Ran(Result result, @Nullable RequestRecord record) implements Ending {}
+    /** It becomes a transaction. */
+    record Ran(Result result, RequestRecord record) implements Ending {}
 
     /** It is a duplicate or a refusal, and writes nothing. */
     record Answered(Outcome outcome) implements Ending {}
@@ -31,8 +31,11 @@ public final class Prepared<T> {
   final List<Span> ranges;
   final Spans rangeUnion;
 
-  /** No write touched the ranges up to here, as the executor has checked already. */
-  final long rangesSeqno;
+  /** The ranges to the ends that were asked for, which a scan with a limit may not have reached. */
+  List<Span> asked = List.of();
+
+  /** No write touched the ranges up to here, as has been checked already. */
+  long rangesSeqno;
 
   final long runNanos;
 
@@ -50,7 +53,9 @@ public final class Prepared<T> {
     this.accesses = accesses;
     this.ranges = ranges;
     this.rangeUnion = Spans.of(ranges);
-    this.rangesSeqno = ranges.isEmpty() ? seqno : snapshot.unchangedUpTo(rangeUnion);
+    // The quick calls of a rerun are cheaper to check all at once.
+    boolean later = attempt.wasDeferred() && runNanos <= Reservations.LATE_NANOS;
+    this.rangesSeqno = ranges.isEmpty() || later ? seqno : snapshot.unchangedUpTo(rangeUnion);
     this.runNanos = runNanos;
   }
 
@@ -71,9 +76,28 @@ public final class Prepared<T> {
     return attempt.token;
   }
 
+  /** What the run returned, or null if it ended in a refusal or as a duplicate. */
+  public @Nullable Result result() {
+    return ending instanceof Ending.Ran ran ? ran.result() : null;
+  }
+
+  /** The earlier attempt that its snapshot holds, if that is why it did not run. */
+  public Outcome.@Nullable Applied duplicate() {
+    return ending instanceof Ending.Answered(Outcome.Applied earlier) ? earlier : null;
+  }
+
   /** How many keys the sequencer has to look at, which is what its time depends on. */
   public int keys() {
     return accesses.size();
+  }
+
+  /** About the heap that the run's keys, values and result take. */
+  public long bytes() {
+    long bytes = result() instanceof Result.Returned(var json) ? json.length() : 0;
+    for (Access access : accesses) {
+      bytes += access.bytes();
+    }
+    return bytes;
   }
 
   boolean isClientTransaction() {

@@ -1,69 +1,80 @@
 package io.tidemark.store.txn;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
-import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.data.Versioned;
-import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.txn.Prepared.Ending;
+import io.tidemark.store.watch.CallMonitor;
+import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs requests against snapshots. Thread-safe; a call runs user code and may wait for the disk.
  */
 public final class Preparer {
-  private static final Logger LOG = LoggerFactory.getLogger(Preparer.class);
-
-  /**
-   * How far a client's clock may be from the leader's. A first attempt dated later is refused, as
-   * the request would outlive its record; so is one within this much of the end of the retention.
-   */
-  private static final long CLOCK_SKEW_MILLIS = Duration.ofMinutes(10).toMillis();
-
   /** A shipped run whose {@code now()} is further than this from the leader's is run again. */
   private static final long SHIPPED_SKEW_MILLIS = 2000;
 
-  static final Outcome RUN_IT_HERE =
+  /** The outcome of a shipped run that cannot be validated. The request itself must be sent. */
+  public static final Outcome RUN_IT_HERE =
       new Outcome.Refused(
           new TidemarkException(
               ErrorCode.CONFLICT, "the leader cannot validate this run; send it the request"));
 
-  private final Catalog catalog;
+  private final Catalogs catalogs;
   private final long code;
+  private final @Nullable CallMonitor monitor;
   private final TransactionOptions options;
-  private final ClientTransactions clientTransactions;
-  private final RateLimiter failureLogs = RateLimiter.create(1);
+  private final RequestAge age;
+  private final RunFailures failures = new RunFailures();
 
-  public Preparer(Catalog catalog) {
-    this(catalog, TransactionOptions.DEFAULT);
+  public Preparer(Catalogs catalogs) {
+    this(catalogs, TransactionOptions.DEFAULT);
   }
 
-  public Preparer(Catalog catalog, TransactionOptions options) {
-    this(catalog, options, 0);
+  public Preparer(Catalogs catalogs, TransactionOptions options) {
+    this(catalogs, options, 0);
   }
 
   /** Replicas accept each other's shipped runs only if their {@code code} is the same. */
-  public Preparer(Catalog catalog, TransactionOptions options, long code) {
+  public Preparer(Catalogs catalogs, TransactionOptions options, long code) {
+    this(catalogs, options, code, null);
+  }
+
+  /** The {@code monitor} is shown every run of a procedure. */
+  public Preparer(
+      Catalogs catalogs, TransactionOptions options, long code, @Nullable CallMonitor monitor) {
+    this.monitor = monitor;
     this.code = code;
-    this.catalog = catalog;
+    this.catalogs = catalogs;
     this.options = options;
-    this.clientTransactions = new ClientTransactions(catalog);
+    this.age = new RequestAge(options.requestRetention());
+  }
+
+  /** The same, but its runs and their lost races show in no monitor. */
+  public Preparer unwatched() {
+    return new Preparer(catalogs, options, code);
+  }
+
+  /** How long one run may take. */
+  public Duration timeLimit() {
+    return options.timeLimit();
   }
 
   /**
@@ -76,22 +87,30 @@ public final class Preparer {
     Attempt<T> attempt = new Attempt<>(this, request, token, options.wallClock().millis());
     return request.operation() instanceof Operation.Shipped(Bytes run)
         ? adopt(attempt, snapshot, Shipment.decode(run.array(), code, request.caller()))
-        : run(attempt, snapshot, Map.of());
+        : run(attempt, snapshot, Forecast.NONE);
+  }
+
+  /** Runs the request on a follower. It stops at its first range, which only the leader checks. */
+  public Prepared<Request> prepareEarly(Snapshot snapshot, Request request) {
+    var attempt = new Attempt<>(this, request, request, options.wallClock().millis());
+    attempt.isEarly = true;
+    return run(attempt, snapshot, Forecast.NONE);
   }
 
   /**
-   * Runs a call on a replica that does not lead, to spare the leader that work. The run has no
+   * Encodes a run on a replica that does not lead, to spare the leader that work. The run has no
    * effect until the leader has validated it like one of its own.
    *
-   * @return the bytes of an {@link Operation.Shipped}, or null if the leader must run the request.
-   *     Only it may refuse one or answer a duplicate, and it checks ranges while it runs
+   * @param out gets the bytes of an {@link Operation.Shipped}
+   * @return false if they are of no use, and the leader must run the request. Only it may refuse
+   *     one or answer a duplicate, and it checks ranges while it runs
    */
-  public byte @Nullable [] ship(Snapshot snapshot, Request request) {
-    Prepared<?> prepared = prepare(snapshot, request, request);
+  boolean ship(Snapshot snapshot, Prepared<?> prepared, ByteWriter out) {
+    Request request = prepared.attempt.request;
     if (!(prepared.ending instanceof Ending.Ran ran)
         || !prepared.ranges.isEmpty()
         || prepared.runNanos > Reservations.LAPSE_NANOS) {
-      return null;
+      return false;
     }
     return new Shipment(
             snapshot.version(),
@@ -100,7 +119,53 @@ public final class Preparer {
             ran,
             Iterables.any(prepared.accesses, Access::isRead) ? request : null,
             prepared.accesses)
-        .encode(code);
+        .encode(code, out);
+  }
+
+  /**
+   * What became of a caller's own request, as of a snapshot. It runs nothing.
+   *
+   * @throws TidemarkException {@code NOT_FOUND} if it has not run, and {@code TOO_OLD} if it is too
+   *     old to tell
+   */
+  public Outcome.Applied lookUp(Snapshot snapshot, Principal caller, Bytes requestId) {
+    var key = new StoredKey(RequestKeys.of(caller.name(), RequestRecord.pack(requestId)));
+    EarlierAttempt earlier = EarlierAttempt.find(snapshot::read, key, caller, requestId);
+    if (earlier == null || !earlier.row().isFrom(caller.role())) {
+      age.requireRemembered(caller, requestId, options.wallClock().millis(), snapshot);
+      throw new TidemarkException(
+          ErrorCode.NOT_FOUND,
+          "request %s has not run. An attempt that is on its way still may, unless you cancel it"
+              .formatted(requestId));
+    }
+    return switch (earlier.outcome(ErrorCode.TOO_OLD)) {
+      case Outcome.Applied applied -> applied;
+      case Outcome.Refused refused -> throw refused.error();
+    };
+  }
+
+  /** Runs a procedure that only reads, at any version, and throws if it is refused. */
+  public Result query(Snapshot snapshot, Principal caller, Operation.Call call) {
+    Request request = Request.of(caller, call);
+    var attempt = new Attempt<>(this, request, request, options.wallClock().millis());
+    Draft draft = new Draft(catalogs, options, attempt, snapshot, Forecast.NONE);
+    try {
+      Result result =
+          resultOf(
+              operate(call, draft, snapshot, RunningCall.Kind.QUERY), Limits.QUERY_RESULT_BYTES);
+      draft.requireInTime(draft.finish());
+      return result;
+    } catch (Decline decline) {
+      return new Result.Declined(decline.reason());
+    } catch (Throwable e) { // As for a call.
+      throw failures.refusal(request, draft.footprint(), e);
+    } finally {
+      var _ = draft.finish();
+    }
+  }
+
+  @Nullable CallMonitor monitor() {
+    return monitor;
   }
 
   private <T> Prepared<T> adopt(Attempt<T> attempt, Snapshot head, @Nullable Shipment shipment) {
@@ -119,8 +184,12 @@ public final class Preparer {
         shipment);
   }
 
-  <T> Prepared<T> run(Attempt<T> attempt, Snapshot snapshot, Map<StoredKey, Access> predicted) {
-    Draft draft = new Draft(catalog, options, attempt, snapshot, predicted);
+  /** Throws only {@link VersionNotYetKnown}, and only if there is a forecast. */
+  <T> Prepared<T> run(Attempt<T> attempt, Snapshot snapshot, Forecast forecast) {
+    Draft draft = new Draft(catalogs, options, attempt, snapshot, forecast);
+    if (attempt.isEarly) {
+      draft.footprint().stopAtRanges();
+    }
     Ending ending;
     long runNanos;
     try {
@@ -129,33 +198,53 @@ public final class Preparer {
       draft.requireInTime(runNanos);
     } catch (Throwable e) { // Whatever user code throws, a stack overflow too, harms only itself.
       runNanos = draft.finish();
-      ending = new Ending.Answered(new Outcome.Refused(refusal(attempt.request, e)));
-      if (predicted.isEmpty()) {
+      if (draft.footprint().wasStopped()) {
+        return new Prepared<>(
+            attempt, snapshot, new Ending.Answered(RUN_IT_HERE), List.of(), List.of(), runNanos);
+      }
+      if (!forecast.isEmpty() && Throwables.getRootCause(e) instanceof VersionNotYetKnown early) {
+        throw early;
+      }
+      ending =
+          new Ending.Answered(
+              new Outcome.Refused(failures.refusal(attempt.request, draft.footprint(), e)));
+      if (forecast.isEmpty()) {
         return new Prepared<>(attempt, snapshot, ending, List.of(), List.of(), runNanos);
       }
-      // It may have failed on a prediction that never comes true, so its reads must still hold.
+      // It may have failed on a forecast that never comes true, so its reads must still hold.
       draft.footprint().accesses().forEach(Access::dropWrites);
     }
     Footprint footprint = draft.footprint();
     footprint.shrink();
-    return new Prepared<>(
-        attempt, snapshot, ending, footprint.accesses(), footprint.ranges(), runNanos);
+    var prepared =
+        new Prepared<>(
+            attempt, snapshot, ending, footprint.accesses(), footprint.ranges(), runNanos);
+    prepared.asked = footprint.asked();
+    return prepared;
   }
 
   private Ending execute(Attempt<?> attempt, Draft draft, Snapshot snapshot) {
     Request request = attempt.request;
     requireWriter(request);
-    RequestRecord record = null;
+    RequestRecord record = RequestRecord.of(request, attempt.arrivalMillis);
     if (request.requestId() != null) {
-      record = new RequestRecord(request, request.requestId());
-      Versioned earlier = snapshot.read(record.key());
+      Outcome earlier = record.answerIn(snapshot::read, request.requestId());
       if (earlier != null) {
-        return new Ending.Answered(record.answerFrom(earlier));
+        return new Ending.Answered(earlier);
       }
-      requireRecent(request.firstAttemptMillis(), attempt.arrivalMillis, snapshot);
+      age.requireNew(request, request.requestId(), attempt.arrivalMillis, snapshot);
     }
+    if (record.isCancellation()) {
+      return new Ending.Ran(Result.CANCELLED, record);
+    }
+    var kind = attempt.wasDeferred() ? RunningCall.Kind.RERUN : RunningCall.Kind.FIRST_RUN;
     try {
-      return new Ending.Ran(resultOf(operate(request.operation(), draft, snapshot)), record);
+      Result result =
+          resultOf(operate(request.operation(), draft, snapshot, kind), Limits.RESULT_BYTES);
+      if (record.refusalToWrite(draft.footprint().accesses()) instanceof Outcome.Refused refused) {
+        throw refused.error();
+      }
+      return new Ending.Ran(result, record);
     } catch (Decline decline) {
       draft.footprint().accesses().forEach(Access::dropWrites);
       return new Ending.Ran(new Result.Declined(decline.reason()), record);
@@ -163,15 +252,18 @@ public final class Preparer {
   }
 
   /** Returns what the operation returned. What the store threw outranks what it made of that. */
-  private @Nullable Object operate(Operation operation, Draft draft, Snapshot snapshot) {
+  private @Nullable Object operate(
+      Operation operation, Draft draft, Snapshot snapshot, RunningCall.Kind kind) {
     Object returned = null;
     try {
       switch (operation) {
         case Operation.Call call ->
-            returned = call(catalog.procedure(call.procedure()), call.arguments(), draft);
-        case Operation.Commit commit -> clientTransactions.run(commit, draft, snapshot);
-        case Operation.ServerWrite write -> clientTransactions.mutate(write.mutations(), draft);
+            returned =
+                call(draft.catalog().procedure(call.procedure()), call.arguments(), draft, kind);
+        case Operation.Commit commit -> ClientTransactions.run(commit, draft, snapshot);
+        case Operation.ServerWrite write -> ClientTransactions.mutate(write.mutations(), draft);
         case Operation.Inline inline -> inline.body().accept(draft);
+        case Operation.Cancel _ -> {}
         case Operation.Shipped _ -> throw new IllegalStateException("a shipped run is run again");
       }
     } catch (RuntimeException e) {
@@ -182,70 +274,32 @@ public final class Preparer {
     return returned;
   }
 
-  private static <A> @Nullable Object call(Procedure<A> procedure, Bytes json, Draft draft) {
+  private static <A> @Nullable Object call(
+      Procedure<A> procedure, Bytes json, Draft draft, RunningCall.Kind kind) {
     Limits.require("the arguments' size", json.length(), Limits.REQUEST_BYTES);
+    if (kind == RunningCall.Kind.QUERY && !procedure.isQuery()) {
+      throw TidemarkException.badRequest(
+          "procedure " + procedure.name() + " is not a query; call it");
+    }
+    draft.begin(procedure, json, kind);
     return procedure.body().run(draft, Json.read(json, procedure.arguments()));
   }
 
-  private static Result resultOf(@Nullable Object returned) {
+  private static Result resultOf(@Nullable Object returned, int limit) {
     if (returned == null) {
       return Result.NONE;
     }
     Bytes result = Json.write(returned);
-    Limits.require("the result's size", result.length(), Limits.RESULT_BYTES);
+    Limits.require("the result's size", result.length(), limit);
     return new Result.Returned(result);
   }
 
   private static void requireWriter(Request request) {
     Role role = request.caller().role();
     if ((role == Role.AUDITOR || role == Role.NODE)
-        && !(request.operation() instanceof Operation.ServerWrite)) {
+        && !(request.operation() instanceof Operation.ServerWrite
+            || request.operation() instanceof Operation.Inline)) {
       throw TidemarkException.forbidden(request.caller().name() + " may not write");
     }
-  }
-
-  private void requireRecent(long firstAttemptMillis, long nowMillis, Snapshot snapshot) {
-    if (firstAttemptMillis == 0) {
-      return;
-    }
-    long retentionMillis = options.requestRetention().toMillis();
-    long skewMillis = Math.min(CLOCK_SKEW_MILLIS, retentionMillis / 10);
-    if (firstAttemptMillis > nowMillis + skewMillis) {
-      throw TidemarkException.badRequest(
-          "the first attempt is dated in the future; check the client's clock");
-    }
-    // The floor tells what is really gone: the retention may have been shorter, here or on a peer.
-    long floorMillis = snapshot.requestFloorMillis();
-    long oldestMillis =
-        Math.max(
-            nowMillis - retentionMillis + skewMillis,
-            floorMillis == 0 ? Long.MIN_VALUE : floorMillis + CLOCK_SKEW_MILLIS);
-    if (firstAttemptMillis < oldestMillis) {
-      throw new TidemarkException(
-          ErrorCode.REQUEST_EXPIRED,
-          "the first attempt is older than the request IDs that are kept (from "
-              + Instant.ofEpochMilli(oldestMillis)
-              + "), so it may have taken effect and is not run again");
-    }
-  }
-
-  private TidemarkException refusal(Request request, Throwable thrown) {
-    if (thrown instanceof TidemarkException refusal && refusal.code() != ErrorCode.UNKNOWN) {
-      return refusal;
-    }
-    String what =
-        request.operation() instanceof Operation.Call call
-            ? "procedure " + Bytes.utf8(call.procedure())
-            : "the transaction";
-    if (failureLogs.tryAcquire()) {
-      LOG.warn("{} failed for {}", what, request.caller().name(), thrown);
-    }
-    // The exception's own message stays in the log: it may hold what the caller must not read.
-    return thrown instanceof EngineException
-        ? TidemarkException.unavailable("this node could not read its disk")
-        : new TidemarkException(
-            ErrorCode.PROCEDURE_FAILED,
-            "%s threw %s; the leader's log has the details"
-                .formatted(what, thrown.getClass().getName()));
   }
 }

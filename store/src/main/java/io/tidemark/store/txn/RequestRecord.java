@@ -1,103 +1,196 @@
 package io.tidemark.store.txn;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Principal;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.store.data.Space;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.window.StoredKey;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import io.tidemark.store.window.Window;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The row that makes a request take effect once. Its key is {@code CALLER/REQUEST_ID}, and its
- * version is the transaction's ID. Its value is a format byte that also says how the request ended,
- * eight bytes of fingerprint, and the result's JSON or the decline's reason.
+ * What one run leaves on record about its request: the {@link Envelope} for the log, and, if the
+ * request has an ID, the key of the row that makes it take effect once. The row is part of the
+ * transaction, so a rollback undoes both together.
  */
 final class RequestRecord {
-  private static final byte RETURNED = 1;
-  private static final byte DECLINED = 2;
-  private static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final HashFunction FINGERPRINT = Hashing.farmHashFingerprint64();
-  private static final byte[] SPACE = Space.REQUESTS.start();
 
-  private final StoredKey key;
-  private final long fingerprint;
+  /** No request with an operation of its own has this fingerprint, but by a chance of 2^-64. */
+  private static final long CANCELLATION = -1;
 
-  RequestRecord(Request request, Bytes requestId) {
+  private final Envelope envelope;
+  private final @Nullable StoredKey key;
+
+  /** An earlier attempt that only read. Its result was not kept, so this one reads again. */
+  private @Nullable EarlierAttempt earlierRead;
+
+  /** Whether the run's snapshot has that attempt. One in the window may yet be rolled back. */
+  private boolean isReadInSnapshot;
+
+  private RequestRecord(Envelope envelope) {
+    this.envelope = envelope;
+    Bytes id = envelope.packedId();
+    this.key = id.isEmpty() ? null : new StoredKey(RequestKeys.of(envelope.caller().name(), id));
+  }
+
+  /** The record of a request that runs at this time. */
+  static RequestRecord of(Request request, long millis) {
+    Bytes id = request.requestId();
+    Operation operation = request.operation();
+    String procedure = operation instanceof Operation.Call call ? call.procedure() : "";
+    if (id == null && operation instanceof Operation.Cancel) {
+      throw TidemarkException.badRequest("a cancellation needs the request ID");
+    }
+    if (id == null) {
+      return new RequestRecord(new Envelope(millis, request.caller(), procedure, Bytes.EMPTY, 0));
+    }
+    // With the role, which the rows of release 0.1.0 hold nowhere else.
+    long fingerprint =
+        operation instanceof Operation.Cancel
+            ? CANCELLATION
+            : 31 * fingerprint(operation) + request.caller().role().name().hashCode();
+    return new RequestRecord(
+        new Envelope(millis, request.caller(), procedure, pack(id), fingerprint));
+  }
+
+  /** Checks an ID that a client gave, and packs it. */
+  static Bytes pack(Bytes requestId) {
     if (requestId.isEmpty()) {
       throw TidemarkException.badRequest("a request ID cannot be empty");
     }
     Limits.require("the request ID's size", requestId.length(), Limits.REQUEST_ID_BYTES);
-    byte[] caller = request.caller().name().getBytes(US_ASCII);
-    ByteBuffer stored = ByteBuffer.allocate(SPACE.length + caller.length + 1 + requestId.length());
-    this.key =
-        new StoredKey(stored.put(SPACE).put(caller).put((byte) '/').put(requestId.array()).array());
-    // With the role, so that one name in two roles cannot read each other's results.
-    this.fingerprint =
-        31 * fingerprint(request.operation()) + request.caller().role().name().hashCode();
+    return RequestId.pack(requestId);
   }
 
-  RequestRecord(long fingerprint, StoredKey key) {
-    this.fingerprint = fingerprint;
-    this.key = key;
+  /** Writes all but the caller and the time, for another node. */
+  void writeTo(ByteWriter out) {
+    byte[] procedure = Bytes.utf8(envelope.procedure()).array();
+    Bytes id = isReadInSnapshot ? Bytes.EMPTY : envelope.packedId();
+    out.putSized(procedure, 0, procedure.length).putSized(id.array(), 0, id.length());
+    out.putLong(envelope.fingerprint());
   }
 
-  long fingerprint() {
-    return fingerprint;
+  static RequestRecord readFrom(ByteReader in, Principal caller, long millis) {
+    String procedure = Bytes.wrap(in.getBytes(in.getLength())).asUtf8();
+    Bytes id = Bytes.wrap(in.getBytes(in.getLength()));
+    return new RequestRecord(new Envelope(millis, caller, procedure, id, in.getLong()));
   }
 
-  StoredKey key() {
-    return key;
+  /** The key of the request's row, or null if this run writes none. */
+  @Nullable StoredKey key() {
+    return earlierRead == null ? key : null;
   }
 
-  byte[] encode(Result result) {
-    return switch (result) {
-      case Result.Returned(Bytes json) -> encode(RETURNED, json);
-      case Result.Declined(String reason) -> encode(DECLINED, Bytes.utf8(reason));
-    };
+  Envelope envelope() {
+    return earlierRead == null
+        ? envelope
+        : new Envelope(envelope.millis(), envelope.caller(), envelope.procedure(), Bytes.EMPTY, 0);
   }
 
-  private byte[] encode(byte kind, Bytes body) {
-    ByteBuffer value = ByteBuffer.allocate(HEADER_BYTES + body.length());
-    return value.put(kind).putLong(fingerprint).put(body.array()).array();
+  boolean isCancellation() {
+    return envelope.fingerprint() == CANCELLATION;
   }
 
-  /** The answer to this attempt, given that an earlier one with its ID left the record. */
-  Outcome answerFrom(Versioned record) {
-    byte[] value = record.value();
-    if (value[0] != RETURNED && value[0] != DECLINED) {
-      return new Outcome.Refused(
-          TidemarkException.unavailable(
-              "this request ID's record has format " + value[0] + ", from a later release"));
+  /**
+   * Looks for an earlier attempt in the run's snapshot.
+   *
+   * @return the answer that it settles, or null if the request is to run
+   */
+  @Nullable Outcome answerIn(Function<StoredKey, @Nullable Versioned> snapshot, Bytes requestId) {
+    EarlierAttempt earlier =
+        key == null ? null : EarlierAttempt.find(snapshot, key, envelope.caller(), requestId);
+    Outcome answer = answerFrom(earlier);
+    isReadInSnapshot = earlierRead != null;
+    return answer;
+  }
+
+  /** The same for an attempt that was sequenced after the snapshot at {@code seqno}. */
+  @Nullable Outcome answerAbove(Window window, long seqno, List<Access> accesses) {
+    if (key == null || isReadInSnapshot) {
+      return null;
     }
-    if (ByteBuffer.wrap(value).getLong(1) != fingerprint) {
+    Versioned row = window.findAbove(key, seqno);
+    Outcome answer =
+        answerFrom(
+            row == null ? null : new EarlierAttempt(row, body -> window.findAbove(body, seqno)));
+    return answer != null ? answer : refusalToWrite(accesses);
+  }
+
+  /** Refuses a run that writes, if the caller may have been told that the request wrote nothing. */
+  @Nullable Outcome refusalToWrite(List<Access> accesses) {
+    return earlierRead != null && accesses.stream().anyMatch(Access::isWrite)
+        ? new Outcome.Refused(
+            TidemarkException.about(
+                ErrorCode.REQUEST_EXPIRED,
+                earlierRead.id(),
+                "this request ran as %s and changed nothing, so it may change nothing now"
+                    .formatted(earlierRead.id())))
+        : null;
+  }
+
+  private @Nullable Outcome answerFrom(@Nullable EarlierAttempt earlier) {
+    earlierRead = null;
+    if (earlier == null) {
+      return null;
+    }
+    boolean anyOperation = isCancellation() || earlier.row().verdict() == Verdict.CANCELLED;
+    if (!earlier.row().isFrom(envelope.caller().role())
+        || (!anyOperation && earlier.row().fingerprint() != envelope.fingerprint())) {
       return new Outcome.Refused(
-          new TidemarkException(
+          TidemarkException.about(
               ErrorCode.REQUEST_ID_REUSED,
+              earlier.id(),
               "this request ID already belongs to a request with other bytes. If this is a resend, that request has run: send it unchanged to learn its outcome. Only a new request needs a new ID"));
     }
-    Bytes body = Bytes.wrap(Arrays.copyOfRange(value, HEADER_BYTES, value.length));
-    Result result =
-        value[0] == RETURNED ? new Result.Returned(body) : new Result.Declined(body.asUtf8());
-    return new Outcome.Applied(record.version(), result, true);
+    if (earlier.row().verdict() == Verdict.READ && !isCancellation()) {
+      earlierRead = earlier;
+      return null;
+    }
+    return earlier.outcome(ErrorCode.REQUEST_EXPIRED);
   }
 
   private static long fingerprint(Operation operation) {
     return switch (operation) {
       case Operation.Call(String procedure, Bytes arguments) ->
           31 * FINGERPRINT.hashBytes(arguments.array()).asLong() + procedure.hashCode();
-      case Operation.Commit commit -> fingerprint(commit.mutations());
-      case Operation.Inline _, Operation.Shipped _ -> 0;
+      case Operation.Commit commit -> fingerprint(commit.mutations()) + fingerprintOfReads(commit);
+      case Operation.Inline _, Operation.Shipped _, Operation.Cancel _ -> 0;
       case Operation.ServerWrite write -> fingerprint(write.mutations());
     };
+  }
+
+  /** The same writes after other reads are another request: its success would vouch for them. */
+  private static long fingerprintOfReads(Operation.Commit commit) {
+    if (commit.reads().isEmpty() && commit.ranges().isEmpty()) {
+      return 0;
+    }
+    Hasher hasher = FINGERPRINT.newHasher();
+    for (Operation.Read read : commit.reads()) {
+      putSized(hasher.putChar('k'), Bytes.utf8(read.table()));
+      putSized(hasher, read.key());
+      putSized(hasher, Bytes.utf8(String.valueOf(read.version())));
+    }
+    for (Operation.Range range : commit.ranges()) {
+      Bytes to = range.keys().to();
+      putSized(hasher.putChar('r'), Bytes.utf8(range.table()));
+      putSized(hasher, range.keys().from());
+      putSized(hasher.putBoolean(to == null), to == null ? Bytes.EMPTY : to);
+    }
+    return hasher.hash().asLong();
   }
 
   private static long fingerprint(List<Mutation> mutations) {

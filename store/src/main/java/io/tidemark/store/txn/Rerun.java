@@ -1,64 +1,75 @@
 package io.tidemark.store.txn;
 
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.procedure.Decline;
+import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.window.StoredKey;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 
 /**
- * Transactions that lost a race for the same key, to be run again at the head, in a row. Each sees
- * the writes that those before it are about to make, so a hot key takes hundreds of updates for one
- * trip to an executor. A wrong prediction is caught like any other stale read.
+ * Deferred calls, to be run again at the head, in a row. Each sees the writes that those before it
+ * are about to make, so a hot key takes hundreds of updates for one trip to an executor. A wrong
+ * forecast is caught like any other stale read.
  *
  * <p>Call {@link #run} once on an executor thread, then hand this to {@link Sequencer#resume}.
  */
 public final class Rerun<T> {
-  private final Store store;
-  private final List<Attempt<T>> attempts;
-  private final List<Prepared<T>> results = new ArrayList<>();
+  /** Others wait for the reserved keys, so no further call is begun after this long. */
+  static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
 
-  Rerun(Store store, List<Attempt<T>> attempts) {
+  final Reservation<T> reservation;
+  private final Store store;
+  private final List<Prepared<T>> runs = new ArrayList<>();
+  private final BitSet forecastToWrite = new BitSet();
+
+  Rerun(Store store, Reservation<T> reservation) {
     this.store = store;
-    this.attempts = attempts;
+    this.reservation = reservation;
   }
 
   /** Runs user code and may wait for the disk. Never throws. */
   public void run() {
     try (Snapshot snapshot = store.snapshot()) {
-      Map<StoredKey, Access> predicted = new HashMap<>();
-      for (Attempt<T> attempt : attempts) {
-        Prepared<T> prepared = attempt.preparer.run(attempt, snapshot, predicted);
-        results.add(prepared);
-        if (results.size() < attempts.size()) {
-          predict(prepared, predicted);
-        }
+      Forecast forecast = new Forecast();
+      long nanos = 0;
+      for (int i = 0; i < calls().size() && nanos < TURN_NANOS; i++) {
+        Attempt<T> call = calls().get(i);
+        Prepared<T> run = call.preparer.run(call, snapshot, forecast);
+        runs.add(run);
+        nanos += run.runNanos;
+        forecastToWrite.set(i, i + 1 < calls().size() && forecast.add(run));
       }
+    } catch (VersionNotYetKnown mustGoFirst) {
+      // The calls so far stand. That one leads the next rerun, where every row has its version.
     } catch (TidemarkException noSnapshot) {
-      results.clear(); // The sequencer refuses every attempt that has no result.
+      runs.clear();
     }
   }
 
-  List<Attempt<T>> attempts() {
-    return attempts;
+  List<Attempt<T>> calls() {
+    return reservation.calls;
   }
 
-  /** One for each attempt, or none at all if the store could not be read. */
-  List<Prepared<T>> results() {
-    return results;
+  /** The runs of the first few calls or of all. There are none if the store could not be read. */
+  List<Prepared<T>> runs() {
+    return runs;
   }
 
-  private static void predict(Prepared<?> prepared, Map<StoredKey, Access> predicted) {
-    List<Access> writes = prepared.accesses.stream().filter(Access::isWrite).toList();
-    try {
-      writes.forEach(write -> write.resolve(write.seen));
-    } catch (Decline | TidemarkException writesNothing) {
-      return;
+  /** Whether the run with this number, now sequenced, left the values that those after it saw. */
+  boolean wentAsForecast(int number, boolean wrote) {
+    if (wrote != forecastToWrite.get(number)) {
+      return false;
     }
-    writes.forEach(write -> predicted.put(write.key, write));
+    return !wrote
+        || runs.get(number).accesses.stream()
+            .allMatch(each -> !each.hasAdd() || each.isSet || startedAsSeen(each));
+  }
+
+  private static boolean startedAsSeen(Access access) {
+    return Arrays.equals(access.seen, access.prior == null ? null : access.prior.value());
   }
 }

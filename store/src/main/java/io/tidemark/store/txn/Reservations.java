@@ -3,16 +3,11 @@ package io.tidemark.store.txn;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.window.Span;
-import io.tidemark.store.window.Spans;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,46 +15,68 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides who waits for whom after a lost race, so that nothing starves.
  *
- * <p>A loser reserves what it read while it runs again. A transaction that would write a reserved
- * key waits, unless its ticket is older. So the oldest loser can only lose again by reading
- * something new, and after a few such defeats it reserves whole tables. A reservation lapses if its
- * rerun takes long, so that a slow procedure cannot hold up the others for more than a moment.
+ * <p>A loser is <em>deferred</em>: it joins one of the {@link Lines}, and costs nothing until its
+ * turn comes. It then reserves what it read while it runs again. A transaction that would write a
+ * reserved key is <em>parked</em> until that rerun ends, unless its ticket is older. So the oldest
+ * loser can only lose again by reading something new, and after a few such defeats it reserves
+ * whole tables.
+ *
+ * <p>The next round of reruns leaves when the last has returned and those parked behind it have had
+ * their turn. It does not wait for a rerun that is late, and the reservation of one that is very
+ * late lapses, so a slow procedure holds up only those who share its keys, and only for a moment.
  */
 final class Reservations<T> {
+  /** A call that ran for longer than this is slow, and a rerun that is away longer is late. */
+  static final long LATE_NANOS = Duration.ofMillis(5).toNanos();
+
   static final long LAPSE_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** All who wait for a rerun are validated again in one step, which has to stay short. */
-  static final int MAX_WAITERS = 10_000;
-
-  private static final long SHARED_RUN_NANOS = Duration.ofMillis(5).toNanos();
   private static final int DEFEATS_BEFORE_TABLES = 3;
+  private static final int BYTES_PER_WAITER = 256;
+  private static final long LEAST_ROOM_BYTES = 1 << 20;
 
   private final Store store;
   private final Consumer<Prepared<T>> turnAway;
-  private final Map<StoredKey, Reservation<T>> byKey = new HashMap<>();
-  private final List<Reservation<T>> withRanges = new ArrayList<>();
-  private final List<Reservation<T>> forming = new ArrayList<>();
-  private final Map<Rerun<T>, Reservation<T>> sent = new LinkedHashMap<>();
-  private long nextTicket;
+  private final Lines<T> lines = new Lines<>(this::drawTicket);
+  private final Woken<Prepared<T>> woken = new Woken<>();
+
+  /** Those whose reruns are away, oldest first. There are at most {@link Lines#MAX_RERUNS}. */
+  private final List<Reservation<T>> out = new ArrayList<>();
+
+  /** The heap that waiters may take: half as much as the window. */
+  private final long roomBytes;
+
+  private long waitingBytes;
+  private long nextNumber;
 
   Reservations(Store store, Consumer<Prepared<T>> turnAway) {
     this.turnAway = turnAway;
     this.store = store;
+    this.roomBytes = Math.max(LEAST_ROOM_BYTES, store.usage().limits().bytes() / 2);
   }
 
   boolean isEmpty() {
-    return forming.isEmpty() && sent.isEmpty();
+    return out.isEmpty() && woken.isEmpty() && lines.isEmpty();
+  }
+
+  /** Whether a transaction that has not waited yet would be parked for writing the key. */
+  boolean blocks(StoredKey key) {
+    return holderOf(key, Attempt.NO_TICKET) != null;
   }
 
   /** Takes the transaction over if it would write a key that an older one has reserved. */
   boolean parkIfBlocked(Prepared<T> prepared) {
-    if (isEmpty()) {
+    if (out.isEmpty()) {
       return false;
     }
     for (Access access : prepared.accesses) {
-      Reservation<T> holder = access.isWrite() ? holderOf(access.key) : null;
-      if (holder != null && holder.ticket < prepared.attempt.ticket) {
-        park(holder, prepared);
+      Reservation<T> holder =
+          access.isWrite() ? holderOf(access.key, prepared.attempt.ticket) : null;
+      if (holder != null) {
+        if (admit(prepared, prepared.bytes(), holder.writers.size())) {
+          drawTicket(prepared.attempt);
+          holder.writers.add(prepared);
+        }
         return true;
       }
     }
@@ -67,121 +84,122 @@ final class Reservations<T> {
   }
 
   /**
-   * Arranges for a transaction to run again.
+   * Defers a transaction, to run again.
    *
    * @param contested the key on which it lost, or null if its snapshot is too old or undone
    */
   void lost(Prepared<T> prepared, @Nullable StoredKey contested) {
-    Reservation<T> holder = contested == null ? null : holderOf(contested);
-    if (holder != null && admits(holder, prepared)) {
-      enrol(holder, prepared, contested);
-    } else if (holder != null && holder.ticket < prepared.attempt.ticket) {
-      park(holder, prepared);
-    } else {
-      Reservation<T> own = new Reservation<>();
-      forming.add(own);
-      enrol(own, prepared, contested);
+    Attempt<T> call = prepared.attempt;
+    // A key that it had read before was lost to an older ticket or a lapse: tables would not help.
+    if (call.defeats >= DEFEATS_BEFORE_TABLES
+        && contested != null
+        && !call.claim().reads().contains(contested)) {
+      call.tables = tablesRead(prepared);
+    }
+    Claim claim = Claim.of(prepared, contested, call.tables);
+    if (claim.line() != null) {
+      call.noteLoss(claim.line());
+    }
+    if (admit(prepared, claim.bytes(), lines.lengthOf(claim.line()))) {
+      if (!call.wasDeferred()) {
+        call.place = nextNumber++;
+        call.ticket = Attempt.NO_TICKET; // An old ticket is for the front of a line.
+      }
+      call.claim = claim;
+      call.runNanos = prepared.runNanos;
+      lines.add(call);
     }
   }
 
-  /** Closes the reservations that were taking members, and returns their reruns. */
+  /** Puts a call that its rerun did not get to back at the front of its line. */
+  void notRun(Attempt<T> call) {
+    charge(call, call.claim().bytes());
+    lines.add(call);
+  }
+
+  /** Ends the rerun's reservation, unless it has lapsed. */
+  void release(Rerun<T> rerun) {
+    if (out.remove(rerun.reservation)) {
+      wakeAfter(rerun.reservation);
+    }
+  }
+
+  /** Ends the reservations of reruns that have been away for too long. */
+  void lapse(long nowNanos) {
+    while (!out.isEmpty() && nowNanos - out.getFirst().sentNanos > LAPSE_NANOS) {
+      wakeAfter(out.removeFirst());
+    }
+  }
+
+  boolean hasWoken() {
+    return !woken.isEmpty();
+  }
+
+  /** The next parked transaction whose wait is over. */
+  Prepared<T> nextWoken() {
+    Prepared<T> next = woken.remove();
+    waitingBytes -= next.attempt.chargedBytes;
+    return next;
+  }
+
+  /** The next round's reruns, if it is due. */
   List<Rerun<T>> send(long nowNanos) {
-    if (forming.isEmpty()) {
+    if (lines.isEmpty() || hasWoken() || out.size() >= Lines.MAX_RERUNS) {
       return List.of();
     }
+    for (Reservation<T> away : out) {
+      if (!away.isSlow() && nowNanos - away.sentNanos <= LATE_NANOS) {
+        return List.of();
+      }
+    }
     List<Rerun<T>> reruns = new ArrayList<>();
-    for (Reservation<T> reservation : forming) {
-      reservation.members.sort(Comparator.comparingLong(member -> member.ticket));
+    for (Reservation<T> reservation : lines.nextRound(out)) {
+      reservation.calls.forEach(call -> waitingBytes -= call.chargedBytes);
       reservation.sentSeqno = store.head().seqno();
       reservation.sentNanos = nowNanos;
-      Rerun<T> rerun = new Rerun<>(store, reservation.members);
-      sent.put(rerun, reservation);
-      reruns.add(rerun);
+      out.add(reservation);
+      reruns.add(new Rerun<>(store, reservation));
     }
-    forming.clear();
     holdFloor();
     return reruns;
   }
 
-  /** Ends the rerun's reservation and returns those who waited for it; none if it has lapsed. */
-  List<Prepared<T>> release(Rerun<T> rerun) {
-    Reservation<T> reservation = sent.remove(rerun);
-    if (reservation == null) {
-      return List.of();
-    }
-    reservation.keys.forEach(key -> byKey.remove(key, reservation));
-    withRanges.remove(reservation);
-    holdFloor();
-    return reservation.waiters;
-  }
-
-  /** The oldest rerun, if it has been away for too long. */
-  @Nullable Rerun<T> overdue(long nowNanos) {
-    if (sent.isEmpty()) {
-      return null;
-    }
-    Map.Entry<Rerun<T>, Reservation<T>> oldest = sent.entrySet().iterator().next();
-    return nowNanos - oldest.getValue().sentNanos > LAPSE_NANOS ? oldest.getKey() : null;
-  }
-
   /** Ends every reservation, and returns the attempts that are not away in a rerun. */
   List<Attempt<T>> clear() {
-    List<Attempt<T>> parked = new ArrayList<>();
-    forming.forEach(reservation -> parked.addAll(reservation.members));
-    forming.addAll(sent.values());
-    forming.forEach(each -> each.waiters.forEach(waiter -> parked.add(waiter.attempt)));
-    forming.clear();
-    sent.clear();
-    byKey.clear();
-    withRanges.clear();
+    while (!out.isEmpty()) {
+      wakeAfter(out.removeFirst());
+    }
+    List<Attempt<T>> waiting = lines.clear();
+    while (hasWoken()) {
+      waiting.add(nextWoken().attempt);
+    }
+    return waiting;
+  }
+
+  private void wakeAfter(Reservation<T> ended) {
+    woken.add(ended.writers);
+    lines.wake(ended.lines);
     holdFloor();
-    return parked;
   }
 
-  /** Quick transactions share a rerun, and a slow one goes alone. */
-  private static boolean admits(Reservation<?> reservation, Prepared<?> prepared) {
-    return !reservation.isSent() && reservation.runNanos + prepared.runNanos <= SHARED_RUN_NANOS;
-  }
-
-  /** Only newcomers are turned away: whoever has a ticket keeps a place in line. */
-  private void park(Reservation<T> holder, Prepared<T> prepared) {
-    if (holder.waiters.size() >= MAX_WAITERS && prepared.attempt.ticket == Attempt.NO_TICKET) {
-      turnAway.accept(prepared);
-    } else {
-      drawTicket(prepared.attempt);
-      holder.waiters.add(prepared);
-    }
-  }
-
-  private void enrol(
-      Reservation<T> reservation, Prepared<T> prepared, @Nullable StoredKey contested) {
+  /**
+   * Only newcomers are turned away. Long lines stop growing when half of the room is taken, which
+   * leaves the rest for other keys.
+   */
+  private boolean admit(Prepared<T> prepared, long bytes, int ahead) {
     Attempt<T> attempt = prepared.attempt;
-    drawTicket(attempt);
-    reservation.members.add(attempt);
-    reservation.ticket = Math.min(reservation.ticket, attempt.ticket);
-    reservation.runNanos += prepared.runNanos;
-    // A key that it had read before was lost to an older ticket or a lapse: tables would not help.
-    boolean surprised = contested != null && !attempt.keysRead.contains(contested);
-    attempt.keysRead =
-        prepared.accesses.stream().filter(Access::isRead).map(read -> read.key).toList();
-    for (StoredKey key : attempt.keysRead) {
-      Reservation<T> holder = byKey.get(key);
-      if (holder == null || holder.ticket > reservation.ticket) {
-        byKey.put(key, reservation);
-        reservation.keys.add(key);
-      }
+    boolean isNew = attempt.ticket == Attempt.NO_TICKET && !attempt.wasDeferred();
+    if (isNew && waitingBytes >= (ahead < Reservation.MAX_CALLS ? roomBytes : roomBytes / 2)) {
+      turnAway.accept(prepared);
+      return false;
     }
-    if (surprised && attempt.defeats >= DEFEATS_BEFORE_TABLES) {
-      attempt.tables = tablesRead(prepared);
-    }
-    if (!prepared.ranges.isEmpty() || !attempt.tables.isEmpty()) {
-      if (reservation.ranges.isEmpty()) {
-        withRanges.add(reservation);
-      }
-      reservation.ranges.addAll(prepared.ranges);
-      reservation.ranges.addAll(attempt.tables);
-      reservation.rangeUnion = Spans.of(reservation.ranges);
-    }
+    charge(attempt, bytes);
+    return true;
+  }
+
+  private void charge(Attempt<T> attempt, long bytes) {
+    attempt.chargedBytes = BYTES_PER_WAITER + bytes;
+    waitingBytes += attempt.chargedBytes;
   }
 
   private static Set<Span> tablesRead(Prepared<?> prepared) {
@@ -193,27 +211,25 @@ final class Reservations<T> {
     return tables;
   }
 
-  /** The oldest reservation that covers the key. */
-  private @Nullable Reservation<T> holderOf(StoredKey key) {
-    Reservation<T> oldest = byKey.get(key);
-    for (Reservation<T> other : withRanges) {
-      if ((oldest == null || other.ticket < oldest.ticket)
-          && other.rangeUnion.contains(key.bytes())) {
-        oldest = other;
+  /** A reservation that covers the key, and is older than the ticket. */
+  private @Nullable Reservation<T> holderOf(StoredKey key, long ticket) {
+    for (int i = 0; i < out.size(); i++) {
+      Reservation<T> reservation = out.get(i);
+      if (reservation.ticket < ticket && reservation.holds(key)) {
+        return reservation;
       }
     }
-    return oldest;
+    return null;
   }
 
   private void drawTicket(Attempt<T> attempt) {
     if (attempt.ticket == Attempt.NO_TICKET) {
-      attempt.ticket = nextTicket++;
+      attempt.ticket = nextNumber++;
     }
   }
 
   /** A rerun must find the writes since its snapshot in the window when it comes back. */
   private void holdFloor() {
-    long oldest = sent.isEmpty() ? Long.MAX_VALUE : sent.values().iterator().next().sentSeqno;
-    store.window().holdFloorAt(oldest);
+    store.window().holdFloorAt(out.isEmpty() ? Long.MAX_VALUE : out.getFirst().sentSeqno);
   }
 }

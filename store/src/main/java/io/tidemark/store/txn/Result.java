@@ -2,6 +2,8 @@ package io.tidemark.store.txn;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.RequestId;
+import io.tidemark.store.data.Verdict;
 import java.util.Map;
 
 /** What a transaction answered. Every duplicate of its request gets the same. */
@@ -9,14 +11,56 @@ public sealed interface Result {
   /** The result of a transaction that returned nothing. */
   Result NONE = new Returned(Bytes.EMPTY);
 
+  /** The result of a request that was cancelled before it could run. */
+  Result CANCELLED = new Declined(RequestId.CANCELLED);
+
+  /** The result whose {@link #body} was recorded with this verdict. */
+  static Result of(Verdict verdict, Bytes body) {
+    return switch (verdict) {
+      case RETURNED, READ -> new Returned(body);
+      case DECLINED -> Declined.parse(body.asUtf8());
+      case CANCELLED -> CANCELLED;
+    };
+  }
+
+  /** What the log records of it. */
+  Bytes body();
+
   /** What callers see: JSON, or no bytes at all for {@link #NONE}. */
   Bytes json();
 
   /** The transaction made its writes. */
-  record Returned(Bytes json) implements Result {}
+  record Returned(Bytes json) implements Result {
+    @Override
+    public Bytes body() {
+      return json;
+    }
+  }
 
-  /** The transaction said no, and wrote nothing but its request record. */
-  record Declined(String reason) implements Result {
+  /**
+   * The transaction said no, and wrote nothing but its request record.
+   *
+   * @param shortfalls a JSON array of {@link io.tidemark.api.Shortfall}, or no bytes. It stays out
+   *     of {@link #json}, in which released clients accept no other field
+   */
+  record Declined(String reason, Bytes shortfalls) implements Result {
+    public Declined(String reason) {
+      this(reason, Bytes.EMPTY);
+    }
+
+    /** A reason is a name, so the first bracket starts the shortfalls. */
+    private static Declined parse(String body) {
+      int bracket = body.indexOf('[');
+      return bracket < 0
+          ? new Declined(body)
+          : new Declined(body.substring(0, bracket), Bytes.utf8(body.substring(bracket)));
+    }
+
+    @Override
+    public Bytes body() {
+      return Bytes.utf8(reason).concat(shortfalls);
+    }
+
     @Override
     public Bytes json() {
       return Json.write(Map.of("declined", reason));

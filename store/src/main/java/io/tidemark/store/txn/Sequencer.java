@@ -1,6 +1,7 @@
 package io.tidemark.store.txn;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -15,6 +16,7 @@ import io.tidemark.store.window.WindowView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,19 @@ import org.jspecify.annotations.Nullable;
 public final class Sequencer<T> {
   private static final Duration FULL_WAIT = Duration.ofMillis(100);
 
+  /** How many keys of parked transactions are validated again between two flushes. */
+  private static final int WOKEN_KEYS = 8192;
+
+  /** What became of a run. */
+  private enum Fate {
+    /** It has its ID, and made its writes. */
+    WROTE,
+    /** It was stale. */
+    LOST,
+    /** It was parked, or was answered without its writes. */
+    OTHER
+  }
+
   /** Where the sequencer's work goes. Called on the writer thread; must not call the sequencer. */
   public interface Output<T> {
     /** A sealed batch, already applied to the store, for the log. */
@@ -40,6 +55,14 @@ public final class Sequencer<T> {
 
     /** Have an executor call {@link Rerun#run}, and then pass it to {@link Sequencer#resume}. */
     void rerun(Rerun<T> rerun);
+
+    /**
+     * Whether transactions become final without the caller's doing. Only then can a refusal wait
+     * until the state that it rests on is committed.
+     */
+    default boolean commitsByItself() {
+      return true;
+    }
   }
 
   private final Store store;
@@ -50,6 +73,8 @@ public final class Sequencer<T> {
   private final Reservations<T> reservations;
   private final List<T> heldTokens = new ArrayList<>();
   private final List<Outcome> heldOutcomes = new ArrayList<>();
+  private final WaitingRefusals<T> refusals = new WaitingRefusals<>();
+  private int wokenKeys;
   private long lostRaces;
   private boolean closed;
 
@@ -64,34 +89,59 @@ public final class Sequencer<T> {
 
   /** Takes the next transaction. Its outcome comes at a later {@link #flush}, or sooner. */
   public void submit(Prepared<T> prepared) {
-    if (closed) {
-      output.outcome(prepared.token(), notLeading());
-      return;
-    }
-    sequence(prepared);
-    if (batch.isFull()) {
-      seal();
-    }
+    submitAll(List.of(prepared));
   }
 
   /** Like a {@link #submit} of each in turn, but cheaper. */
   public void submitAll(List<Prepared<T>> all) {
+    if (closed) {
+      all.forEach(prepared -> output.outcome(prepared.token(), notLeading()));
+      return;
+    }
+    RangeCheck ranges = new RangeCheck(window, all);
     for (List<Prepared<T>> group : Lists.partition(all, Prefetcher.TRANSACTIONS)) {
       prefetcher.prefetch(group);
-      group.forEach(this::submit);
+      for (Prepared<T> prepared : group) {
+        if (!prepared.ranges.isEmpty()) {
+          ranges.catchUp(batch.lastSeqno());
+        }
+        sequence(prepared, ranges);
+      }
     }
   }
 
-  /** Takes back a rerun that this sequencer sent. Once closed, it refuses the rerun's attempts. */
+  /** Takes back a rerun that this sequencer sent. Once closed, it refuses the rerun's calls. */
   public void resume(Rerun<T> rerun) {
-    List<Prepared<T>> waiters = reservations.release(rerun);
-    if (rerun.results().isEmpty()) {
-      rerun.attempts().forEach(attempt -> output.outcome(attempt.token, notLeading()));
-    } else {
-      rerun.attempts().getFirst().defeats++; // Only matters if it loses now.
-      rerun.results().forEach(this::submit);
+    reservations.release(rerun);
+    List<Prepared<T>> runs = rerun.runs();
+    if (closed || runs.isEmpty()) {
+      rerun.calls().forEach(call -> output.outcome(call.token, notLeading()));
+      return;
     }
-    waiters.forEach(this::submit);
+    // The runs have seen each other's writes, so those count only if they turn out otherwise.
+    RangeCheck ranges = new RangeCheck(window, runs);
+    ranges.catchUp(batch.lastSeqno());
+    boolean allGotThrough = true;
+    for (int i = 0; i < runs.size(); i++) {
+      Prepared<T> run = runs.get(i);
+      Line<T> line = Objects.requireNonNull(run.attempt.line);
+      int defeats = run.attempt.defeats;
+      run.attempt.defeats += allGotThrough ? 1 : 0; // In case it loses now.
+      Fate fate = sequence(run, ranges);
+      if (fate != Fate.LOST) {
+        run.attempt.defeats = defeats;
+      }
+      line.note(fate != Fate.LOST);
+      allGotThrough &= fate != Fate.LOST;
+      if (ranges.isNeeded() && !rerun.wentAsForecast(i, fate == Fate.WROTE)) {
+        ranges.spoilWritesOf(run);
+      }
+    }
+    for (Attempt<T> call : rerun.calls().subList(runs.size(), rerun.calls().size())) {
+      Objects.requireNonNull(call.line).note(false);
+      reservations.notRun(call);
+    }
+    submitWoken();
   }
 
   /**
@@ -99,18 +149,22 @@ public final class Sequencer<T> {
    * before anything else changes the store, and every few milliseconds unless {@link #isIdle}.
    */
   public void flush(long nowNanos) {
-    for (Rerun<T> late = reservations.overdue(nowNanos);
-        late != null;
-        late = reservations.overdue(nowNanos)) {
-      reservations.release(late).forEach(this::submit);
-    }
+    reservations.lapse(nowNanos);
+    submitWoken();
+    wokenKeys = 0;
     seal();
+    refusals.release(store.committed().seqno(), output::outcome);
     reservations.send(nowNanos).forEach(output::rerun);
+  }
+
+  /** Whether the last flush left work that need not wait, so that another should follow at once. */
+  public boolean hasWork() {
+    return reservations.hasWoken();
   }
 
   /** Whether a flush has nothing to do, now or later. */
   public boolean isIdle() {
-    return heldTokens.isEmpty() && reservations.isEmpty();
+    return heldTokens.isEmpty() && refusals.isEmpty() && reservations.isEmpty();
   }
 
   /** How often a run turned out to be stale, conflicts included. */
@@ -126,49 +180,76 @@ public final class Sequencer<T> {
     closed = true;
     batch.discard();
     reservations.clear().forEach(attempt -> heldTokens.add(attempt.token));
+    refusals.clear(heldTokens::add);
     heldTokens.forEach(token -> output.outcome(token, notLeading()));
     heldTokens.clear();
     heldOutcomes.clear();
   }
 
-  private void sequence(Prepared<T> prepared) {
-    if (batch.isEmpty() && prepared.ending instanceof Ending.Ran && store.isFull()) {
-      hold(prepared, windowFull());
-    } else if (!canValidate(prepared)) {
-      lose(prepared, null);
-    } else {
-      Outcome duplicate = duplicateOf(prepared);
-      StoredKey stale = duplicate == null ? staleRead(prepared) : null;
-      if (duplicate != null) {
-        hold(prepared, duplicate);
-      } else if (stale != null) {
-        lose(prepared, stale);
-      } else if (!reservations.parkIfBlocked(prepared)) {
-        hold(prepared, conclude(prepared));
+  private void submitWoken() {
+    if (reservations.hasWoken()) {
+      List<Prepared<T>> woken = new ArrayList<>();
+      while (wokenKeys < WOKEN_KEYS && reservations.hasWoken()) {
+        woken.add(reservations.nextWoken());
+        wokenKeys += 1 + woken.getLast().keys();
       }
+      submitAll(woken);
     }
   }
 
-  /** Whether the run's snapshot still stands, and the window has every write that followed it. */
+  @CanIgnoreReturnValue
+  private Fate sequence(Prepared<T> prepared, RangeCheck ranges) {
+    if (batch.isEmpty() && prepared.ending instanceof Ending.Ran && store.isFull()) {
+      hold(prepared, windowFull());
+      return Fate.OTHER;
+    }
+    if (!canValidate(prepared)) {
+      lose(prepared, null);
+      return Fate.LOST;
+    }
+    Outcome duplicate = duplicateOf(prepared);
+    if (duplicate != null) {
+      hold(prepared, duplicate);
+      return Fate.OTHER;
+    }
+    StoredKey stale = staleRead(prepared, ranges);
+    if (stale != null) {
+      lose(prepared, stale);
+      return Fate.LOST;
+    }
+    if (reservations.parkIfBlocked(prepared)) {
+      prepared.rangesSeqno = batch.lastSeqno();
+      return Fate.OTHER;
+    }
+    Fate fate = conclude(prepared);
+    if (batch.isFull()) {
+      seal();
+    }
+    return fate;
+  }
+
+  /**
+   * Whether the run's snapshot still stands, its settings do too, and the window has every write
+   * that followed it.
+   */
   private boolean canValidate(Prepared<T> prepared) {
     boolean needsWindow =
         prepared.ending instanceof Ending.Ran
             || !(prepared.accesses.isEmpty() && prepared.ranges.isEmpty());
     return !prepared.lineage.undid(prepared.rangesSeqno)
+        && (!(prepared.ending instanceof Ending.Ran) || prepared.seqno >= window.settingsSince())
         && (!needsWindow || prepared.seqno >= window.view().floor());
   }
 
   /** The answer if another attempt at this request was sequenced while this one ran. */
   private @Nullable Outcome duplicateOf(Prepared<T> prepared) {
-    if (prepared.ending instanceof Ending.Ran ran && ran.record() != null) {
-      Versioned earlier = window.findAbove(ran.record().key(), prepared.seqno);
-      return earlier == null ? null : ran.record().answerFrom(earlier);
-    }
-    return null;
+    return prepared.ending instanceof Ending.Ran ran
+        ? ran.record().answerAbove(window, prepared.seqno, prepared.accesses)
+        : null;
   }
 
   /** Brings each access's prior up to date, and returns a key whose read no longer holds. */
-  private @Nullable StoredKey staleRead(Prepared<T> prepared) {
+  private @Nullable StoredKey staleRead(Prepared<T> prepared, RangeCheck ranges) {
     List<Access> accesses = prepared.accesses;
     for (int i = 0; i < accesses.size(); i++) {
       Access access = accesses.get(i);
@@ -179,27 +260,30 @@ public final class Sequencer<T> {
         return access.key;
       }
     }
-    byte[] inRange =
-        prepared.ranges.isEmpty()
-            ? null
-            : window.anyWritten(prepared.rangeUnion, prepared.rangesSeqno);
+    byte[] inRange = prepared.ranges.isEmpty() ? null : ranges.written(prepared);
     return inRange == null ? null : new StoredKey(inRange);
   }
 
-  private Outcome conclude(Prepared<T> prepared) {
-    return switch (prepared.ending) {
-      case Ending.Answered answered -> answered.outcome();
+  private Fate conclude(Prepared<T> prepared) {
+    switch (prepared.ending) {
+      case Ending.Answered answered -> hold(prepared, answered.outcome());
       case Ending.Ran ran -> {
         try {
           resolveWrites(prepared.accesses);
         } catch (Decline decline) {
-          yield issue(prepared, List.of(), ran, new Result.Declined(decline.reason()));
+          hold(
+              prepared,
+              issue(prepared, List.of(), ran, Shortfalls.explain(decline, prepared.accesses)));
+          return Fate.OTHER;
         } catch (TidemarkException notACounter) {
-          yield new Outcome.Refused(notACounter);
+          hold(prepared, new Outcome.Refused(notACounter));
+          return Fate.OTHER;
         }
-        yield issue(prepared, prepared.accesses, ran, ran.result());
+        hold(prepared, issue(prepared, prepared.accesses, ran, ran.result()));
+        return Fate.WROTE;
       }
-    };
+    }
+    return Fate.OTHER;
   }
 
   private static void resolveWrites(List<Access> accesses) {
@@ -217,6 +301,7 @@ public final class Sequencer<T> {
   private void lose(Prepared<T> prepared, @Nullable StoredKey stale) {
     lostRaces++;
     if (stale != null && prepared.isClientTransaction()) {
+      prepared.attempt.noteLoss(stale);
       hold(prepared, new Outcome.Refused(ClientTransactions.conflict(stale.bytes())));
     } else if (prepared.attempt.request.operation() instanceof Operation.Shipped) {
       hold(prepared, Preparer.RUN_IT_HERE);
@@ -228,6 +313,10 @@ public final class Sequencer<T> {
   }
 
   private void hold(Prepared<T> prepared, Outcome outcome) {
+    if (WaitingRefusals.isFinal(outcome) && output.commitsByItself()) {
+      refusals.add(prepared.token(), outcome, batch.lastSeqno());
+      return;
+    }
     heldTokens.add(prepared.token());
     heldOutcomes.add(outcome);
   }
@@ -251,7 +340,7 @@ public final class Sequencer<T> {
 
   private static Outcome crowded() {
     return new Outcome.Refused(
-        TidemarkException.overloaded("too many transactions are waiting for one key", FULL_WAIT));
+        TidemarkException.overloaded("too many transactions are waiting for busy keys", FULL_WAIT));
   }
 
   private static Outcome tooSlow() {

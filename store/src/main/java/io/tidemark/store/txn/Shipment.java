@@ -1,6 +1,7 @@
 package io.tidemark.store.txn;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Bound;
@@ -22,8 +23,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * shipment = code, term, seqno, wall millis, run nanos, result, record, call, count, access*
- * access   = flags, key, [term, seqno, fetched value], [value], [delta, count, bound*]
+ * access   = flags, key, [value], [term, seqno, fetched value], [sum of adds, count, bound*]
  * </pre>
+ *
+ * <p>A rewrite of a large value crosses the link about once, and not three times. The value is a
+ * {@link Delta} from the call's arguments, and the fetched value one from that. A large fetched
+ * value that differs by much stays behind, and the run then stands only if its key is not written
+ * at all.
  *
  * <p>The code identifies the programs on both sides, and so this format too. Nothing after it is
  * read unless it matches.
@@ -40,6 +46,10 @@ record Shipment(
   /** Decoding is done on a thread that serves everybody, so it has to be brief. */
   private static final int MAX_BYTES = 32 << 10;
 
+  /** A fetched value that takes more stays behind. The log could make no use of it either. */
+  private static final int MOST_FETCHED_BYTES = 96;
+
+  private static final byte[] NOTHING = new byte[0];
   private static final int DEPENDENCE = 3;
   private static final int FETCHED = 4;
   private static final int FOUND = 8;
@@ -53,26 +63,30 @@ record Shipment(
   /** Applications have few bounds. Threads race to fill this, and a loss costs one decoding. */
   private static final @Nullable KnownBound[] KNOWN_BOUNDS = new KnownBound[64];
 
-  /** The bytes, or null if they would be too many. */
-  byte @Nullable [] encode(long code) {
-    var out = new ByteWriter(1024);
+  /** The same for encoding. */
+  private static final @Nullable KnownBound[] SENT_BOUNDS = new KnownBound[64];
+
+  /** Appends its bytes. Returns false, and leaves a part of them, if they are too many. */
+  boolean encode(long code, ByteWriter out) {
+    int mostBytes = out.size() + MAX_BYTES;
     out.putNumber(code).putNumber(version.term()).putNumber(version.seqno());
     out.putNumber(wallMillis).putNumber(runNanos);
     switch (ending.result()) {
       case Result.Returned(Bytes json) -> put(out.putByte(0), json.array());
-      case Result.Declined(String reason) -> put(out.putByte(1), reason);
+      case Result.Declined(String reason, _) -> put(out.putByte(1), reason);
     }
-    RequestRecord record = ending.record();
-    out.putByte(record == null ? 0 : 1);
-    if (record != null) {
-      put(out.putNumber(record.fingerprint()), record.key().bytes());
-    }
+    ending.record().writeTo(out);
     putCall(out);
     out.putNumber(accesses.size());
-    for (int i = 0; i < accesses.size() && out.size() <= MAX_BYTES; i++) {
-      putAccess(out, accesses.get(i));
+    byte[] arguments = argumentsOf(call);
+    long valueBytes = 0;
+    for (int i = 0; i < accesses.size() && out.size() <= mostBytes; i++) {
+      Access access = accesses.get(i);
+      // Credit is charged by what is sent, so that must not unfold into many times as much.
+      valueBytes += access.value == null ? 0 : access.value.length;
+      putAccess(out, access, valueBytes <= 2L * arguments.length ? arguments : NOTHING);
     }
-    return out.size() <= MAX_BYTES ? out.toArray() : null;
+    return out.size() <= mostBytes;
   }
 
   /** The shipment, or null if these are not the bytes of one that this program encoded. */
@@ -93,13 +107,12 @@ record Shipment(
         in.getByte() == 0
             ? new Result.Returned(Bytes.wrap(bytes(in)))
             : new Result.Declined(text(in));
-    RequestRecord record =
-        in.getByte() == 0 ? null : new RequestRecord(in.getNumber(), new StoredKey(bytes(in)));
+    RequestRecord record = RequestRecord.readFrom(in, caller, wallMillis);
     Request call = in.getByte() == 0 ? null : call(in, caller);
     int count = in.getLength();
     List<Access> accesses = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      accesses.add(access(in));
+      accesses.add(access(in, argumentsOf(call)));
     }
     return new Shipment(
         version, wallMillis, runNanos, new Ending.Ran(result, record), call, accesses);
@@ -125,43 +138,67 @@ record Shipment(
         new Operation.Call(text(in), Bytes.wrap(bytes(in))));
   }
 
-  private static void putAccess(ByteWriter out, Access access) {
-    out.putByte(
-        DEPENDENCES.indexOf(access.dependence)
-            | (access.isFetched ? FETCHED : 0)
-            | (access.fetched != null ? FOUND : 0)
-            | (access.isSet ? SET : 0)
-            | (access.value != null ? PUT : 0)
-            | (access.hasAdd() ? ADD : 0));
+  private static byte[] argumentsOf(@Nullable Request call) {
+    return call != null && call.operation() instanceof Operation.Call(_, Bytes arguments)
+        ? arguments.array()
+        : NOTHING;
+  }
+
+  private static void putAccess(ByteWriter out, Access access, byte[] arguments) {
+    int start = out.size();
+    out.putByte(flagsOf(access));
     put(out, access.key.bytes());
-    if (access.fetched != null) {
-      out.putNumber(access.fetched.term()).putNumber(access.fetched.seqno());
-      put(out, access.fetched.value());
-    }
     if (access.value != null) {
-      put(out, access.value);
+      Delta.put(access.value, arguments, out);
+    }
+    if (access.fetched != null && !putFetched(out, access.fetched, access.value)) {
+      access.forgetLargeValue();
+      out.array()[start] = (byte) flagsOf(access);
     }
     if (access.hasAdd()) {
       List<Bound> bounds = access.bounds();
-      putSigned(out, access.delta()).putNumber(bounds.size());
+      out.putSigned(access.delta()).putNumber(bounds.size());
       bounds.forEach(bound -> putBound(out, bound));
     }
   }
 
-  private static Access access(ByteReader in) {
+  /** Returns false, and appends nothing, if the fetched value would take too much. */
+  private static boolean putFetched(ByteWriter out, Versioned fetched, byte @Nullable [] value) {
+    int before = out.size();
+    int start = out.putNumber(fetched.term()).putNumber(fetched.seqno()).size();
+    Delta.put(fetched.value(), value == null ? NOTHING : value, out);
+    boolean fits = out.size() - start <= MOST_FETCHED_BYTES;
+    if (!fits) {
+      out.truncate(before);
+    }
+    return fits;
+  }
+
+  private static int flagsOf(Access access) {
+    return DEPENDENCES.indexOf(access.dependence)
+        | (access.isFetched ? FETCHED : 0)
+        | (access.fetched != null ? FOUND : 0)
+        | (access.isSet ? SET : 0)
+        | (access.value != null ? PUT : 0)
+        | (access.hasAdd() ? ADD : 0);
+  }
+
+  private static Access access(ByteReader in, byte[] arguments) {
     int flags = in.getByte();
     var access = new Access(new StoredKey(bytes(in)));
     access.dependence = DEPENDENCES.get(flags & DEPENDENCE);
     access.isFetched = (flags & FETCHED) != 0;
+    if ((flags & SET) != 0) {
+      access.set((flags & PUT) != 0 ? Delta.get(in, arguments, MAX_BYTES) : null);
+    }
     if ((flags & FOUND) != 0) {
-      access.fetched = new Versioned(in.getNumber(), in.getNumber(), bytes(in));
+      byte[] value = access.value == null ? NOTHING : access.value;
+      access.fetched =
+          new Versioned(in.getNumber(), in.getNumber(), Delta.get(in, value, Limits.VALUE_BYTES));
       access.seen = access.fetched.value();
     }
-    if ((flags & SET) != 0) {
-      access.set((flags & PUT) != 0 ? bytes(in) : null);
-    }
     if ((flags & ADD) != 0) {
-      long delta = signed(in);
+      long delta = in.getSigned();
       for (int left = in.getLength(); left > 0; left--) {
         access.add(left == 1 ? delta : 0, bound(in));
       }
@@ -170,15 +207,26 @@ record Shipment(
   }
 
   /** The limits count from the ends of the range, where most of them are. */
-  private static void putBound(ByteWriter out, Bound bound) {
+  private static Bytes encode(Bound bound) {
     var encoded = new ByteWriter(64);
     encoded.putNumber(bound.min() - Long.MIN_VALUE).putNumber(Long.MAX_VALUE - bound.max());
     put(encoded, bound.outside().reason());
     put(encoded, bound.absent() == null ? "" : bound.absent().reason());
-    out.putSized(encoded.array(), 0, encoded.size());
+    encoded.putByte(bound.named() ? 1 : 0);
+    return Bytes.wrap(encoded.toArray());
   }
 
-  private static Bound bound(ByteReader in) {
+  static void putBound(ByteWriter out, Bound bound) {
+    int slot = System.identityHashCode(bound) & (SENT_BOUNDS.length - 1);
+    KnownBound known = SENT_BOUNDS[slot];
+    if (known == null || !known.bound().equals(bound)) {
+      known = new KnownBound(encode(bound), bound);
+      SENT_BOUNDS[slot] = known;
+    }
+    put(out, known.encoded().array());
+  }
+
+  static Bound bound(ByteReader in) {
     int length = in.getLength();
     int from = in.skip(length);
     int slot = (int) KeyHash.of(in.array(), from, length) & (KNOWN_BOUNDS.length - 1);
@@ -203,16 +251,8 @@ record Shipment(
     long max = Long.MAX_VALUE - in.getNumber();
     var outside = new Decline(text(in));
     String absent = text(in);
-    return new Bound(min, max, outside, absent.isEmpty() ? null : new Decline(absent));
-  }
-
-  private static ByteWriter putSigned(ByteWriter out, long value) {
-    return out.putNumber(value << 1 ^ value >> 63);
-  }
-
-  private static long signed(ByteReader in) {
-    long folded = in.getNumber();
-    return folded >>> 1 ^ -(folded & 1);
+    return new Bound(
+        min, max, outside, absent.isEmpty() ? null : new Decline(absent), in.getByte() != 0);
   }
 
   private static void put(ByteWriter out, String text) {

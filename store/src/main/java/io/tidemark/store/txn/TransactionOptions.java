@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 /**
  * The times that a {@link Preparer} goes by.
  *
- * @param requestRetention how long the engine keeps request IDs; an older first attempt is refused
+ * @param requestRetention how old a dated request ID, or a stated first attempt, may be
  * @param timeLimit how long one run of a procedure may take
  * @param wallClock dates transactions and request IDs
  * @param nanoClock times procedures

@@ -9,9 +9,10 @@
  *       only, starts no thread and reads no clock.
  * </ol>
  *
- * <p>A procedure that lost a race goes back to an executor in a {@code Rerun}, with the keys that
- * it read reserved. Transactions are serializable in ID order whatever is reserved: reservations
- * only decide who waits. Start with {@link io.tidemark.store.txn.Request}.
+ * <p>A procedure that lost a race waits in one of the {@code Lines}, and then goes back to an
+ * executor in a {@code Rerun}, with the keys that it read reserved. Transactions are serializable
+ * in ID order whatever is reserved: reservations only decide who waits. Start with {@link
+ * io.tidemark.store.txn.Request}.
  */
 @NullMarked
 package io.tidemark.store.txn;

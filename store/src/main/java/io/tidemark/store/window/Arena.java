@@ -1,6 +1,8 @@
 package io.tidemark.store.window;
 
+import io.tidemark.api.TxId;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Revision;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -63,7 +65,6 @@ final class Arena {
   int append(
       long term,
       long seqno,
-      int previous,
       byte[] key,
       int keyLength,
       byte @Nullable [] value,
@@ -80,7 +81,7 @@ final class Arena {
     int at = padded[USED];
     LONG.set(chunk, at + SEQNO, seqno);
     LONG.set(chunk, at + TERM, term);
-    INT.set(chunk, at + PREVIOUS, previous);
+
     INT.set(chunk, at + VALUE_LENGTH, value == null ? DELETED : valueLength);
     INT.set(chunk, at + KEY_LENGTH, keyLength);
     System.arraycopy(key, 0, chunk, at + KEY, keyLength);
@@ -95,14 +96,28 @@ final class Arena {
     return (long) LONG.get(chunkOf(address), offsetOf(address) + SEQNO);
   }
 
-  /** The address of the key's version before this one, or {@link #NONE}. */
+  /** The address of the version before this one in its chain, or {@link #NONE}. */
   int previous(int address) {
     return intAt(address, PREVIOUS);
   }
 
-  boolean hasKey(int address, byte[] key, int length) {
+  /** Links a version that no look-up can reach yet. */
+  void setPrevious(int address, int previous) {
+    INT.set(chunkOf(address), offsetOf(address) + PREVIOUS, previous);
+  }
+
+  /** Whether the version is linked to an earlier one of its own key. */
+  boolean repeatsKey(int address) {
     int from = offsetOf(address) + KEY;
-    return Arrays.equals(chunkOf(address), from, from + intAt(address, KEY_LENGTH), key, 0, length);
+    int previous = previous(address);
+    return previous != NONE
+        && hasKey(previous, chunkOf(address), from, from + intAt(address, KEY_LENGTH));
+  }
+
+  boolean hasKey(int address, byte[] array, int keyFrom, int keyTo) {
+    int from = offsetOf(address) + KEY;
+    return Arrays.equals(
+        chunkOf(address), from, from + intAt(address, KEY_LENGTH), array, keyFrom, keyTo);
   }
 
   boolean hasKeyIn(int address, Spans spans) {
@@ -112,6 +127,13 @@ final class Arena {
   byte[] key(int address) {
     int from = offsetOf(address) + KEY;
     return Arrays.copyOfRange(chunkOf(address), from, from + intAt(address, KEY_LENGTH));
+  }
+
+  /** The write as a key's history lists it. */
+  Revision revision(int address) {
+    long term = (long) LONG.get(chunkOf(address), offsetOf(address) + TERM);
+    Versioned value = WindowView.valueOf(version(address));
+    return new Revision(new TxId(term, seqno(address)), value == null ? null : value.bytes());
   }
 
   Versioned version(int address) {

@@ -1,7 +1,9 @@
 package io.tidemark.store.window;
 
+import com.google.common.primitives.Ints;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Revision;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -11,20 +13,32 @@ import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of consecutive writes: a hash table from each key to its newest version, which links to the
- * older ones. One thread appends, and any thread reads without a lock.
+ * A run of consecutive writes: a table from each key's hash to its newest version, which links to
+ * the older ones. One thread appends, and any thread reads without a lock. Keys with one hash share
+ * a chain, so only readers compare keys, and the writer never waits for an old version's memory.
  *
  * <p>The writer keeps no key order, because most tables are never scanned. The first scan of a
- * table sorts that table's keys, and each later scan adds the keys written since.
+ * table sorts that table's keys, and each later scan adds the keys written since. Once most of
+ * those are drained, a scan sorts the rest afresh, so a queue's head does not lie behind all its
+ * deletes.
  */
 final class Generation {
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
 
   /** Clients choose table names, so scans of tables that hold nothing must not pile up. */
   private static final int MAX_EMPTY_SPACES = 256;
+
+  private static final int MOST_STAGED = 64;
+
+  /** Fewer drained keys than this are quicker to pass over than the others are to sort again. */
+  private static final int LEAST_DRAINED_KEYS = 32;
+
+  /** Passing over a key in a scan costs about as much as looking at this many writes. */
+  private static final int WRITES_PER_KEY = 64;
 
   private final long firstSeqno;
   private final Arena arena = new Arena();
@@ -41,8 +55,16 @@ final class Generation {
   /** The address of each write, in the order written. */
   private final int[] writes;
 
+  // The writes that are staged: appended, and not yet linked.
+  private final int[] stagedHashes = new int[MOST_STAGED];
+  private final int[] stagedAddresses = new int[MOST_STAGED];
+  private int staged;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
+  private int prefetchSink;
+
   private final AtomicInteger size = new AtomicInteger();
-  private final Map<Space, SortedKeys> sorted = new ConcurrentHashMap<>();
+  private final Map<Space, SortedTable> sorted = new ConcurrentHashMap<>();
 
   Generation(long firstSeqno, int capacity) {
     this.firstSeqno = firstSeqno;
@@ -69,81 +91,146 @@ final class Generation {
         + (long) writes.length * Integer.BYTES;
   }
 
-  void append(
+  /** Copies a write, and returns its address. No look-up finds it until it is linked. */
+  int append(
       long term,
       long seqno,
-      int hash,
       byte[] key,
       int keyLength,
       byte @Nullable [] value,
       int valueOffset,
       int valueLength) {
-    int mask = slots.length - 1;
-    int index = hash & mask;
-    while (slots[index] != 0 && !holds(slots[index], hash, key, keyLength)) {
-      index = (index + 1) & mask;
-    }
-    int previous = (int) slots[index];
-    int address =
-        arena.append(term, seqno, previous, key, keyLength, value, valueOffset, valueLength);
+    int address = arena.append(term, seqno, key, keyLength, value, valueOffset, valueLength);
     int count = size.getPlain();
     writes[count] = address;
+    size.setRelease(count + 1);
+    return address;
+  }
+
+  /**
+   * Links a write at the next {@link #linkStaged}, or sooner. Linking many at once overlaps their
+   * waits for memory, which are most of what a write costs.
+   */
+  void stage(int hash, int address) {
+    stagedHashes[staged] = hash;
+    stagedAddresses[staged++] = address;
+    if (staged == MOST_STAGED) {
+      linkStaged();
+    }
+  }
+
+  void linkStaged() {
+    prefetchSink += prefetchSlots(stagedHashes, staged);
+    for (int i = 0; i < staged; i++) {
+      link(stagedHashes[i], stagedAddresses[i]);
+    }
+    staged = 0;
+  }
+
+  /** Makes a write its key's newest version. The key's earlier writes must be linked by now. */
+  void link(int hash, int address) {
+    int index = slotOf(hash);
+    arena.setPrevious(address, (int) slots[index]);
     filter[hash & (filter.length - 1)] |= filterBits(hash);
     SLOT.setRelease(slots, index, (long) hash << 32 | address);
-    size.setRelease(count + 1);
+  }
+
+  /** The slot that has this hash, or else the free one that it would get. For the writer only. */
+  private int slotOf(int hash) {
+    int mask = slots.length - 1;
+    int index = hash & mask;
+    while (slots[index] != 0 && (int) (slots[index] >>> 32) != hash) {
+      index = (index + 1) & mask;
+    }
+    return index;
   }
 
   /** The key's newest version above {@code after} and at most {@code upTo}, if it has one here. */
   @Nullable Versioned find(byte[] key, int hash, long after, long upTo) {
+    int address = firstOf(key, chainOf(hash), after, upTo);
+    return address == Arena.NONE ? null : arena.version(address);
+  }
+
+  /** The address of the newest write with this hash, if there is one. */
+  private int chainOf(int hash) {
     if ((~filter[hash & (filter.length - 1)] & filterBits(hash)) != 0) {
-      return null;
+      return Arena.NONE;
     }
     int mask = slots.length - 1;
     for (int index = hash & mask; ; index = (index + 1) & mask) {
       long slot = (long) SLOT.getAcquire(slots, index);
-      if (slot == 0) {
-        return null;
-      }
-      if (holds(slot, hash, key, key.length)) {
-        int address = (int) slot;
-        while (address != Arena.NONE && arena.seqno(address) > upTo) {
-          address = arena.previous(address);
-        }
-        return address != Arena.NONE && arena.seqno(address) > after
-            ? arena.version(address)
-            : null;
+      if (slot == 0 || (int) (slot >>> 32) == hash) {
+        return (int) slot;
       }
     }
+  }
+
+  /** The key's first write along a chain that is above {@code after} and at most {@code upTo}. */
+  private int firstOf(byte[] key, int chain, long after, long upTo) {
+    for (int address = chain; address != Arena.NONE; address = arena.previous(address)) {
+      long seqno = arena.seqno(address);
+      if (seqno <= after) {
+        break;
+      }
+      if (seqno <= upTo && arena.hasKey(address, key, 0, key.length)) {
+        return address;
+      }
+    }
+    return Arena.NONE;
+  }
+
+  /**
+   * Gives the key's writes above {@code after} and at most {@code upTo}, newest first, while
+   * wanted.
+   */
+  boolean forEachRevision(StoredKey key, long after, long upTo, Predicate<Revision> wanted) {
+    for (int address = firstOf(key.bytes(), chainOf(key.hashCode()), after, upTo);
+        address != Arena.NONE;
+        address = firstOf(key.bytes(), arena.previous(address), after, upTo)) {
+      if (!wanted.test(arena.revision(address))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** See {@link Window#prefetch}. Only the writer calls it. */
   int prefetch(int[] hashes, int count) {
+    int sum = prefetchSlots(hashes, count);
+    for (int i = 0; i < count; i++) {
+      long slot = slots[hashes[i] & (slots.length - 1)];
+      if (slot != 0 && (int) (slot >>> 32) == hashes[i]) {
+        sum += (int) arena.seqno((int) slot);
+      }
+    }
+    return sum;
+  }
+
+  private int prefetchSlots(int[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += slots[hashes[i] & (slots.length - 1)] + filter[hashes[i] & (filter.length - 1)];
     }
-    for (int i = 0; i < count; i++) {
-      long slot = slots[hashes[i] & (slots.length - 1)];
-      if (slot != 0 && (int) (slot >>> 32) == hashes[i]) {
-        sum += arena.previous((int) slot);
-      }
-    }
     return (int) sum;
   }
 
-  /** Some key in the spans that was written above {@code after} and at most {@code upTo}. */
-  byte @Nullable [] anyWritten(Spans spans, long after, long upTo) {
+  /** See {@link Window#forEachWritten}. Returns false if the visitor has had enough. */
+  boolean forEachWritten(Spans spans, long after, long upTo, Window.Visitor visitor) {
     for (int i = size.getAcquire() - 1; i >= 0 && arena.seqno(writes[i]) > after; i--) {
-      if (arena.hasKeyIn(writes[i], spans) && arena.seqno(writes[i]) <= upTo) {
-        return arena.key(writes[i]);
+      long seqno = arena.seqno(writes[i]);
+      if (arena.hasKeyIn(writes[i], spans)
+          && seqno <= upTo
+          && !visitor.visit(arena.key(writes[i]), seqno)) {
+        return false;
       }
     }
-    return null;
+    return true;
   }
 
-  /** At least the keys of the table that were written before this call, in order. */
-  NavigableSet<byte[]> sortedKeys(Space space) {
-    NavigableSet<byte[]> keys = sorted.computeIfAbsent(space, SortedKeys::new).catchUp();
+  /** At least the table's keys that were written above {@code after} and before this call. */
+  NavigableSet<byte[]> sortedKeys(Space space, long after) {
+    NavigableSet<byte[]> keys =
+        sorted.computeIfAbsent(space, key -> new SortedTable(key, after)).above(after);
     if (keys.isEmpty() && sorted.size() > MAX_EMPTY_SPACES) {
       sorted.remove(space);
     }
@@ -155,27 +242,92 @@ final class Generation {
     return 1L << (hash >>> 26) | 1L << (hash >>> 20) | 1L << (hash >>> 14);
   }
 
-  private boolean holds(long slot, int hash, byte[] key, int length) {
-    return (int) (slot >>> 32) == hash && arena.hasKey((int) slot, key, length);
+  int writesAbove(long seqno) {
+    int through = writesThrough(seqno);
+    return size.getAcquire() - through;
   }
 
-  private final class SortedKeys {
-    private final Spans table;
-    private final NavigableSet<byte[]> keys = new ConcurrentSkipListSet<>(Arrays::compareUnsigned);
-    private int writesSeen;
+  /** How many of the writes are at or below a sequence number. */
+  private int writesThrough(long seqno) {
+    int low = 0;
+    int high = size.getAcquire();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (arena.seqno(writes[middle]) <= seqno) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
 
-    SortedKeys(Space space) {
+  /** One table's sorted keys: for the newest readers, and for those that began before a drain. */
+  private final class SortedTable {
+    private final Spans table;
+    private SortedKeys newest;
+    private @Nullable SortedKeys older;
+
+    SortedTable(Space space, long after) {
       this.table = Spans.of(List.of(Span.of(space)));
+      this.newest = new SortedKeys(table, after);
     }
 
-    synchronized NavigableSet<byte[]> catchUp() {
+    synchronized NavigableSet<byte[]> above(long after) {
+      if (after < newest.since) {
+        if (older == null || after < older.since) {
+          older = new SortedKeys(table, after);
+        }
+        return older.catchUp();
+      }
+      if (newest.isMostlyAtOrBelow(after)) {
+        older = newest;
+        newest = new SortedKeys(table, after);
+      }
+      return newest.catchUp();
+    }
+  }
+
+  /** The keys of one table that were written above a sequence number. */
+  private final class SortedKeys {
+    private final Spans table;
+    private final long since;
+    private final NavigableSet<byte[]> keys = new ConcurrentSkipListSet<>(Arrays::compareUnsigned);
+
+    /** For each key in the order added, the address of the write that added it. */
+    private int[] added = {};
+
+    private int count;
+    private int writesSeen;
+
+    SortedKeys(Spans table, long since) {
+      this.table = table;
+      this.since = since;
+      this.writesSeen = writesThrough(since);
+    }
+
+    NavigableSet<byte[]> catchUp() {
       for (int end = size.getAcquire(); writesSeen < end; writesSeen++) {
         int address = writes[writesSeen];
-        if (arena.previous(address) == Arena.NONE && arena.hasKeyIn(address, table)) {
+        if (arena.hasKeyIn(address, table)
+            && !(arena.repeatsKey(address) && arena.seqno(arena.previous(address)) > since)) {
           keys.add(arena.key(address));
+          added = Ints.ensureCapacity(added, count + 1, count + 16);
+          added[count++] = address;
         }
       }
       return keys;
+    }
+
+    /** Whether enough keys were added up to a sequence number to pay for sorting the others. */
+    boolean isMostlyAtOrBelow(long seqno) {
+      return seqno > since
+          && wereAddedBy(Math.max(LEAST_DRAINED_KEYS, count / 2), seqno)
+          && wereAddedBy(1 + (size.getAcquire() - writesThrough(seqno)) / WRITES_PER_KEY, seqno);
+    }
+
+    private boolean wereAddedBy(int howMany, long seqno) {
+      return howMany <= count && arena.seqno(added[howMany - 1]) <= seqno;
     }
   }
 }

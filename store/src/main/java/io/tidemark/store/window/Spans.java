@@ -8,12 +8,15 @@ import java.util.List;
 
 /** An immutable union of spans, which tests a key where it lies, in logarithmic time. */
 public final class Spans {
-  public static final Spans NONE = new Spans(new byte[0][]);
+  public static final Spans NONE = new Spans(new byte[0][], new SpaceFilter());
 
   /** Ascending. A key is inside if an odd number of these are at or below it. */
   private final byte[][] edges;
 
-  private Spans(byte[][] edges) {
+  private final SpaceFilter spaces;
+
+  private Spans(byte[][] edges, SpaceFilter spaces) {
+    this.spaces = spaces;
     this.edges = edges;
   }
 
@@ -21,6 +24,8 @@ public final class Spans {
     if (spans.isEmpty()) {
       return NONE;
     }
+    var spaces = new SpaceFilter();
+    spans.forEach(spaces::add);
     List<byte[]> edges = new ArrayList<>();
     for (Span span : spans.stream().sorted(Comparator.comparing(Span::from)).toList()) {
       byte[] to = span.to().array();
@@ -31,7 +36,7 @@ public final class Spans {
         edges.set(edges.size() - 1, to);
       }
     }
-    return new Spans(edges.toArray(byte[][]::new));
+    return new Spans(edges.toArray(byte[][]::new), spaces);
   }
 
   public boolean isEmpty() {
@@ -43,6 +48,9 @@ public final class Spans {
   }
 
   boolean contains(byte[] bytes, int offset, int length) {
+    if (!spaces.mayHold(bytes, offset, length)) {
+      return false;
+    }
     int low = 0;
     int high = edges.length;
     while (low < high) {

@@ -1,12 +1,17 @@
 package io.tidemark.store.window;
 
 import com.google.common.collect.Iterators;
+import io.tidemark.api.Order;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Revision;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +77,14 @@ final class Versions {
     return bytes;
   }
 
+  long writesAbove(long seqno) {
+    long writes = 0;
+    for (int i = countAbove(seqno) - 1; i >= 0; i--) {
+      writes += slices[i].generation.writesAbove(seqno);
+    }
+    return writes;
+  }
+
   /**
    * The key's newest write up to {@code upTo}, if it is above {@code after}.
    *
@@ -92,29 +105,49 @@ final class Versions {
   }
 
   byte @Nullable [] anyWritten(Spans spans, long after, long upTo) {
-    for (Slice slice : slices) {
-      byte[] key = slice.generation.anyWritten(spans, after, Math.min(upTo, slice.limit));
-      if (key != null) {
-        return key;
-      }
-    }
-    return null;
+    List<byte[]> found = new ArrayList<>(1);
+    forEachWritten(
+        spans,
+        after,
+        upTo,
+        (key, _) -> {
+          found.add(key);
+          return false;
+        });
+    return found.isEmpty() ? null : found.getFirst();
   }
 
-  Iterator<byte[]> keys(Span span, long after, long upTo) {
+  void forEachWritten(Spans spans, long after, long upTo, Window.Visitor visitor) {
+    for (Slice slice : slices) {
+      if (!slice.generation.forEachWritten(spans, after, Math.min(upTo, slice.limit), visitor)) {
+        return;
+      }
+    }
+  }
+
+  void forEachRevision(StoredKey key, long after, long upTo, Predicate<Revision> wanted) {
+    for (Slice slice : slices) {
+      if (!slice.generation.forEachRevision(key, after, Math.min(upTo, slice.limit), wanted)) {
+        return;
+      }
+    }
+  }
+
+  Iterator<byte[]> keys(Span span, Order order, long after, long upTo) {
     Space space = span.space();
     List<Iterator<byte[]>> runs = new ArrayList<>();
     for (Slice slice : slices) {
-      if (slice.generation.firstSeqno() <= upTo && slice.lastSeqno() > after) {
-        runs.add(
+      if (slice.generation.firstSeqno() <= upTo && Math.min(upTo, slice.lastSeqno()) > after) {
+        NavigableSet<byte[]> keys =
             slice
                 .generation
-                .sortedKeys(space)
-                .subSet(span.from().array(), span.to().array())
-                .iterator());
+                .sortedKeys(space, after)
+                .subSet(span.from().array(), true, span.to().array(), false);
+        runs.add(order == Order.REVERSE ? keys.descendingIterator() : keys.iterator());
       }
     }
-    return Iterators.mergeSorted(runs, Arrays::compareUnsigned);
+    Comparator<byte[]> ascending = Arrays::compareUnsigned;
+    return Iterators.mergeSorted(runs, order == Order.REVERSE ? ascending.reversed() : ascending);
   }
 
   private int countAbove(long seqno) {

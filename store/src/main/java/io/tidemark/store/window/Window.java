@@ -4,6 +4,8 @@ import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchReader;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Versioned;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,6 +19,12 @@ public final class Window {
   /** Drained generations that are kept, so that a run that took a while can still be validated. */
   private static final int SPARED_GENERATIONS = 4;
 
+  /** Is shown writes, for as long as it returns true. */
+  @FunctionalInterface
+  public interface Visitor {
+    boolean visit(byte[] key, long seqno);
+  }
+
   private final int generationWrites;
   private final BatchReader reader = new BatchReader();
 
@@ -26,8 +34,10 @@ public final class Window {
   private TxId committed;
   private List<TxId> termStarts;
   private Lineage lineage = new Lineage();
+  private Settings settings;
   private long writtenSeqno;
   private long heldSeqno = Long.MAX_VALUE;
+  private long queueSeqno = Long.MAX_VALUE;
   private volatile WindowView view;
 
   /** An empty window over committed state at {@code position}. */
@@ -37,7 +47,8 @@ public final class Window {
     this.head = position;
     this.committed = position;
     this.termStarts = List.of(position);
-    this.view = new WindowView(versions, head, committed, termStarts, lineage);
+    this.settings = new Settings(position.seqno());
+    this.view = new WindowView(versions, head, committed, termStarts, lineage, settings);
   }
 
   public WindowView view() {
@@ -49,30 +60,41 @@ public final class Window {
     Check.that(writtenSeqno <= head.seqno(), "no batch is open", writtenSeqno, head.seqno());
     requireNext(batch);
     for (reader.open(batch); reader.next(); ) {
-      growingFor(reader.seqno())
-          .append(
+      noteSetting(reader.seqno(), reader.keyArray(), reader.keyLength());
+      Generation generation = growingFor(reader.seqno());
+      generation.stage(
+          StoredKey.hash(reader.keyArray(), reader.keyLength()),
+          generation.append(
               batch.term(),
               reader.seqno(),
-              StoredKey.hash(reader.keyArray(), reader.keyLength()),
               reader.keyArray(),
               reader.keyLength(),
               reader.isDelete() ? null : reader.valueArray(),
               reader.valueOffset(),
-              reader.valueLength());
+              reader.valueLength()));
     }
+    linkStaged();
   }
 
   /** Appends one write of the open batch; a null value deletes. */
   public void write(long term, long seqno, StoredKey key, byte @Nullable [] value) {
+    noteSetting(seqno, key.bytes(), key.bytes().length);
     int valueLength = value == null ? 0 : value.length;
-    growingFor(seqno)
-        .append(
-            term, seqno, key.hashCode(), key.bytes(), key.bytes().length, value, 0, valueLength);
+    Generation generation = growingFor(seqno);
+    int address =
+        generation.append(term, seqno, key.bytes(), key.bytes().length, value, 0, valueLength);
+    // An appended row's key holds its sequence number, so its slot could not be prefetched.
+    if (isAppended(key)) {
+      generation.stage(key.hashCode(), address);
+    } else {
+      generation.link(key.hashCode(), address);
+    }
   }
 
   /** Moves the head to the end of a batch whose writes have all been appended. */
   public void advance(Batch batch) {
     requireNext(batch);
+    linkStaged();
     if (batch.term() != head.term()) {
       TxId start = new TxId(batch.term(), batch.firstSeqno());
       termStarts = Stream.concat(termsAboveFloor(), Stream.of(start)).toList();
@@ -83,6 +105,12 @@ public final class Window {
 
   /** The key's newest write above {@code after}, the open batch included; null if it has none. */
   public @Nullable Versioned findAbove(StoredKey key, long after) {
+    if (isAppended(key)) {
+      if (Stamp.isUnsequenced(key.bytes())) {
+        return null;
+      }
+      linkStaged();
+    }
     return versions.find(key, after, after, Long.MAX_VALUE);
   }
 
@@ -100,6 +128,16 @@ public final class Window {
     return versions.anyWritten(spans, after, Long.MAX_VALUE);
   }
 
+  /** No setting was written above this sequence number, the open batch included. */
+  public long settingsSince() {
+    return settings.since();
+  }
+
+  /** Shows the visitor every such write, newest first. */
+  public void forEachWritten(Spans spans, long after, Visitor visitor) {
+    versions.forEachWritten(spans, after, Long.MAX_VALUE, visitor);
+  }
+
   public void commit(TxId position) {
     requireUncommitted(position);
     committed = position;
@@ -113,6 +151,9 @@ public final class Window {
       versions = versions.upTo(position.seqno());
       growing = null;
       writtenSeqno = position.seqno();
+    }
+    if (settings.since() > position.seqno()) {
+      settings = new Settings(position.seqno());
     }
     if (position.seqno() < head.seqno()) {
       lineage = lineage.endAt(position.seqno());
@@ -133,6 +174,7 @@ public final class Window {
     versions = Versions.emptyAt(position.seqno());
     growing = null;
     writtenSeqno = 0;
+    settings = new Settings(position.seqno());
     head = position;
     committed = position;
     termStarts = List.of(position);
@@ -141,7 +183,8 @@ public final class Window {
 
   /** Frees what the engine has, now that it is at {@code drainedSeqno}. */
   public void release(long drainedSeqno) {
-    long seqno = Math.min(Math.min(drainedSeqno, committed.seqno()), heldSeqno);
+    long seqno =
+        Math.min(Math.min(drainedSeqno, committed.seqno()), Math.min(heldSeqno, queueSeqno));
     Versions kept = versions.without(seqno, SPARED_GENERATIONS);
     if (kept.floor() > versions.floor()) {
       versions = kept;
@@ -154,14 +197,36 @@ public final class Window {
     heldSeqno = seqno;
   }
 
+  /** A second hold, for the runs that wait to be sequenced. */
+  public void holdFloorForQueue(long seqno) {
+    queueSeqno = seqno;
+  }
+
   /** The heap taken by the generations that hold a write above this sequence number. */
   public long bytesAbove(long seqno) {
     return versions.bytesAbove(seqno);
   }
 
+  private void noteSetting(long seqno, byte[] key, int length) {
+    if (Settings.covers(key, length)) {
+      settings = new Settings(seqno);
+    }
+  }
+
+  private static boolean isAppended(StoredKey key) {
+    return key.bytes()[0] == Family.RECORD.code();
+  }
+
+  private void linkStaged() {
+    if (growing != null) {
+      growing.linkStaged();
+    }
+  }
+
   private Generation growingFor(long seqno) {
     Generation generation = growing;
     if (generation == null || generation.isFull()) {
+      linkStaged();
       generation = new Generation(seqno, generationWrites);
       growing = generation;
       versions = versions.with(generation);
@@ -197,6 +262,6 @@ public final class Window {
   }
 
   private void publish() {
-    view = new WindowView(versions, head, committed, termStarts, lineage);
+    view = new WindowView(versions, head, committed, termStarts, lineage, settings);
   }
 }

@@ -16,11 +16,14 @@ public record WindowLimits(long versions, long bytes, int generationWrites) {
   }
 
   /**
-   * Half a million versions, in a third of the heap and at most 1 GiB. A small heap gets smaller
-   * generations, as drained ones are kept on top.
+   * Half a million versions, in a third of the heap and at most 1 GiB. In a small heap, what a node
+   * always holds leaves the collector too little room for that. There the window takes a fifth, and
+   * has smaller generations, as drained ones are kept on top.
    */
   public static WindowLimits defaults() {
-    long bytes = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3);
-    return new WindowLimits(500_000, bytes, bytes < 512 << 20 ? 1 << 16 : 1 << 17);
+    long heap = Runtime.getRuntime().maxMemory();
+    return heap < 1536L << 20
+        ? new WindowLimits(500_000, heap / 5, 1 << 16)
+        : new WindowLimits(500_000, Math.min(1L << 30, heap / 3), 1 << 17);
   }
 }

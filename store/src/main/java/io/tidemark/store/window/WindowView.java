@@ -1,9 +1,12 @@
 package io.tidemark.store.window;
 
+import io.tidemark.api.Order;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Revision;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The window at one moment. Immutable, and safe for any thread to read for as long as it likes. */
@@ -16,19 +19,32 @@ public final class WindowView {
   private final TxId committed;
   private final List<TxId> termStarts;
   private final Lineage lineage;
+  private final Settings settings;
 
-  WindowView(Versions versions, TxId head, TxId committed, List<TxId> termStarts, Lineage lineage) {
+  WindowView(
+      Versions versions,
+      TxId head,
+      TxId committed,
+      List<TxId> termStarts,
+      Lineage lineage,
+      Settings settings) {
     this.versions = versions;
     this.head = head;
     this.committed = committed;
     this.termStarts = termStarts;
     this.lineage = lineage;
+    this.settings = settings;
   }
 
   /** A view that adds nothing to the committed state at this position. */
   public static WindowView emptyAt(TxId position) {
     return new WindowView(
-        Versions.emptyAt(position.seqno()), position, position, List.of(position), new Lineage());
+        Versions.emptyAt(position.seqno()),
+        position,
+        position,
+        List.of(position),
+        new Lineage(),
+        new Settings(position.seqno()));
   }
 
   /** What a key holds after the write that a lookup found: null if that was a deletion. */
@@ -55,6 +71,11 @@ public final class WindowView {
     return lineage;
   }
 
+  /** The settings as they are from their last write up to the head. */
+  public Settings settings() {
+    return settings;
+  }
+
   /** Whether another term's transaction is known to have this ID's sequence number. */
   public boolean contradicts(TxId id) {
     for (TxId start : termStarts.reversed()) {
@@ -73,16 +94,34 @@ public final class WindowView {
     return versions.find(key, drained, 0, upTo);
   }
 
+  /**
+   * Gives the key's writes above {@code after} and up to {@code upTo}, newest first, for as long as
+   * they are wanted. They include deletes that found nothing to delete.
+   */
+  public void forEachRevision(StoredKey key, long after, long upTo, Predicate<Revision> wanted) {
+    versions.forEachRevision(key, after, upTo, wanted);
+  }
+
   /** Some key in the spans that was written above {@code after}, which is at least the floor. */
   public byte @Nullable [] anyWritten(Spans spans, long after) {
     return versions.anyWritten(spans, after, head.seqno());
+  }
+
+  /** Like {@link Window#forEachWritten}, up to a sequence number. */
+  public void forEachWritten(Spans spans, long after, long upTo, Window.Visitor visitor) {
+    versions.forEachWritten(spans, after, upTo, visitor);
+  }
+
+  /** How many writes a search above this sequence number would look at. */
+  public long writesAbove(long seqno) {
+    return versions.writesAbove(seqno);
   }
 
   /**
    * The span's keys that were written above {@code after} and up to {@code upTo}, in order. It may
    * repeat a key, and name others of the span.
    */
-  public Iterator<byte[]> keys(Span span, long after, long upTo) {
-    return versions.keys(span, after, upTo);
+  public Iterator<byte[]> keys(Span span, Order order, long after, long upTo) {
+    return versions.keys(span, order, after, upTo);
   }
 }

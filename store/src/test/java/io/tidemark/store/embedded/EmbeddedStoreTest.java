@@ -3,16 +3,26 @@ package io.tidemark.store.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.txn.TransactionOptions;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +33,11 @@ class EmbeddedStoreTest {
   private static final Bytes APPLE = Bytes.utf8("apple");
   private static final Bytes RED = Bytes.utf8("red");
   private static final Bytes GREEN = Bytes.utf8("green");
+
+  record Count(int count) {}
+
+  record App(String name, List<Table> tables, List<Procedure<?>> procedures)
+      implements Application {}
 
   @TempDir Path folder;
 
@@ -43,17 +58,80 @@ class EmbeddedStoreTest {
   }
 
   @Test
-  void aTableThatGainsAnIndexOrChangesItsLayoutIsRefused() {
+  void anIndexThatIsAddedOrChangedIsBuiltAtOpening() {
     Table bare = Table.of(FRUIT.name(), FRUIT.layout());
-    try (EmbeddedStore store = EmbeddedStore.open(folder, bare)) {
+    try (EmbeddedStore store = EmbeddedStore.open(folder)) {
       store.put(bare, APPLE, RED);
     }
-    for (Table changed : List.of(FRUIT, Table.of(FRUIT.name(), Table.Layout.APPEND))) {
-      assertThatThrownBy(() -> EmbeddedStore.open(folder, changed))
-          .hasMessageContaining("another layout or other indexes");
+    try (EmbeddedStore store = EmbeddedStore.open(folder, FRUIT);
+        Snapshot now = store.snapshot()) {
+      assertThat(now.lookup(FRUIT, BY_COLOUR, RED, 10)).hasSize(1);
     }
-    try (EmbeddedStore store = EmbeddedStore.open(folder, bare)) {
-      assertThat(store.get(bare, APPLE)).isEqualTo(RED);
+    Index changed = Index.of(BY_COLOUR.name(), (_, _) -> GREEN);
+    try (EmbeddedStore store = EmbeddedStore.open(folder, bare.withIndex(changed));
+        Snapshot now = store.snapshot()) {
+      assertThat(now.lookup(bare.withIndex(changed), changed, RED, 10)).isEmpty();
+      assertThat(now.lookup(bare.withIndex(changed), changed, GREEN, 10)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aLayoutCanChangeOnlyWhileTheTableIsEmpty() {
+    Table plain = Table.of(STOCK.name(), Table.Layout.LARGE);
+    EmbeddedStore.open(folder, STOCK).close();
+    try (EmbeddedStore store = EmbeddedStore.open(folder, plain)) {
+      store.put(plain, APPLE, RED);
+    }
+    assertThatThrownBy(() -> EmbeddedStore.open(folder, STOCK)).hasMessageContaining("has rows");
+    try (EmbeddedStore store = EmbeddedStore.open(folder, plain)) {
+      assertThat(store.get(plain, APPLE)).isEqualTo(RED);
+    }
+  }
+
+  @Test
+  void aRolledBackVersionIsRefusedAlsoAfterReopening() {
+    TxId kept;
+    TxId undone;
+    try (EmbeddedStore store = EmbeddedStore.open(folder, STOCK)) {
+      kept = store.put(STOCK, APPLE, RED);
+      store.commit();
+      store.put(STOCK, APPLE, GREEN);
+      undone = store.put(STOCK, APPLE, GREEN);
+      store.rollback();
+      store.put(STOCK, APPLE, APPLE);
+      store.put(STOCK, APPLE, APPLE);
+    }
+    try (EmbeddedStore store = EmbeddedStore.open(folder, STOCK);
+        Snapshot then = store.snapshotAt(kept)) {
+      assertThat(then.get(STOCK, APPLE)).isEqualTo(RED);
+      assertThatThrownBy(() -> store.snapshotAt(undone)).hasMessageContaining("not in this store");
+    }
+  }
+
+  @Test
+  void aRollbackAfterAFailedCommitDoesNotPretend() {
+    AtomicBoolean failing = new AtomicBoolean();
+    Engine real = new MemoryEngine();
+    Engine engine =
+        Reflection.newProxy(
+            Engine.class,
+            (_, method, arguments) -> {
+              if (failing.get() && method.getName().equals("flush")) {
+                throw new IllegalStateException("the disk is full");
+              }
+              return method.invoke(real, arguments);
+            });
+    Table plain = Table.of("plain", Table.Layout.LARGE);
+    try (var store =
+        EmbeddedStore.start(engine, OwnCode.of(List.of()), TransactionOptions.DEFAULT)) {
+      store.put(plain, APPLE, RED);
+      failing.set(true);
+      assertThatThrownBy(store::commit).hasMessageContaining("full");
+      failing.set(false);
+      assertThatThrownBy(store::rollback).hasMessageContaining("nothing was undone");
+      store.commit();
+      store.rollback();
+      assertThat(store.get(plain, APPLE)).isEqualTo(RED);
     }
   }
 
@@ -90,6 +168,35 @@ class EmbeddedStoreTest {
                       }))
           .isInstanceOf(ArithmeticException.class);
       assertThat(store.<Bytes>compute(tx -> tx.get(STOCK, APPLE))).isEqualTo(Bytes.ofLong(3));
+    }
+  }
+
+  @Test
+  void transactionsGoByTheGivenClock() {
+    var now = new AtomicReference<>(Instant.parse("2031-01-01T00:00:00Z"));
+    try (EmbeddedStore store = EmbeddedStore.inMemory(now::get)) {
+      assertThat(store.compute(Transaction::now)).isEqualTo(now.get());
+      now.set(now.get().plusSeconds(86_400));
+      assertThat(store.compute(Transaction::now)).isEqualTo(now.get());
+    }
+  }
+
+  @Test
+  void aProcedureThatFailsKeepsItsExceptionAsTheCause() {
+    var mine = new ArithmeticException("mine");
+    Procedure<Count> failing =
+        new Procedure<>(
+            "fail",
+            Count.class,
+            (_, _) -> {
+              throw mine;
+            });
+    try (EmbeddedStore store =
+        EmbeddedStore.inMemory(new App("app", List.of(), List.of(failing)))) {
+      assertThatThrownBy(() -> store.call(EmbeddedStore.OWNER, "fail", new Count(1)))
+          .hasMessageNotContaining("mine")
+          .cause()
+          .isSameAs(mine);
     }
   }
 

@@ -6,24 +6,34 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
   private final MemoryEngine engine = new MemoryEngine();
   private final History history = new History(engine);
 
   @Test
-  void aRestoredEngineHoldsTheRowsOfTheVersionThatWasBackedUp() throws IOException {
+  void aRestoredEngineHoldsTheRowsWithTheirVersionsAndNoEarlierState(@TempDir Path folder)
+      throws IOException {
+    TxId first = write("first");
     TxId version = write("old".repeat(100_000));
     write("new");
     byte[] backup = backUp(version);
@@ -31,12 +41,52 @@ class BackupTest {
 
     assertThat(restore(backup).cluster()).isEqualTo("c1");
 
-    MemoryEngine restored = new MemoryEngine();
-    assertThat(restore(backup).into(restored, 7, 0).term()).isEqualTo(7);
-    for (Family family : Family.values()) {
-      assertThat(restored.view().get(key(family)).bytes())
-          .isEqualTo(engine.viewAt(version).get(key(family)).bytes());
+    try (var restored = RocksEngine.open(folder, EngineOptions.DEFAULT.withMemoryBytes(32 << 20))) {
+      restore(backup).into(restored, version);
+      assertThat(new History(restored).digest(version)).isEqualTo(history.digest(version));
+      try (View view = restored.view()) {
+        for (Family family : Family.values()) {
+          assertThat(view.get(key(family)).bytes())
+              .isEqualTo(engine.viewAt(version).get(key(family)).bytes());
+        }
+      }
+      assertThatThrownBy(() -> restored.viewAt(first)).hasMessageContaining("no longer kept");
     }
+  }
+
+  @Test
+  void aBackupCutAnywhereGoesOnToTheSameRows(@TempDir Path folder) throws IOException {
+    TxId version = write("large".repeat(100_000));
+    byte[] whole = backUp(version);
+    int resumed = 0;
+    for (int cut = whole.length; cut > 0; cut -= 170_001) {
+      Path file = Files.write(folder.resolve("partial"), Arrays.copyOf(whole, cut));
+      PartialBackup kept = PartialBackup.trim(file).orElse(null);
+      if (kept == null) {
+        assertThat(file).isEmptyFile();
+        continue;
+      }
+      resumed++;
+      byte[] rest = bytesOf(Backup.rest(engine.viewAt(kept.version()), kept.lastKey()));
+      Files.write(file, rest, StandardOpenOption.APPEND);
+      PartialBackup.finish(file);
+      assertThat(restore(Files.readAllBytes(file)).verify()).isEqualTo(restore(whole).verify());
+    }
+    assertThat(resumed).isGreaterThan(2);
+  }
+
+  @Test
+  void thePartsOfADigestCoverEveryRowOnce() {
+    TxId version = write("value");
+    long keys = 0;
+    for (Bytes after = Bytes.EMPTY; after != null; ) {
+      StateDigest.Part part = history.digest("auditor", version, after, 1);
+      assertThat(part.digest().keys()).isLessThanOrEqualTo(1);
+      keys += part.digest().keys();
+      after = part.last();
+      assertThat(history.pinned()).hasSize(after == null ? 0 : 1);
+    }
+    assertThat(keys).isEqualTo(history.digest(version).keys());
   }
 
   @Test
@@ -63,12 +113,16 @@ class BackupTest {
   }
 
   private static byte[] key(Family family) {
-    return new Space(family, "t").key(Bytes.utf8("k"));
+    return new Space(family, "t").key(RecordKey.of(Bytes.utf8("k"), 1, 0));
   }
 
   private byte[] backUp(TxId version) {
+    return bytesOf(Backup.of(engine.viewAt(version), "c1", Bytes.EMPTY));
+  }
+
+  private static byte[] bytesOf(Backup backup) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    try (Backup backup = history.backup(version, "c1")) {
+    try (backup) {
       for (Bytes part = backup.next(); part != null; part = backup.next()) {
         out.writeBytes(part.array());
       }

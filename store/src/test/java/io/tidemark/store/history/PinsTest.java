@@ -29,7 +29,8 @@ class PinsTest {
     assertFails(ErrorCode.OVERLOADED, () -> history.pin("c", VERSION, Duration.ZERO));
 
     nowNanos += Duration.ofSeconds(1).toNanos();
-    assertThat(history.pin("a", VERSION, Duration.ofDays(1)).lease()).hasSeconds(5);
+    assertFails(ErrorCode.TOO_LARGE, () -> history.pin("a", VERSION, Duration.ofMillis(5001)));
+    assertThat(history.pin("a", VERSION, Duration.ofSeconds(5)).lease()).hasSeconds(5);
     assertThat(history.pinned()).containsExactly(VERSION);
   }
 

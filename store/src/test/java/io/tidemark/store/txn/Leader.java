@@ -9,14 +9,21 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Declaration;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /** A leader's store on one thread, with fake clocks, whose every step a test takes by hand. */
 final class Leader implements Sequencer.Output<Leader.Reply> {
@@ -39,22 +46,50 @@ final class Leader implements Sequencer.Output<Leader.Reply> {
   }
 
   final Store store;
+  final Catalogs catalogs;
   final List<Batch> log = new ArrayList<>();
   final List<Reply> answered = new ArrayList<>();
   final List<Rerun<Reply>> reruns = new ArrayList<>();
   Sequencer<Reply> sequencer;
+  boolean commitsByItself;
   long nanos;
   long millis = 1_800_000_000_000L;
-  private final Preparer preparer;
+  final Preparer preparer;
   private long term = 1;
 
   Leader(WindowLimits limits, Application... applications) {
+    this(limits, _ -> Catalog.of(List.of(applications)));
+  }
+
+  Leader(WindowLimits limits, Function<Store, Catalogs> catalogsOf) {
     store = new Store(new MemoryEngine(), limits);
+    catalogs = catalogsOf.apply(store);
     preparer =
         new Preparer(
-            Catalog.of(List.of(applications)),
+            catalogs,
             TransactionOptions.DEFAULT.withClocks(() -> Instant.ofEpochMilli(millis), () -> nanos));
     sequencer = new Sequencer<>(store, term, this);
+  }
+
+  /** A leader whose indexes have numbered builds, as an activated application's have. */
+  static Leader withDeclared(WindowLimits limits, Application application) {
+    var catalog = new Catalog.Builder();
+    catalog.serve(application, table -> new StoredTable(table, declaration(table)));
+    var leader = new Leader(limits, _ -> catalog.build());
+    for (Table table : application.tables()) {
+      Bytes row = declaration(table).encode();
+      leader.execute(
+          new Operation.Inline(tx -> tx.put(Declaration.TABLE, Bytes.utf8(table.name()), row)));
+    }
+    leader.store.commit(leader.store.head());
+    leader.answered.clear();
+    return leader;
+  }
+
+  private static Declaration declaration(Table table) {
+    var builds = new TreeMap<String, String>();
+    table.indexes().forEach(index -> builds.put(index.name(), Declaration.build(index.name(), 1)));
+    return new Declaration(table.layout(), builds);
   }
 
   static Operation call(String procedure, Object arguments) {
@@ -69,11 +104,15 @@ final class Leader implements Sequencer.Output<Leader.Reply> {
 
   /** Runs the request as a follower at this version would, and returns what it would send. */
   Request ship(Request request) {
+    return ship(preparer, request);
+  }
+
+  Request ship(Preparer follower, Request request) {
     try (Snapshot snapshot = store.snapshot()) {
-      byte[] run = preparer.ship(snapshot, request);
-      return run == null
-          ? request
-          : Request.of(request.caller(), new Operation.Shipped(Bytes.wrap(run)));
+      var out = new ByteWriter(16);
+      return Shipping.putRun(snapshot, follower.prepare(snapshot, request, request), out)
+          ? Shipping.get(new ByteReader(out.toArray()))
+          : request;
     }
   }
 
@@ -98,13 +137,19 @@ final class Leader implements Sequencer.Output<Leader.Reply> {
   }
 
   void finishReruns() {
-    sequencer.flush(nanos);
+    flushAll();
     while (!reruns.isEmpty()) {
       Rerun<Reply> rerun = reruns.removeFirst();
       rerun.run();
       sequencer.resume(rerun);
-      sequencer.flush(nanos);
+      flushAll();
     }
+  }
+
+  private void flushAll() {
+    do {
+      sequencer.flush(nanos);
+    } while (sequencer.hasWork());
   }
 
   /** Loses leadership, undoes all above the position, and leads again. */
@@ -142,6 +187,11 @@ final class Leader implements Sequencer.Output<Leader.Reply> {
     }
     reply.outcome = outcome;
     answered.add(reply);
+  }
+
+  @Override
+  public boolean commitsByItself() {
+    return commitsByItself;
   }
 
   @Override

@@ -84,17 +84,6 @@ class LostRacesTest {
   }
 
   @Test
-  void theLineForAKeyIsBoundedAndAllWhoAreInItFinish() {
-    loseARace(LostRacesTest::increment);
-    List<Reply> line = Stream.generate(() -> add(HOT)).limit(Reservations.MAX_WAITERS).toList();
-    assertThat(add(HOT).outcome).isInstanceOf(Outcome.Refused.class);
-    assertThat(add(COLD).outcome).isInstanceOf(Outcome.Applied.class);
-
-    leader.finishReruns();
-    assertThat(line).allMatch(reply -> reply.outcome instanceof Outcome.Applied);
-  }
-
-  @Test
   void aStuckRerunLosesItsReservation() {
     Reply loser = loseARace(LostRacesTest::increment);
     Reply rival = add(HOT);

@@ -2,6 +2,7 @@ package io.tidemark.store.txn;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
@@ -14,6 +15,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * A random procedure, and a model that runs it serially on plain maps. What it writes, and where,
@@ -38,8 +41,20 @@ record Script(long seed) {
 
   private static final Bound FUNDED = Bound.atLeast(0, new Decline("no"));
 
+  /** In order. Some begin others, are shorter than the one before, or hold escaped bytes. */
+  private static final List<String> INDEX_KEYS = List.of("", "\0", "\0\1", "\1", "xx", "y");
+
   static Bytes indexKey(long value) {
-    return value % 4 == 3 ? null : Bytes.utf8("x".repeat((int) (value % 4)));
+    int number = (int) (value % 7);
+    return number == INDEX_KEYS.size() ? null : Bytes.utf8(INDEX_KEYS.get(number));
+  }
+
+  private static String twoPagesOfIndex(Transaction tx, Random random) {
+    var range = new KeyRange(indexKey(random.nextInt(4)), indexKey(2 + random.nextInt(5)));
+    Order order = Order.of(random.nextBoolean());
+    List<Row> first = tx.scanIndex(ROWS, BY_REMAINDER, range, order, random.nextInt(3));
+    Row last = first.isEmpty() ? null : first.getLast();
+    return contents(first) + contents(tx.scanIndex(ROWS, BY_REMAINDER, range, order, last, 2));
   }
 
   long run(Transaction tx) {
@@ -50,13 +65,15 @@ record Script(long seed) {
       Bytes key = Bytes.utf8("k" + Math.floorMod(random.nextInt(8) + digest, 8));
       int amount = random.nextInt(10);
       Object seen = "";
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(11)) {
         case 0, 1 -> seen = String.valueOf(tx.get(table, key));
         case 2, 3 -> tx.put(table, key, Bytes.ofLong(Math.floorMod(digest + amount, 10)));
         case 4 -> tx.delete(table, key);
         case 5, 6 -> tx.add(COUNTERS, key, amount - 4, amount % 2 == 0 ? FUNDED : Bound.NONE);
         case 7 -> seen = contents(tx.scan(table, new KeyRange(key, null), amount));
-        default -> seen = contents(tx.lookup(ROWS, BY_REMAINDER, indexKey(amount % 3), amount));
+        case 8 -> seen = contents(tx.scan(table, KeyRange.ALL.before(key), Order.REVERSE, amount));
+        case 9 -> seen = twoPagesOfIndex(tx, random);
+        default -> seen = contents(tx.lookup(ROWS, BY_REMAINDER, indexKey(amount % 6), amount));
       }
       digest = 31 * digest + seen.hashCode();
     }
@@ -91,6 +108,21 @@ record Script(long seed) {
       }
     }
 
+    @Override
+    public Object call(String procedure, Object arguments) {
+      throw new UnsupportedOperationException("no script calls a procedure");
+    }
+
+    @Override
+    public void remember(Table table, Bytes key) {
+      throw new UnsupportedOperationException("no script remembers");
+    }
+
+    @Override
+    public boolean remembers(Table table, Bytes key) {
+      return false;
+    }
+
     private void checkBounds(Table table, Bytes key) {
       List<Bound> pending = table.equals(COUNTERS) ? bounds.remove(key) : null;
       if (pending != null && pending.contains(FUNDED) && get(table, key).asLong() < 0) {
@@ -104,18 +136,26 @@ record Script(long seed) {
     }
 
     @Override
-    public List<Row> scan(Table table, KeyRange range, int limit) {
-      return tables.get(table).entrySet().stream()
-          .filter(row -> range.contains(row.getKey()))
-          .map(row -> new Row(row.getKey(), row.getValue(), TxId.ZERO))
-          .limit(limit)
-          .toList();
+    public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
+      var rows = tables.get(table);
+      return (order == Order.REVERSE ? rows.descendingMap() : rows)
+          .entrySet().stream()
+              .filter(row -> range.contains(row.getKey()))
+              .map(row -> new Row(row.getKey(), row.getValue(), TxId.ZERO))
+              .limit(limit)
+              .toList();
     }
 
     @Override
-    public List<Row> lookup(Table table, Index index, Bytes indexKey, int limit) {
+    public List<Row> scanIndex(
+        Table table, Index index, KeyRange indexKeys, Order order, Row after, int limit) {
+      Function<Row, Bytes> keyOf = row -> indexKey(row.value().asLong());
+      Comparator<Row> forward = Comparator.comparing(keyOf).thenComparing(Row::key);
+      Comparator<Row> asked = order == Order.REVERSE ? forward.reversed() : forward;
       return scan(table, KeyRange.ALL, 100).stream()
-          .filter(row -> indexKey.equals(indexKey(row.value().asLong())))
+          .filter(row -> keyOf.apply(row) != null && indexKeys.contains(keyOf.apply(row)))
+          .filter(row -> after == null || asked.compare(row, after) > 0)
+          .sorted(asked)
           .limit(limit)
           .toList();
     }
@@ -124,6 +164,11 @@ record Script(long seed) {
     public void put(Table table, Bytes key, Bytes value) {
       checkBounds(table, key);
       tables.get(table).put(key, value);
+    }
+
+    @Override
+    public void append(Table table, Bytes owner, Bytes value) {
+      throw new UnsupportedOperationException("no script appends");
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.store.Snapshot;
@@ -38,7 +39,7 @@ class SerializabilityTest {
   void interleavedRunsWithRollbacksAndDuplicatesEqualTheSerialOrder(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 60) int generationWrites) {
     WindowLimits limits = new WindowLimits(10_000, 1 << 30, generationWrites);
-    Leader leader = new Leader(limits, Script.APP);
+    Leader leader = Leader.withDeclared(limits, Script.APP);
     List<Reply> sent = new Schedule(leader, new Random(seed)).play();
 
     assertThat(sent).allMatch(reply -> reply.outcome != null, "has an outcome");
@@ -47,7 +48,9 @@ class SerializabilityTest {
     for (Reply reply : sent) {
       switch (reply.outcome) {
         case Outcome.Refused refused ->
-            assertThat(refused.error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+            assertThat(refused.error().code())
+                .as(refused.error().getMessage())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
         case Outcome.Applied applied when isInLog(leader, applied.id()) -> surviving.add(reply);
         case Outcome.Applied _ -> {}
       }
@@ -59,6 +62,13 @@ class SerializabilityTest {
     for (Store store : List.of(leader.store, follower)) {
       try (Snapshot snapshot = store.snapshot()) {
         assertThat(state(snapshot)).isEqualTo(state(model));
+      }
+    }
+    if (!surviving.isEmpty()) {
+      TxId earlier = surviving.get(surviving.size() / 2).applied().id();
+      surviving.removeIf(reply -> reply.applied().id().compareTo(earlier) > 0);
+      try (Snapshot then = leader.store.snapshotAt(earlier)) {
+        assertThat(state(then)).isEqualTo(state(replay(surviving)));
       }
     }
   }
@@ -127,7 +137,12 @@ class SerializabilityTest {
     List<String> parts = new ArrayList<>();
     parts.add(Script.contents(reader.scan(Script.ROWS, KeyRange.ALL, 100)));
     parts.add(Script.contents(reader.scan(Script.COUNTERS, KeyRange.ALL, 100)));
-    IntStream.range(0, 3)
+    for (Order order : Order.values()) {
+      parts.add(
+          Script.contents(
+              reader.scanIndex(Script.ROWS, Script.BY_REMAINDER, KeyRange.ALL, order, 100)));
+    }
+    IntStream.range(0, 6)
         .mapToObj(i -> reader.lookup(Script.ROWS, Script.BY_REMAINDER, Script.indexKey(i), 100))
         .forEach(rows -> parts.add(Script.contents(rows)));
     return parts;

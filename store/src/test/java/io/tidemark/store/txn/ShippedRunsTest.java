@@ -25,8 +25,10 @@ import org.junit.jupiter.api.Test;
 class ShippedRunsTest {
   private static final Table MONEY = Table.of("money", Table.Layout.SMALL);
   private static final Bytes KEY = Bytes.utf8("a");
+  private static final Bytes TEXT = Bytes.utf8("text");
   private static final Bound FUNDED =
       Bound.atLeast(0, new Decline("insufficient_funds")).mustExist(new Decline("no_account"));
+  private static final Bound NAMED = FUNDED.namingShortfall();
   private static final Bound CAPPED = new Bound(-5, 1000, new Decline("too_much"), null);
   private static final Leader.App BANK =
       new Leader.App(
@@ -35,6 +37,10 @@ class ShippedRunsTest {
           List.of(
               new Procedure<>("set", Long.class, ShippedRunsTest::set),
               new Procedure<>("add", Long.class, ShippedRunsTest::add),
+              new Procedure<>("draw", Long.class, ShippedRunsTest::draw),
+              new Procedure<>("stubborn", Long.class, ShippedRunsTest::stubborn),
+              new Procedure<>("swap", String.class, ShippedRunsTest::swap),
+              new Procedure<>("stamp", Long.class, ShippedRunsTest::stamp),
               new Procedure<>("times", Long.class, ShippedRunsTest::times),
               new Procedure<>(
                   "count", Long.class, (tx, _) -> tx.scan(MONEY, KeyRange.ALL, 9).size())));
@@ -57,10 +63,39 @@ class ShippedRunsTest {
     return "added";
   }
 
+  private static Object draw(Transaction tx, long amount) {
+    tx.add(MONEY, KEY, -amount, NAMED);
+    return "drawn";
+  }
+
   private static Object times(Transaction tx, long factor) {
     long product = tx.get(MONEY, KEY).asLong() * factor;
     tx.put(MONEY, KEY, Bytes.ofLong(product));
     return product;
+  }
+
+  /** Replaces a text, and returns the first letter of the old one. */
+  private static Object swap(Transaction tx, String text) {
+    Bytes old = tx.get(MONEY, TEXT);
+    tx.put(MONEY, TEXT, Bytes.utf8(text));
+    return old == null ? "" : old.asUtf8().substring(0, 1);
+  }
+
+  private static Object stamp(Transaction tx, long number) {
+    tx.put(MONEY, TEXT, Bytes.utf8(number + tx.get(MONEY, TEXT).asUtf8()));
+    return "stamped";
+  }
+
+  private static Object stubborn(Transaction tx, long unused) {
+    try {
+      return tx.scan(MONEY, KeyRange.ALL, 9).size();
+    } catch (Throwable stopped) {
+      return -1;
+    }
+  }
+
+  private static int sizeOf(Request shipped) {
+    return ((Operation.Shipped) shipped.operation()).run().length();
   }
 
   private static Request request(String id, String procedure, long argument) {
@@ -118,6 +153,31 @@ class ShippedRunsTest {
   }
 
   @Test
+  void aLargeValueThatIsReplacedTravelsOnceAndIsStillValidated() {
+    leader.execute(call("swap", "a".repeat(1300)));
+    Request first = leader.ship(Request.of(ADMIN, call("swap", "b".repeat(1300))));
+    Request second = leader.ship(Request.of(ADMIN, call("swap", "c".repeat(1300))));
+
+    assertThat(sizeOf(first)).isLessThan(1400);
+    assertThat(leader.execute(first).applied().result().json().asUtf8()).isEqualTo("\"a\"");
+    assertThat(leader.get(MONEY, TEXT).asUtf8()).isEqualTo("b".repeat(1300));
+    assertThat(leader.execute(second).applied().result().json().asUtf8()).isEqualTo("\"b\"");
+    assertThat(leader.get(MONEY, TEXT).asUtf8()).isEqualTo("c".repeat(1300));
+  }
+
+  @Test
+  void aLargeValueThatIsEditedTravelsOnce() {
+    leader.execute(call("swap", "a".repeat(1300)));
+    Request first = shipped("1", "stamp", 1);
+    Request second = shipped("2", "stamp", 2);
+
+    assertThat(sizeOf(first)).isLessThan(1450);
+    leader.execute(first);
+    leader.execute(second);
+    assertThat(leader.get(MONEY, TEXT).asUtf8()).isEqualTo("21" + "a".repeat(1300));
+  }
+
+  @Test
   void aRequestRunOnSeveralNodesTakesEffectOnce() {
     Request here = shipped("1", "add", 5);
     Request there = shipped("1", "add", 5);
@@ -170,12 +230,8 @@ class ShippedRunsTest {
   void aRunByOtherCodeIsSentBack() {
     var options =
         TransactionOptions.DEFAULT.withClocks(() -> Instant.ofEpochMilli(leader.millis), () -> 0);
-    try (Snapshot snapshot = leader.store.snapshot()) {
-      byte[] run =
-          new Preparer(Catalog.of(List.of(BANK)), options, 1)
-              .ship(snapshot, request("1", "add", 1));
-      assertSentBack(Request.of(ADMIN, new Operation.Shipped(Bytes.wrap(run))));
-    }
+    var other = new Preparer(Catalog.of(List.of(BANK)), options, 1);
+    assertSentBack(leader.ship(other, request("1", "add", 1)));
   }
 
   @Test
@@ -193,5 +249,26 @@ class ShippedRunsTest {
 
     assertThat(List.of(request("1", "add", 1), request("2", "nope", 1), request("3", "count", 0)))
         .allSatisfy(request -> assertThat(leader.ship(request)).isEqualTo(request));
+  }
+
+  @Test
+  void anEarlyRunIsStoppedAtItsScanAndCountsForNothingEvenIfItCatchesThat() {
+    Request request = request("1", "stubborn", 0);
+    try (Snapshot snapshot = leader.store.snapshot()) {
+      assertThat(leader.preparer.prepareEarly(snapshot, request).result()).isNull();
+    }
+
+    assertThat(leader.execute(leader.ship(request)).applied().result().json().asUtf8())
+        .isEqualTo("1");
+  }
+
+  @Test
+  void aShortfallIsWhatTheCounterLackedWhenTheRunGotItsId() {
+    Request run = shipped("r", "draw", 90);
+    leader.execute(call("set", 70));
+    var named = Bytes.utf8("[{\"key\":\"a\",\"amount\":20}]");
+    var declined = new Result.Declined("insufficient_funds", named);
+    assertThat(leader.execute(run).applied().result()).isEqualTo(declined);
+    assertThat(leader.execute(request("r", "draw", 90)).applied().result()).isEqualTo(declined);
   }
 }

@@ -1,8 +1,12 @@
 package io.tidemark.server.front.admission;
 
+import io.tidemark.consensus.pace.Pacer;
+import io.tidemark.server.replica.Share;
+
 /**
  * One identity's lanes, shares and paces, over all its connections to this node.
  *
+ * @param proposed its writes in the proposer
  * @param writeBytes writes from admission until they are final
  * @param readBytes every other request until it is answered
  * @param bufferBytes requests half received, and replies that the client has not taken
@@ -13,11 +17,9 @@ package io.tidemark.server.front.admission;
  * @param reports slows those of one that polls for the node's status, which the core thread gives
  */
 public record Account(
-    FairPool<Job>.Lane executors,
-    Throttle.Share throttle,
-    Credit credit,
-    FairPool<Runnable>.Lane readers,
-    FairPool<Runnable>.Lane auditors,
+    Share proposed,
+    FairPool.Lane readers,
+    FairPool.Lane auditors,
     FairBudget.Share writeBytes,
     FairBudget.Share readBytes,
     FairBudget.Share bufferBytes,
@@ -26,10 +28,4 @@ public record Account(
     Contention contention,
     Pacer polls,
     Pacer singlePolls,
-    Pacer reports) {
-
-  /** If this identity has plenty of writes waiting, says so and runs {@code resume} in its turn. */
-  public boolean holds(Runnable resume) {
-    return executors.holds(resume);
-  }
-}
+    Pacer reports) {}

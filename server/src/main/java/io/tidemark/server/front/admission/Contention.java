@@ -3,6 +3,7 @@ package io.tidemark.server.front.admission;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.tidemark.api.Bytes;
+import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import java.time.Duration;

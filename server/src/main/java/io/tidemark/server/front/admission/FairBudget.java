@@ -38,6 +38,15 @@ public final class FairBudget {
       return held.get() <= Math.max(0, capacity - used.get());
     }
 
+    public long held() {
+      return held.get();
+    }
+
+    /** The most that {@link #tryTake} would grant now. */
+    public long room() {
+      return Math.max(0, capacity - used.get() - held.get()) / 2;
+    }
+
     public boolean tryTake(long amount) {
       if (!hasRoomFor(amount)) {
         return false;

@@ -1,5 +1,6 @@
 package io.tidemark.server.front.admission;
 
+import io.tidemark.consensus.pace.Pacer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;

@@ -1,8 +1,6 @@
 /**
- * Passes what only the leader can do from any other node to the leader, over the peer links.
- *
- * <p>A request is forwarded at most once, and never resent: when its reply cannot arrive any more,
- * its outcome is unknown. Start with {@link io.tidemark.server.front.forward.Forwarder}.
+ * Passes an administrator's request that only the leader can serve from any other node to the
+ * leader. Writes do not come this way: every node proposes its own.
  */
 @NullMarked
 package io.tidemark.server.front.forward;

@@ -8,15 +8,18 @@ import io.grpc.DecompressorRegistry;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.Gate;
+import io.tidemark.server.front.request.RequestIdHeader;
 import io.tidemark.server.front.request.SingleRequest;
 import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
+import io.tidemark.wire.v1.ArchiveSyncReply;
+import io.tidemark.wire.v1.ArchiveSyncRequest;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
+import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
@@ -27,10 +30,13 @@ import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.HistoryReply;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.IndexRequest;
+import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.PinReply;
 import io.tidemark.wire.v1.PinRequest;
+import io.tidemark.wire.v1.QueryReply;
+import io.tidemark.wire.v1.QueryRequest;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -38,6 +44,8 @@ import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.StatusRequest;
+import io.tidemark.wire.v1.TablesReply;
+import io.tidemark.wire.v1.TablesRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import io.tidemark.wire.v1.TxReply;
@@ -63,16 +71,11 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
             .addService(this)
             .addService(ProtoReflectionServiceV1.newInstance())
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-            // A compressed message could take far more memory than the gate has counted.
             .decompressorRegistry(DecompressorRegistry.emptyInstance())
             .maxRequestMessageLength(Wire.MESSAGE_BYTES)
-            .exceptionHandler(
-                (_, _, cause, _) ->
-                    cause instanceof TidemarkException error
-                        ? GrpcErrors.exception(Wire.failure(error)).getStatus()
-                        : null)
+            .exceptionHandler(GrpcProtocol::status)
             .build();
-    server.service(service, inner -> inner.decorate(gate.guard(GrpcErrors::response)));
+    server.service(service, inner -> gate.guard(inner, new GrpcProtocol()));
   }
 
   @Override
@@ -82,7 +85,21 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
 
   @Override
   public void write(WriteRequest request, StreamObserver<WriteReply> reply) {
+    if (request.getRequestId().isEmpty()) {
+      RequestIdHeader.refuseLookalikes(
+          ServiceRequestContext.current().request().headers(), "set the field request_id");
+    }
     unary(Request.newBuilder().setWrite(request), Reply::getWrite, reply);
+  }
+
+  @Override
+  public void lookUp(LookUpRequest request, StreamObserver<WriteReply> reply) {
+    unary(Request.newBuilder().setLookUp(request), Reply::getWrite, reply);
+  }
+
+  @Override
+  public void query(QueryRequest request, StreamObserver<QueryReply> reply) {
+    unary(Request.newBuilder().setQuery(request), Reply::getQuery, reply);
   }
 
   @Override
@@ -121,6 +138,11 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   }
 
   @Override
+  public void listTables(TablesRequest request, StreamObserver<TablesReply> reply) {
+    unary(Request.newBuilder().setTables(request), Reply::getTables, reply);
+  }
+
+  @Override
   public void digest(DigestRequest request, StreamObserver<DigestReply> reply) {
     unary(Request.newBuilder().setDigest(request), Reply::getDigest, reply);
   }
@@ -131,8 +153,18 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   }
 
   @Override
+  public void changeMember(ChangeMemberRequest request, StreamObserver<AdminReply> reply) {
+    unary(Request.newBuilder().setChangeMember(request), Reply::getAdmin, reply);
+  }
+
+  @Override
   public void recover(RecoverRequest request, StreamObserver<AdminReply> reply) {
     unary(Request.newBuilder().setRecover(request), Reply::getAdmin, reply);
+  }
+
+  @Override
+  public void archiveSync(ArchiveSyncRequest request, StreamObserver<ArchiveSyncReply> reply) {
+    unary(Request.newBuilder().setArchiveSync(request), Reply::getArchiveSync, reply);
   }
 
   @Override

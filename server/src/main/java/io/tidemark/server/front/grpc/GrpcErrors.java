@@ -49,6 +49,7 @@ final class GrpcErrors {
       case REQUEST_EXPIRED, PROCEDURE_FAILED -> Status.FAILED_PRECONDITION;
       case CONFLICT, ROLLED_BACK -> Status.ABORTED;
       case TOO_OLD -> Status.OUT_OF_RANGE;
+      case LOST -> Status.DATA_LOSS;
       case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
       case UNAVAILABLE -> Status.UNAVAILABLE;
       case UNKNOWN -> Status.UNKNOWN;

@@ -12,13 +12,14 @@ import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TxReply;
 import java.time.Duration;
 
 /**
  * One session stream. It has one message in flight each way: replies that arrive meanwhile share
- * the next, and it stops reading while its client does.
+ * the next. It stops reading only while its client does, and never because writes are waiting.
  */
 final class Session extends Origin implements StreamObserver<ClientMessage> {
   /** With this much unsent, no more requests are read. */
@@ -30,13 +31,12 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   /** A session that holds much and takes nothing for this long is ended. */
   private static final Duration STALL = Duration.ofSeconds(30);
 
-  private static final Duration SIGN_OF_LIFE = Duration.ofMillis(100);
-
   private final Visit visit;
   private final ServerCallStreamObserver<ServerMessage> stream;
   private final Operations operations;
   private final Sessions sessions;
   private final Outbox outbox = new Outbox();
+  private final SessionCredit credit;
   private final Runnable flush = this::flush;
 
   private long sendingBytes;
@@ -47,15 +47,14 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   private boolean welcomeDue = true;
   private boolean leadershipDue = true;
   private long pong;
+  private int toldLoad;
 
   private boolean reading;
-  private boolean held;
-  private boolean showingLife;
   private boolean resting;
   private long restNanos;
   private long unanswered;
   private boolean clientDone;
-  private boolean closed;
+  private volatile boolean closed;
 
   Session(
       Visit visit,
@@ -67,12 +66,14 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     this.stream = stream;
     this.operations = operations;
     this.sessions = sessions;
+    credit = new SessionCredit(caller().account());
   }
 
   void start() {
     stream.disableAutoRequest();
     stream.setOnReadyHandler(this::onSent);
     stream.setOnCancelHandler(this::close);
+    visit.whileReceiving(this::announceLeadership);
     flushSoon();
   }
 
@@ -89,11 +90,14 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     }
     unanswered += message.getRequestsCount();
     for (int i = 0; i < message.getRequestsCount(); i++) {
-      operations.handle(this, message.getRequests(i));
+      Request request = message.getRequests(i);
+      if (request.hasWrite()) {
+        credit.received(Wire.writeCost(request));
+      }
+      operations.handle(this, visit.ownWrites().apply(request));
     }
-    if (caller().account().holds(() -> mailbox().post(this::endHold))) {
-      held = true;
-      showLife();
+    if (credit.isDue()) {
+      flushSoon();
     }
     if (restNanos > 0) {
       resting = true;
@@ -116,6 +120,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   @Override
   public void reply(Reply reply) {
     unanswered--;
+    visit.ownWrites().observe(reply);
     if (!closed) {
       outbox.add(reply);
       countUnsent();
@@ -137,8 +142,25 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   }
 
   @Override
+  public void writeStarted() {
+    if (credit.isWanted()) {
+      mailbox().post(this::flushSoon);
+    }
+  }
+
+  @Override
+  public boolean isGone() {
+    return closed;
+  }
+
+  @Override
   public boolean isBackedUp() {
     return backedUp;
+  }
+
+  void welcomeAgain() {
+    welcomeDue = true;
+    announceLeadership();
   }
 
   void announceLeadership() {
@@ -184,29 +206,6 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     stream.onError(GrpcErrors.exception(Wire.failure(reason)));
   }
 
-  /** A session that is not read misses pings, so it must show unasked that this node lives. */
-  private void showLife() {
-    if (!showingLife) {
-      showingLife = true;
-      var _ =
-          mailbox()
-              .postLater(
-                  () -> {
-                    showingLife = false;
-                    if (held && !closed) {
-                      announceLeadership();
-                      showLife();
-                    }
-                  },
-                  SIGN_OF_LIFE.toNanos());
-    }
-  }
-
-  private void endHold() {
-    held = false;
-    readMore();
-  }
-
   private void endRest() {
     resting = false;
     restNanos = 0;
@@ -214,7 +213,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   }
 
   private void readMore() {
-    if (!reading && !held && !resting && !closed && outbox.bytes() < PAUSE_BYTES) {
+    if (!reading && !resting && !closed && outbox.bytes() < PAUSE_BYTES) {
       reading = true;
       stream.request(1);
     }
@@ -232,7 +231,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   }
 
   private boolean hasOutput() {
-    return !outbox.isEmpty() || leadershipDue;
+    return !outbox.isEmpty() || leadershipDue || credit.isDue();
   }
 
   private void flushSoon() {
@@ -264,13 +263,15 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     if (welcomeDue) {
       message.setWelcome(sessions.welcome(caller().principal()));
     }
-    if (leadershipDue) {
+    // A new load is not worth a message of its own, which would go to every session at once.
+    if (leadershipDue || toldLoad != sessions.load()) {
       sessions.describeLeadership(message.setPong(pong));
+      toldLoad = message.getLeadership().getLoad();
     }
     welcomeDue = false;
     leadershipDue = false;
     pong = 0;
-    outbox.moveTo(message);
+    outbox.moveTo(message.setWriteCredit(credit.grant()));
     return message.build();
   }
 

@@ -6,12 +6,15 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.Visit;
+import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Leadership;
+import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.Welcome;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -24,17 +27,14 @@ public final class Sessions {
   private final ReplicaService replica;
   private final Operations operations;
   private final Set<Session> open = ConcurrentHashMap.newKeySet();
-  private final Busyness busyness;
+  private final LoadGauge load = new LoadGauge(Runtime.getRuntime().availableProcessors());
+  private List<Replica> members;
 
-  public Sessions(
-      Supplier<NodeConfig> config,
-      ReplicaService replica,
-      Operations operations,
-      Busyness busyness) {
-    this.busyness = busyness;
+  public Sessions(Supplier<NodeConfig> config, ReplicaService replica, Operations operations) {
     this.config = config;
     this.replica = replica;
     this.operations = operations;
+    members = members();
   }
 
   /** Tells every session who leads now. Any thread may call this. */
@@ -42,11 +42,39 @@ public final class Sessions {
     open.forEach(session -> session.mailbox().post(session::announceLeadership));
   }
 
-  /** Tells every session when the cluster turns busy or calm. Call it several times a second. */
-  public void sampleLoad() {
-    if (busyness.sample(replica.standing().applied().seqno(), System.nanoTime())) {
-      announceLeadership();
+  /**
+   * Who leads. A node that is out of touch names nobody, so that clients turn to another. A
+   * follower names a new leader before it has a lease, or they would all turn to that leader
+   * meanwhile.
+   */
+  public Leadership leadership() {
+    Standing standing = replica.standing();
+    boolean inTouch =
+        replica.hasLease() || !(standing.leading() || replica.proposer().hasLostTouch());
+    String leader = inTouch ? standing.leader() : null;
+    return Leadership.newBuilder()
+        .setTerm(standing.term())
+        .setLeader(Objects.requireNonNullElse(leader, ""))
+        .setBusy(true)
+        .build();
+  }
+
+  /**
+   * Measures the load, and greets every session again if the members have changed. Call it several
+   * times a second, from one thread at a time.
+   */
+  public void refresh() {
+    load.sample(ProcessUsage.cpuNanos(), System.nanoTime());
+    List<Replica> now = members();
+    if (!now.equals(members)) {
+      members = now;
+      open.forEach(session -> session.mailbox().post(session::welcomeAgain));
     }
+  }
+
+  int load() {
+    // A node can be short of speed with cores to spare, as when its host withholds them.
+    return replica.proposer().isSaturated() ? 100 : load.percent();
   }
 
   Session open(Visit visit, ServerCallStreamObserver<ServerMessage> stream) {
@@ -67,22 +95,22 @@ public final class Sessions {
   Welcome welcome(Principal caller) {
     return Welcome.newBuilder()
         .setClusterId(config.get().cluster())
+        .setIncarnation(config.get().incarnation())
         .setNode(config.get().name())
         .setRegion(config.get().self().region())
-        .addAllReplicas(config.get().members().stream().map(NodeStatuses::describe).toList())
+        .addAllReplicas(members())
         .setPrincipal(caller.name())
         .setRole(caller.role().name().toLowerCase(Locale.ROOT))
         .build();
   }
 
   void describeLeadership(ServerMessage.Builder message) {
-    Standing standing = replica.standing();
     message
-        .setCommitted(Wire.version(standing.committed()))
-        .setLeadership(
-            Leadership.newBuilder()
-                .setTerm(standing.term())
-                .setBusy(busyness.isBusy())
-                .setLeader(Objects.requireNonNullElse(standing.leader(), "")));
+        .setCommitted(Wire.version(replica.standing().committed()))
+        .setLeadership(leadership().toBuilder().setLoad(load()));
+  }
+
+  private List<Replica> members() {
+    return config.get().members().stream().map(NodeStatuses::describe).toList();
   }
 }

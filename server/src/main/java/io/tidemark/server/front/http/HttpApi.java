@@ -4,7 +4,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.CancellationException;
-import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
@@ -20,7 +19,6 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.operation.Operations;
@@ -38,7 +36,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTPS service. */
-public final class HttpApi implements HttpService {
+public final class HttpApi implements HttpService, Gate.Protocol {
   static final MediaType JSON_LINES = MediaType.create("application", "x-ndjson");
 
   private final Operations operations;
@@ -71,24 +69,40 @@ public final class HttpApi implements HttpService {
         });
     server
         .route()
-        .pathPrefix("/v1/")
-        .decorator(gate.guard(Responses::error))
-        .maxRequestLength(Limits.REQUEST_BYTES)
+        .pathPrefix("/")
         // A client that is reset while still sending its body would miss an early refusal.
         .requestAutoAbortDelay(Duration.ofSeconds(1))
         .errorHandler(HttpApi::refuse)
-        .build(this);
+        .build(gate.guard(this, this));
+  }
+
+  @Override
+  public boolean streamsRequests(ServiceRequestContext context) {
+    return false;
+  }
+
+  @Override
+  public int maxBodyBytes() {
+    return Limits.REQUEST_BYTES;
+  }
+
+  @Override
+  public HttpResponse refusal(ServiceRequestContext context, TidemarkException error) {
+    return error(context.method(), error);
   }
 
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    return HttpResponse.of(request.aggregate().thenApply(whole -> serve(context, whole)));
+    return HttpResponse.of(
+        request.aggregate(context.eventLoop()).thenApply(whole -> serve(context, whole)));
   }
 
   private HttpResponse serve(ServiceRequestContext context, AggregatedHttpRequest http) {
     Visit visit = Gate.visit(context);
     var body = UnsafeByteOperations.unsafeWrap(http.content().array());
-    return switch (Routes.parse(context.rawPath(), http.headers(), body)) {
+    var target = new Target(context.rawPath());
+    boolean quote = NumbersAsStrings.areAskedFor(context.path(), target);
+    return switch (Routes.parse(target, http.headers(), body)) {
       case FeedRequest feed ->
           new HttpPump<>(visit, operations.feed(visit.caller(), feed), JSON_LINES, Responses::line)
               .start();
@@ -99,26 +113,23 @@ public final class HttpApi implements HttpService {
                   MediaType.OCTET_STREAM,
                   chunk -> HttpData.wrap(chunk.getData().toByteArray()))
               .start();
-      case Object request -> exchange(context, (Request) request);
+      case Object request -> exchange(context, (Request) request, quote);
     };
   }
 
-  private HttpResponse exchange(ServiceRequestContext context, Request request) {
-    OwnWrites ownWrites = OwnWrites.of(Gate.connection(context));
-    Request ordered = ownWrites.apply(request, replica.standing());
+  private HttpResponse exchange(ServiceRequestContext context, Request request, boolean quote) {
     return HttpResponse.of(
-        SingleRequest.run(Gate.visit(context), ordered, operations::handle)
-            .thenApply(
-                reply -> {
-                  ownWrites.observe(reply);
-                  return render(context.method(), request, reply);
-                }));
+        SingleRequest.run(Gate.visit(context), request, operations::handle)
+            .thenApply(reply -> quote ? NumbersAsStrings.in(reply) : reply)
+            .thenApply(reply -> render(context.request().headers(), request, reply)));
   }
 
-  private HttpResponse render(HttpMethod method, Request request, Reply reply) {
+  private HttpResponse render(RequestHeaders headers, Request request, Reply reply) {
+    HttpMethod method = headers.method();
     if (!reply.hasFailure()) {
       return reply.hasGet() && method == HttpMethod.GET
-          ? Responses.value(reply.getGet())
+          ? Responses.value(
+              reply.getGet(), headers.contains("accept", MediaType.OCTET_STREAM.toString()))
           : Responses.success(reply);
     }
     TidemarkException error = Wire.exception(reply.getFailure());
@@ -133,12 +144,6 @@ public final class HttpApi implements HttpService {
       case TidemarkException error -> error(context.method(), error);
       case HttpStatusException status when status.getCause() != null ->
           refuse(context, status.getCause());
-      case ContentTooLargeException _ ->
-          error(
-              context.method(),
-              new TidemarkException(
-                  ErrorCode.TOO_LARGE,
-                  "the body is over the limit of " + Limits.REQUEST_BYTES + " bytes"));
       case ClosedStreamException _, CancellationException _, HttpStatusException _ -> null;
       case Throwable unexpected -> error(context.method(), Failures.explain(unexpected));
     };

@@ -13,13 +13,18 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.tidemark.store.txn.Result;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.DigestReply;
+import io.tidemark.wire.v1.FeedTransaction;
+import io.tidemark.wire.v1.QueryReply;
 import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.WriteReply;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -47,9 +52,35 @@ final class JsonOutput {
     }
     if (message instanceof WriteReply reply) {
       ByteString result = reply.getResult();
-      object.putRawValue("result", new RawValue(result.isEmpty() ? "null" : result.toStringUtf8()));
+      embed(result, object);
+      if (reply.getStatus() == Status.STATUS_COMMITTED
+          && reply.getDeclined()
+          && Wire.bytes(result).equals(Result.CANCELLED.json())) {
+        object.put("cancelled", true);
+      }
+      if (reply.hasShort()) {
+        object.putRawValue("short", new RawValue(reply.getShort().toStringUtf8()));
+      }
+    }
+    if (message instanceof FeedTransaction transaction && transaction.hasRequestId()) {
+      ByteString id = transaction.getRequestId();
+      if (id.isValidUtf8()) {
+        object.put("request_id", id.toStringUtf8());
+      } else {
+        object.set("request_id_base64", object.remove("request_id"));
+      }
+    }
+    if (message instanceof QueryReply reply) {
+      embed(reply.getResult(), object);
+    }
+    if (message instanceof DigestReply reply) {
+      object.put("digest", HexFormat.of().formatHex(reply.getDigest().toByteArray()));
     }
     return object;
+  }
+
+  private static void embed(ByteString result, ObjectNode object) {
+    object.putRawValue("result", new RawValue(result.isEmpty() ? "null" : result.toStringUtf8()));
   }
 
   private static JsonNode value(Object value) {

@@ -13,6 +13,7 @@ import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
@@ -39,9 +40,20 @@ final class Responses {
     return HttpResponse.of(headers(HttpStatus.OK).build(), line((Message) reply.getField(field)));
   }
 
-  /** The reply to a get of one key. */
-  static HttpResponse value(GetReply reply) {
+  /** The reply to a get of one key. A bare value has no JSON around it. */
+  static HttpResponse value(GetReply reply, boolean bare) {
     Value value = reply.getValues(0);
+    if (bare && value.getFound()) {
+      return HttpResponse.of(
+          headers(HttpStatus.OK)
+              .contentType(MediaType.OCTET_STREAM)
+              .add(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
+              .addObject("tidemark-version", Wire.txId(value.getVersion()))
+              .addObject("tidemark-as-of", Wire.txId(reply.getPoint().getAsOf()))
+              .addObject("tidemark-committed", reply.getPoint().getCommitted())
+              .build(),
+          HttpData.wrap(Unpooled.wrappedBuffer(value.getValue().asReadOnlyByteBuffer())));
+    }
     ObjectNode body =
         value.getFound()
             ? JsonOutput.of(value).without("found")
@@ -143,7 +155,7 @@ final class Responses {
       case NOT_FOUND -> HttpStatus.NOT_FOUND;
       case REQUEST_ID_REUSED, REQUEST_EXPIRED, PROCEDURE_FAILED -> HttpStatus.UNPROCESSABLE_ENTITY;
       case CONFLICT, ROLLED_BACK -> HttpStatus.CONFLICT;
-      case TOO_OLD -> HttpStatus.GONE;
+      case TOO_OLD, LOST -> HttpStatus.GONE;
       case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
       case UNKNOWN -> HttpStatus.GATEWAY_TIMEOUT;

@@ -11,7 +11,9 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.server.front.request.RequestIdHeader;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ArchiveSyncRequest;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.Call;
 import io.tidemark.wire.v1.Commit;
@@ -21,16 +23,20 @@ import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.IndexRequest;
 import io.tidemark.wire.v1.KeyName;
+import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Mutation;
 import io.tidemark.wire.v1.PinRequest;
+import io.tidemark.wire.v1.QueryRequest;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.StatusRequest;
+import io.tidemark.wire.v1.TablesRequest;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import io.tidemark.wire.v1.TxRequest;
+import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.WriteRequest;
@@ -59,8 +65,7 @@ final class Routes {
   }
 
   /** Returns a {@link Request}, a {@link FeedRequest} or a {@link BackupRequest}. */
-  static Message parse(String rawTarget, RequestHeaders headers, ByteString body) {
-    var target = new Target(rawTarget);
+  static Message parse(Target target, RequestHeaders headers, ByteString body) {
     Message message = new Routes(target, headers, body).route().build();
     target.finish();
     return message;
@@ -73,22 +78,35 @@ final class Routes {
       case "PUT /v1/kv" -> request.setWrite(change(Mutation.newBuilder().setPut(body)));
       case "DELETE /v1/kv" -> request.setWrite(change(Mutation.newBuilder().setDelete(true)));
       case "POST /v1/call" -> request.setWrite(write().setCall(call()));
+      case "POST /v1/query" ->
+          request.setQuery(QueryRequest.newBuilder().setCall(call()).setOptions(readOptions()));
       case "POST /v1/commit" ->
           request.setWrite(write().setCommit(JsonInput.read(body, Commit.newBuilder())));
+      case "GET /v1/request" ->
+          request.setLookUp(LookUpRequest.newBuilder().setRequestId(target.key()));
+      case "POST /v1/request" ->
+          request.setWrite(
+              WriteRequest.newBuilder().setRequestId(target.keyBefore("/cancel")).setCancel(true));
       case "GET /v1/kv" ->
           request.setGet(GetRequest.newBuilder().addKeys(keyName()).setOptions(readOptions()));
       case "POST /v1/get" -> request.setGet(multiGet());
       case "GET /v1/scan" -> request.setScan(scan());
       case "GET /v1/index" -> request.setIndex(index());
+      case "GET /v1/tables" -> request.setTables(tables());
       case "GET /v1/history" -> request.setHistory(history());
       case "GET /v1/tx" -> request.setTx(tx());
       case "GET /v1/feed" -> feed();
       case "POST /v1/pins" -> request.setPin(newPin());
       case "PUT /v1/pins" -> request.setPin(heldPin().setLeaseMs(target.count("lease_ms")));
       case "DELETE /v1/pins" -> request.setPin(heldPin().setRelease(true));
-      case "GET /v1/status" -> request.setStatus(StatusRequest.getDefaultInstance());
+      case "GET /v1/status" ->
+          request.setStatus(
+              StatusRequest.newBuilder()
+                  .setTraffic(
+                      target.choice("traffic", Map.of("true", true, "false", false), false)));
       case "GET /v1/digest" -> request.setDigest(digest());
       case "GET /v1/backup" -> backup();
+      case "POST /v1/archive" -> request.setArchiveSync(archiveSync());
       case "POST /v1/transfer-leader" ->
           request.setTransferLeader(
               TransferLeaderRequest.newBuilder().setTo(target.text("to").orElse("")));
@@ -110,6 +128,9 @@ final class Routes {
     List<String> requestIds = headers.getAll("idempotency-key");
     if (requestIds.size() > 1 || requestIds.contains("")) {
       throw TidemarkException.badRequest("give one Idempotency-Key that is not empty, or none");
+    }
+    if (requestIds.isEmpty()) {
+      RequestIdHeader.refuseLookalikes(headers, "spell it Idempotency-Key");
     }
     return WriteRequest.newBuilder()
         .setWait(target.choice("wait", WAITS, Wait.WAIT_COMMITTED))
@@ -149,16 +170,27 @@ final class Routes {
   }
 
   private ScanRequest.Builder scan() {
-    KeyRange range =
-        KeyRange.prefix(orEmpty(target.key("prefix")))
-            .intersect(
-                new KeyRange(
-                    orEmpty(target.key("from")), target.key("to").map(Wire::bytes).orElse(null)))
-            .intersect(new KeyRange(orEmpty(target.base64("next")), null));
-    return ScanRequest.newBuilder()
-        .setRange(Wire.range(target.segment(), range))
+    boolean reverse = target.flag("reverse");
+    KeyRange range = range();
+    Bytes next = target.base64("next").map(Wire::bytes).orElse(null);
+    if (next != null) {
+      range = reverse ? range.before(next) : range.intersect(new KeyRange(next, null));
+    }
+    ScanRequest.Builder scan = ScanRequest.newBuilder();
+    target.version("appended_after").map(Version::getSeqno).ifPresent(scan::setAppendedAfter);
+    target.version("appended_through").map(Version::getSeqno).ifPresent(scan::setAppendedThrough);
+    return scan.setRange(Wire.range(target.segment(), range))
+        .setReverse(reverse)
+        .setSkipArchived(target.flag("skip_archived"))
         .setOptions(readOptions())
         .setLimit(target.count("limit"));
+  }
+
+  private KeyRange range() {
+    return KeyRange.prefix(orEmpty(target.key("prefix")))
+        .intersect(
+            new KeyRange(
+                orEmpty(target.key("from")), target.key("to").map(Wire::bytes).orElse(null)));
   }
 
   private static Bytes orEmpty(Optional<ByteString> key) {
@@ -166,13 +198,24 @@ final class Routes {
   }
 
   private IndexRequest.Builder index() {
-    return IndexRequest.newBuilder()
-        .setTable(target.segment())
-        .setIndex(target.segment())
-        .setIndexKey(target.key())
+    IndexRequest.Builder index =
+        IndexRequest.newBuilder().setTable(target.segment()).setIndex(target.segment());
+    if (target.isAtEnd()) {
+      index.setRange(Wire.indexKeys(range()));
+    } else {
+      index.setIndexKey(target.key());
+    }
+    return index
+        .setReverse(target.flag("reverse"))
         .setFrom(target.base64("next").orElse(ByteString.EMPTY))
         .setOptions(readOptions())
         .setLimit(target.count("limit"));
+  }
+
+  private TablesRequest.Builder tables() {
+    TablesRequest.Builder tables = TablesRequest.newBuilder();
+    target.version("at").ifPresent(tables::setAt);
+    return tables.setNext(target.text("next").orElse(""));
   }
 
   private HistoryRequest.Builder history() {
@@ -212,6 +255,15 @@ final class Routes {
     DigestRequest.Builder digest = DigestRequest.newBuilder();
     target.version("at").ifPresent(digest::setAt);
     return digest;
+  }
+
+  private ArchiveSyncRequest.Builder archiveSync() {
+    if (!target.segment().equals("sync")) {
+      throw new TidemarkException(ErrorCode.NOT_FOUND, "there is only POST /v1/archive/sync");
+    }
+    ArchiveSyncRequest.Builder sync = ArchiveSyncRequest.newBuilder();
+    target.version("through").ifPresent(sync::setThrough);
+    return sync;
   }
 
   private BackupRequest.Builder backup() {

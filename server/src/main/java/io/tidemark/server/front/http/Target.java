@@ -51,6 +51,10 @@ final class Target {
     return decodePath(segment).toStringUtf8();
   }
 
+  boolean isAtEnd() {
+    return path.isEmpty();
+  }
+
   /** All the rest of the path, slashes included. */
   ByteString key() {
     if (path.length() < 2) {
@@ -59,6 +63,15 @@ final class Target {
     ByteString key = decodePath(path.substring(1));
     path = "";
     return keysInBase64 ? fromBase64("the key", key) : key;
+  }
+
+  /** All the rest of the path but for its ending, which must be this. */
+  ByteString keyBefore(String ending) {
+    if (!path.endsWith(ending)) {
+      throw TidemarkException.badRequest("the path must end in " + ending);
+    }
+    path = path.substring(0, path.length() - ending.length());
+    return key();
   }
 
   /** A parameter that is a key or a prefix of keys. */
@@ -85,6 +98,11 @@ final class Target {
       throw TidemarkException.badRequest(name + " must be a whole number, not " + Bytes.utf8(text));
     }
     return Integer.parseInt(text);
+  }
+
+  /** A parameter that is {@code true} or {@code false}, and false if it is absent. */
+  boolean flag(String name) {
+    return choice(name, Map.of("true", true, "false", false), false);
   }
 
   <T> T choice(String name, Map<String, T> choices, T otherwise) {

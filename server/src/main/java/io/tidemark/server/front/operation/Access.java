@@ -2,30 +2,59 @@ package io.tidemark.server.front.operation;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.server.front.request.Caller;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.Store;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one caller may read, for one request. Rules see the newest committed grants whichever
- * version is read, and a refusal depends on the key alone, so it tells nothing about the data.
+ * What one caller may read, for one request. Rights are never older than the data: grants and
+ * revocations are read at the watermark, and data beyond it is shown only if its own version allows
+ * that too. A refusal depends on the key alone, so it tells nothing about the data.
  */
 final class Access implements Reader, AutoCloseable {
   private final Principal caller;
-  private final Store store;
+  private final Sources sources;
+  private final TxId watermark;
+
+  /** The data, if it is not committed yet. */
+  private @Nullable Snapshot uncommitted;
+
   private @Nullable Snapshot committed;
 
-  Access(Principal caller, Store store) {
-    this.caller = caller;
-    this.store = store;
+  private Access(Caller caller, Sources sources) {
+    this.caller = caller.principal();
+    this.sources = sources;
+    this.watermark = sources.replica().standing().committed();
+  }
+
+  /** For any data that is committed by now. Throws if the caller is revoked. */
+  static Access toCommitted(Caller caller, Sources sources) {
+    var access = new Access(caller, sources);
+    try {
+      sources.revocations().check(caller, access.watermark, access::committed, access.watermark);
+      return access;
+    } catch (RuntimeException e) {
+      access.close();
+      throw e;
+    }
+  }
+
+  /** For the data in a snapshot, which must outlive this. Throws if the caller is revoked. */
+  static Access to(Snapshot data, Caller caller, Sources sources) {
+    var access = new Access(caller, sources);
+    sources.revocations().check(caller, data.version(), () -> data, access.watermark);
+    access.uncommitted = data.version().seqno() > access.watermark.seqno() ? data : null;
+    return access;
   }
 
   boolean allows(ReadRule rule, Bytes key) {
@@ -40,15 +69,33 @@ final class Access implements Reader, AutoCloseable {
     require(table.readRule(), range.enclosingPrefix(), "every key under", table.name());
   }
 
-  void requireIndexKey(Index index, Bytes indexKey) {
-    require(index.readRule(), indexKey, "index key", index.name());
+  void requireIndexKeys(Index index, KeyRange indexKeys) {
+    boolean isOneKey = indexKeys.equals(KeyRange.only(indexKeys.from()));
+    String what = isOneKey ? "index key" : "every index key under";
+    require(index.readRule(), indexKeys.enclosingPrefix(), what, index.name());
+  }
+
+  /** Whether the rule allows the key at the watermark, and in the data too if that is newer. */
+  boolean shows(ReadRule rule, Bytes key) {
+    return allows(rule, key) && allowsInData(rule, key);
   }
 
   private void require(ReadRule rule, Bytes key, String what, String where) {
     if (!allows(rule, key)) {
+      Bytes own = Bytes.utf8(caller.name() + "/");
+      String hint = own.startsWith(key) && allows(rule, own) ? "; try the prefix " + own : "";
       throw TidemarkException.forbidden(
-          "%s may not read %s %s in %s".formatted(caller.name(), what, key, where));
+          "%s may not read %s %s in %s%s".formatted(caller.name(), what, key, where, hint));
     }
+    if (!allowsInData(rule, key)) {
+      throw TidemarkException.unavailable(
+          "the rights of %s are being changed; try again".formatted(caller.name()));
+    }
+  }
+
+  private boolean allowsInData(ReadRule rule, Bytes key) {
+    // If no rule has looked at the state, no version of it can give another answer.
+    return committed == null || uncommitted == null || rule.allows(caller, key, uncommitted);
   }
 
   @Override
@@ -57,19 +104,23 @@ final class Access implements Reader, AutoCloseable {
   }
 
   @Override
-  public List<Row> scan(Table table, KeyRange range, int limit) {
-    return committed().scan(table, range, limit);
+  public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
+    return committed().scan(table, range, order, limit);
   }
 
   @Override
-  public List<Row> lookup(Table table, Index index, Bytes indexKey, int limit) {
-    return committed().lookup(table, index, indexKey, limit);
+  public List<Row> scanIndex(
+      Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
+    return committed().scanIndex(table, index, indexKeys, order, after, limit);
   }
 
-  /** Opened on demand, because most rules look at the key only. */
+  /**
+   * Opened on demand, because most rules look at the key only. The store's own committed snapshot
+   * would not do, as it waits for this node's disk.
+   */
   private Snapshot committed() {
     if (committed == null) {
-      committed = store.committedSnapshot();
+      committed = sources.store().snapshotAt(watermark);
     }
     return committed;
   }

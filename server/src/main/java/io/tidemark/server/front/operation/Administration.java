@@ -5,11 +5,13 @@ import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.MemberChange;
+import io.tidemark.log.NodeId;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.front.admission.Job;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.identity.Identity;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.server.replica.Write;
@@ -17,11 +19,11 @@ import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.wire.v1.AdminReply;
+import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -63,6 +65,28 @@ final class Administration {
         .thenApply(leader -> done(leader + " leads now"));
   }
 
+  CompletableFuture<AdminReply> changeMember(Caller caller, ChangeMemberRequest request) {
+    String name = Names.require("node", request.getName());
+    MemberChange.Kind kind =
+        switch (request.getKind()) {
+          case ADD -> MemberChange.Kind.ADD;
+          case PROMOTE -> MemberChange.Kind.PROMOTE;
+          case REMOVE -> MemberChange.Kind.REMOVE;
+          case REPLACE -> MemberChange.Kind.REPLACE;
+          case KIND_UNSPECIFIED, UNRECOGNIZED ->
+              throw TidemarkException.badRequest("the change is of no kind that this node knows");
+        };
+    LOG.info("{} asks for a change of members: {} {}", caller.principal().name(), kind, name);
+    return replica
+        .changeMembers(new MemberChange(kind, name))
+        .thenApply(
+            members ->
+                AdminReply.newBuilder()
+                    .setMessage("the voters are " + members.voters())
+                    .setGeneration(members.named(name).map(NodeId::generation).orElse(0))
+                    .build());
+  }
+
   CompletableFuture<AdminReply> recover(Caller caller, RecoverRequest request) {
     if (!request.getAcceptRisk()) {
       throw TidemarkException.badRequest(
@@ -76,25 +100,18 @@ final class Administration {
   CompletableFuture<AdminReply> revoke(Origin origin, Request request) {
     Caller caller = origin.caller();
     Mutation row = revocation(caller, request.getRevoke());
-    Standing standing = replica.standing();
-    if (!standing.leading()) {
-      return forwarder.forward(standing, origin, request).thenApply(Reply::getAdmin);
-    }
     var operation = new Operation.ServerWrite(List.of(row));
     var write =
         new OwnWrite(
-            replica,
             io.tidemark.store.txn.Request.of(caller.principal(), operation),
             new CompletableFuture<>());
-    if (!caller.account().executors().offer(write, System.nanoTime())) {
-      throw Tasks.overloaded("writes");
-    }
+    replica.submit(List.of(write));
     return write
         .committed()
         .thenApplyAsync(
             id -> {
               LOG.info("{} revoked {} at {}", caller.principal().name(), row.key(), id);
-              revocations.refresh();
+              revocations.refresh(replica.standing().committed());
               return done("revoked at " + id + "; every node in touch refuses it within a second");
             });
   }
@@ -104,7 +121,7 @@ final class Administration {
       throw TidemarkException.badRequest("give either a serial number or a name to revoke");
     }
     if (request.getName().isEmpty()) {
-      String serial = serial(request.getSerial());
+      String serial = Identity.parseSerial(request.getSerial());
       requireOther(serial.equals(caller.serial()));
       return Revocations.ofSerial(serial, caller.principal());
     }
@@ -124,39 +141,12 @@ final class Administration {
     }
   }
 
-  /** Accepts the forms that OpenSSL prints, and returns the one that identities carry. */
-  private static String serial(String text) {
-    String digits = text.replace(":", "");
-    if (!digits.matches("[0-9a-fA-F]{1,64}")) {
-      throw TidemarkException.badRequest("a serial number is hexadecimal, not " + Bytes.utf8(text));
-    }
-    return new BigInteger(digits, 16).toString(16);
-  }
-
   private static AdminReply done(String message) {
     return AdminReply.newBuilder().setMessage(message).build();
   }
 
-  private record OwnWrite(
-      ReplicaService replica,
-      io.tidemark.store.txn.Request request,
-      CompletableFuture<TxId> committed)
-      implements Job, Write {
-    @Override
-    public void pending(Outcome.Applied outcome) {
-      var _ =
-          replica
-              .whenFinal(outcome.id())
-              .whenComplete(
-                  (status, thrown) -> {
-                    if (thrown == null) {
-                      settled(outcome, status);
-                    } else {
-                      committed.completeExceptionally(thrown);
-                    }
-                  });
-    }
-
+  private record OwnWrite(io.tidemark.store.txn.Request request, CompletableFuture<TxId> committed)
+      implements Write {
     @Override
     public void settled(Outcome.Applied outcome, TxStatus status) {
       if (status == TxStatus.COMMITTED) {

@@ -8,8 +8,8 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.store.Catalog;
-import io.tidemark.store.Store;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.history.History;
 import io.tidemark.store.history.Pin;
@@ -24,39 +24,42 @@ import io.tidemark.wire.v1.PinRequest;
 import io.tidemark.wire.v1.Value;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Requests about the committed past: a key's history, pins and digests. */
 final class Audits {
   private final ReplicaService replica;
-  private final Catalog catalog;
-  private final Store store;
+  private final Catalogs catalog;
+  private final Sources sources;
   private final History history;
   private final Versions versions;
 
   Audits(Sources sources, Versions versions) {
     this.replica = sources.replica();
     this.catalog = sources.catalog();
-    this.store = sources.store();
+    this.sources = sources;
     this.history = sources.history();
     this.versions = versions;
   }
 
   CompletableFuture<HistoryReply> history(Origin origin, HistoryRequest request) {
-    Table table = catalog.table(request.getKey().getTable());
     Bytes key = Wire.bytes(request.getKey().getKey());
     Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
     int limit = Reads.rowLimit(request.getLimit());
-    CompletableFuture<TxId> at = versions.drained(request.hasAt() ? request.getAt() : null);
+    CompletableFuture<TxId> at = versions.committed(request.hasAt() ? request.getAt() : null);
     return Tasks.run(
         at,
         origin.caller().account().auditors(),
         () -> {
           Reads.requireRoom(origin);
-          try (var access = new Access(origin.caller().principal(), store)) {
+          Table table = catalog.table(request.getKey().getTable());
+          try (var access = Access.toCommitted(origin.caller(), sources)) {
             access.requireKey(table, key);
           }
-          return page(at.join(), history.revisions(table, key, at.join(), limit), limit);
+          try (Snapshot snapshot = sources.store().snapshotAt(at.join())) {
+            return page(at.join(), snapshot.revisions(table, key, limit), limit);
+          }
         });
   }
 
@@ -83,12 +86,17 @@ final class Audits {
         at,
         caller.account().auditors(),
         () -> {
-          StateDigest digest = history.digest(at.join());
-          return DigestReply.newBuilder()
-              .setAt(Wire.version(at.join()))
-              .setDigest(ByteString.fromHex(digest.hash()))
-              .setKeys(digest.keys())
-              .build();
+          long mostBytes = request.getMostBytes() > 0 ? request.getMostBytes() : Long.MAX_VALUE;
+          StateDigest.Part part =
+              history.digest(
+                  owner(caller), at.join(), Wire.bytes(request.getAfterKey()), mostBytes);
+          DigestReply.Builder reply =
+              DigestReply.newBuilder()
+                  .setAt(Wire.version(at.join()))
+                  .setDigest(ByteString.fromHex(part.digest().hash()))
+                  .setKeys(part.digest().keys());
+          Optional.ofNullable(part.last()).map(Wire::bytes).ifPresent(reply::setLastKey);
+          return reply.build();
         });
   }
 

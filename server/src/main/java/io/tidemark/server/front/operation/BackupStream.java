@@ -1,57 +1,58 @@
 package io.tidemark.server.front.operation;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.api.TxId;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.store.history.Backup;
-import io.tidemark.store.history.History;
-import io.tidemark.store.history.Pin;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.BackupChunk;
-import java.time.Duration;
+import io.tidemark.wire.v1.BackupRequest;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A backup on its way to a client. It pins its version, so it may outlast the retention. */
+/** A backup on its way to a client. */
 final class BackupStream implements Source<BackupChunk> {
-  private static final Duration PIN_LEASE = Duration.ofMinutes(5);
+  private static final Logger LOG = LoggerFactory.getLogger(BackupStream.class);
 
-  private record Opened(Pin pin, Backup backup) {}
+  private record Running(Backups.Opened opened, Backup backup) {}
 
-  private final History history;
-  private final String cluster;
+  private final Backups backups;
   private final Caller caller;
-  private final CompletableFuture<TxId> version;
+  private final BackupRequest request;
+  private final CompletableFuture<?> ready;
   private final Consumer<Caller> check;
-  private @Nullable Opened opened;
+  private @Nullable Running running;
+  private long bytes;
+  private boolean resumable = true;
   private volatile boolean closed;
 
   BackupStream(
-      History history,
-      String cluster,
+      Backups backups,
       Caller caller,
-      CompletableFuture<TxId> version,
+      BackupRequest request,
+      CompletableFuture<?> ready,
       Consumer<Caller> check) {
-    this.history = history;
-    this.cluster = cluster;
+    this.backups = backups;
     this.caller = caller;
-    this.version = version;
+    this.request = request;
+    this.ready = ready;
     this.check = check;
   }
 
   @Override
   public CompletableFuture<Optional<BackupChunk>> next() {
-    return Tasks.run(version, caller.account().auditors(), this::read);
+    return Tasks.run(ready, caller.account().auditors(), this::read);
   }
 
   /** Releases on another thread, because a read may be waiting for the disk. */
   @Override
   public void close() {
     closed = true;
-    var _ = CompletableFuture.runAsync(this::release);
+    var _ = CompletableFuture.runAsync(() -> release("was interrupted"));
   }
 
   private synchronized Optional<BackupChunk> read() {
@@ -59,22 +60,53 @@ final class BackupStream implements Source<BackupChunk> {
       return Optional.empty();
     }
     check.accept(caller);
+    backups.requireRights(caller);
     BackupChunk.Builder chunk = BackupChunk.newBuilder();
-    if (opened == null) {
-      Pin pin = history.pin(Audits.owner(caller), version.join(), PIN_LEASE);
-      opened = new Opened(pin, history.backup(pin.version(), cluster));
-      chunk.setAt(Wire.version(pin.version()));
+    if (running == null) {
+      running = begin();
+      chunk.setAt(Wire.version(running.opened().view().position()));
     }
-    history.renew(Audits.owner(caller), opened.pin().id(), PIN_LEASE);
-    Bytes data = opened.backup().next();
-    return data == null ? Optional.empty() : Optional.of(chunk.setData(Wire.bytes(data)).build());
+    resumable = false;
+    running.opened().hold().run();
+    Bytes data = running.backup().next();
+    if (data == null) {
+      closed = true;
+      release("is complete");
+      return Optional.empty();
+    }
+    resumable = true;
+    bytes += data.length();
+    return Optional.of(chunk.setData(Wire.bytes(data)).build());
   }
 
-  private synchronized void release() {
-    if (opened != null) {
-      opened.backup().close();
-      history.release(Audits.owner(caller), opened.pin().id());
-      opened = null;
+  private Running begin() {
+    Backups.Opened opened = backups.open(caller, request);
+    try {
+      Backup backup = backups.read(opened.view(), Wire.bytes(request.getAfterKey()));
+      LOG.info("A backup of {} for {} begins", opened.view().position(), Audits.owner(caller));
+      return new Running(opened, backup);
+    } catch (RuntimeException e) {
+      opened.view().close();
+      throw e;
+    }
+  }
+
+  private synchronized void release(String outcome) {
+    if (running != null) {
+      Backups.Opened opened = running.opened();
+      LOG.info(
+          "The backup of {} for {} {} after {} bytes",
+          opened.view().position(),
+          Audits.owner(caller),
+          outcome,
+          bytes);
+      running.backup().close();
+      running = null;
+      if (resumable) {
+        backups.keep(opened);
+      } else {
+        backups.end(caller, opened);
+      }
     }
   }
 }

@@ -1,27 +1,18 @@
 package io.tidemark.server.front.operation;
 
-import com.google.protobuf.UnsafeByteOperations;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.Entry;
+import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.server.front.request.Visit;
 import io.tidemark.server.replica.Standing;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
-import io.tidemark.store.data.Family;
-import io.tidemark.store.data.Space;
-import io.tidemark.wire.Wire;
-import io.tidemark.wire.v1.Change;
 import io.tidemark.wire.v1.FeedPage;
-import io.tidemark.wire.v1.FeedTransaction;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,30 +20,45 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One caller's way through the committed log. It holds nothing between pages but a position. */
+/**
+ * One caller's way through the committed log. It holds nothing between pages but a position. It is
+ * never silent: it sends empty pages while nothing is committed, and fails if this node cannot
+ * tell.
+ */
 final class Feed implements Source<FeedPage> {
-  private static final int PAGE_BYTES = 1 << 20;
-  private static final Duration POLL = Duration.ofMillis(20);
+  private static final long HEARTBEAT_NANOS = FeedTicker.HEARTBEAT.toNanos();
 
   private final Sources sources;
+  private final FeedTicker ticker;
   private final Caller caller;
   private final Set<String> tables;
   private final Consumer<Caller> check;
-  private final BatchReader writes = new BatchReader();
+
+  /** Completes when it is worth reading again, with the version to read after. */
   private CompletableFuture<TxId> position;
 
-  /** The first page tells the caller where it stands, and one after a large one frees its share. */
-  private boolean pageDue = true;
+  /** A large page counts against the caller's share until another has followed it. */
+  private boolean pageDue;
+
+  /** Where the last page ended; null before the first. */
+  private @Nullable TxId delivered;
+
+  private long pageAtNanos;
+
+  /** Since when this node has been unable to move the feed on, if it is now. */
+  private @Nullable Long stuckSinceNanos;
 
   private volatile boolean closed;
 
   Feed(
       Sources sources,
+      FeedTicker ticker,
       Caller caller,
       Set<String> tables,
       CompletableFuture<TxId> after,
       Consumer<Caller> check) {
     this.sources = sources;
+    this.ticker = ticker;
     this.caller = caller;
     this.tables = tables;
     this.position = after;
@@ -62,7 +68,7 @@ final class Feed implements Source<FeedPage> {
   @Override
   public CompletableFuture<Optional<FeedPage>> next() {
     var page = new CompletableFuture<Optional<FeedPage>>();
-    poll(position, page);
+    poll(page);
     return page;
   }
 
@@ -72,9 +78,9 @@ final class Feed implements Source<FeedPage> {
   }
 
   /** Loops through callbacks, as a chain of futures would grow for as long as the log is quiet. */
-  private void poll(CompletableFuture<?> ready, CompletableFuture<Optional<FeedPage>> result) {
+  private void poll(CompletableFuture<Optional<FeedPage>> result) {
     var _ =
-        Tasks.run(ready, caller.account().auditors(), this::read)
+        Tasks.run(position, caller.account().auditors(), this::read)
             .whenComplete(
                 (page, thrown) -> {
                   if (thrown != null) {
@@ -82,7 +88,7 @@ final class Feed implements Source<FeedPage> {
                   } else if (page.isPresent() || closed) {
                     result.complete(page);
                   } else {
-                    poll(Tasks.after(POLL), result);
+                    poll(result);
                   }
                 });
   }
@@ -93,117 +99,104 @@ final class Feed implements Source<FeedPage> {
     standing.requireServing();
 
     TxId after = position.join();
-    var page = new PageBuilder(after);
-    try (var access = new Access(caller.principal(), sources.store())) {
-      for (Entry entry : entriesAfter(after, standing)) {
-        // The disk may still hold a deposed leader's entry where a committed one now belongs.
-        if (entry.lastSeqno() > standing.committed().seqno()
-            || standing.terms().termAt(entry.lastSeqno()) != entry.term()
-            || !page.add(entry, access)) {
+    var page = new FeedPageBuilder(sources.catalog(), caller.principal(), tables, after);
+    // Pages that the caller has not taken count against its share, so its feeds wait for it.
+    boolean hasRoom = caller.account().bufferBytes().isWithinShare();
+    try (var access = Access.toCommitted(caller, sources)) {
+      if (delivered == null) {
+        tables.forEach(table -> requireKnown(table, access));
+      }
+      for (Entry entry : hasRoom ? entriesAfter(after, standing) : List.<Entry>of()) {
+        if (!page.add(entry, access)) {
           break;
         }
       }
     }
-    position = CompletableFuture.completedFuture(page.through);
-    if (!pageDue && page.through.equals(after)) {
-      return Optional.empty();
+    long nowNanos = System.nanoTime();
+    TxId through = page.through();
+    boolean moved = !through.equals(delivered);
+    boolean behind = through.seqno() < standing.committed().seqno();
+    failIfStuck(moved ? null : obstacle(behind && hasRoom), nowNanos);
+    Optional<FeedPage> built = Optional.empty();
+    if (moved || pageDue || nowNanos - pageAtNanos >= HEARTBEAT_NANOS / 2) {
+      built = Optional.of(page.build());
+      delivered = through;
+      pageAtNanos = nowNanos;
+      pageDue = built.get().getSerializedSize() >= Visit.UNIT_BYTES / 2;
     }
-    FeedPage built = page.build();
-    pageDue = built.getSerializedSize() >= Visit.UNIT_BYTES / 2;
-    return Optional.of(built);
+    if (pageDue || (behind && moved)) {
+      position = CompletableFuture.completedFuture(through);
+    } else if (behind) {
+      position = Tasks.after(FeedTicker.PERIOD).thenApply(_ -> through);
+    } else {
+      position = ticker.await(through, tables);
+    }
+    return built;
+  }
+
+  /** About a page of the committed entries after a version, as far as the disk has them. */
+  static List<Entry> committedEntries(LogReader log, TxId after, Standing standing) {
+    if (after.seqno() >= standing.committed().seqno()) {
+      return List.of();
+    }
+    // The disk may still hold a deposed leader's entry where a committed one now belongs.
+    return log.read(after.seqno(), FeedPageBuilder.PAGE_BYTES).stream()
+        .takeWhile(
+            entry ->
+                entry.lastSeqno() <= standing.committed().seqno()
+                    && standing.terms().termAt(entry.lastSeqno()) == entry.term())
+        .toList();
+  }
+
+  /**
+   * A plain table may be followed before its first write, so only a name that an application's
+   * prefix claims can be known to be a mistake.
+   */
+  private void requireKnown(String table, Access access) {
+    String prefix = table.substring(0, table.indexOf('.') + 1);
+    List<String> siblings =
+        sources.catalog().tables().stream()
+            .map(Table::name)
+            .filter(name -> !prefix.isEmpty() && name.startsWith(prefix))
+            .toList();
+    if (!siblings.isEmpty()
+        && !siblings.contains(table)
+        && access.scan(sources.catalog().table(table), KeyRange.ALL, 1).isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.NOT_FOUND,
+          "there is no table %s; those declared under %s are %s"
+              .formatted(table, prefix, String.join(", ", siblings)));
+    }
+  }
+
+  /** Why a read brought nothing, if that is this node's fault. */
+  private @Nullable String obstacle(boolean logIsBehind) {
+    if (logIsBehind) {
+      return "this node's disk has not taken what is committed";
+    }
+    return sources.replica().hasLease() ? null : "this node has lost touch with a majority";
+  }
+
+  private void failIfStuck(@Nullable String obstacle, long nowNanos) {
+    if (obstacle == null) {
+      stuckSinceNanos = null;
+    } else if (stuckSinceNanos == null) {
+      stuckSinceNanos = nowNanos;
+    } else if (nowNanos - stuckSinceNanos >= HEARTBEAT_NANOS) {
+      throw TidemarkException.unavailable(obstacle + "; follow the feed on another");
+    }
   }
 
   private List<Entry> entriesAfter(TxId after, Standing standing) {
     try {
-      // Pages that the caller has not taken count against its share, so its feeds wait for it.
-      return after.seqno() < standing.committed().seqno()
-              && caller.account().bufferBytes().isWithinShare()
-          ? sources.log().read(after.seqno(), PAGE_BYTES)
-          : List.of();
+      return committedEntries(sources.log(), after, standing);
     } catch (TrimmedException _) {
       TxId oldest = sources.log().base();
       throw TidemarkException.about(
           ErrorCode.TOO_OLD,
           oldest,
-          "this node's feed starts after %s; scan at a version and follow from it"
+          "this node's feed starts after %s; try another node, or scan at a version and follow from it"
               .formatted(oldest));
-    }
-  }
-
-  private final class PageBuilder {
-    private final FeedPage.Builder page = FeedPage.newBuilder();
-
-    /** By space of the open batch: its table, unless the feed leaves that out. */
-    private final List<Optional<Table>> spaces = new ArrayList<>();
-
-    private TxId through;
-    private FeedTransaction.@Nullable Builder open;
-    private long bytes;
-
-    PageBuilder(TxId after) {
-      this.through = after;
-    }
-
-    /** Adds the entry's transactions, and says whether all of them fitted. */
-    boolean add(Entry entry, Access access) {
-      if (entry.kind() == Entry.Kind.DATA) {
-        writes.open(new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
-        spaces.clear();
-        long skipThrough = through.seqno();
-        long seqno = skipThrough;
-        while (writes.next()) {
-          if (writes.seqno() > seqno) {
-            if (bytes >= PAGE_BYTES && seqno > skipThrough) {
-              through = new TxId(entry.term(), seqno);
-              return false;
-            }
-            seqno = writes.seqno();
-            open = null;
-          }
-          if (writes.spaceIndex() == spaces.size()) {
-            spaces.add(tableOf(Space.ofKey(writes.keyArray())));
-          }
-          Table table = spaces.get(writes.spaceIndex()).orElse(null);
-          if (table != null && seqno > skipThrough) {
-            addWrite(entry.term(), table, access);
-          }
-        }
-      }
-      through = entry.lastId();
-      return bytes < PAGE_BYTES;
-    }
-
-    private Optional<Table> tableOf(Space space) {
-      String name = space.name();
-      boolean isTable = space.family() != Family.REQUESTS && !name.contains("/");
-      return isTable && (tables.isEmpty() || tables.contains(name))
-          ? Optional.of(sources.catalog().table(name))
-          : Optional.empty();
-    }
-
-    private void addWrite(long term, Table table, Access access) {
-      Bytes key = Space.userKey(writes.copyKey());
-      if (!access.allows(table.readRule(), key)) {
-        return;
-      }
-      if (open == null) {
-        open = page.addTransactionsBuilder().setTxid(Wire.version(new TxId(term, writes.seqno())));
-      }
-      Change.Builder change = Change.newBuilder().setTable(table.name()).setKey(Wire.bytes(key));
-      if (writes.isDelete()) {
-        change.setDeleted(true);
-      } else {
-        change.setValue(
-            UnsafeByteOperations.unsafeWrap(
-                writes.valueArray(), writes.valueOffset(), writes.valueLength()));
-      }
-      Change built = change.build();
-      open.addChanges(built);
-      bytes += built.getSerializedSize();
-    }
-
-    FeedPage build() {
-      return page.setThrough(Wire.version(through)).build();
     }
   }
 }

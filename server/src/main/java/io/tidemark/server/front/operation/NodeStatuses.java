@@ -1,17 +1,28 @@
 package io.tidemark.server.front.operation;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.Overview;
+import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.front.admission.Admission;
+import io.tidemark.server.metrics.PendingAge;
 import io.tidemark.server.metrics.ProcessUsage;
+import io.tidemark.server.metrics.Waits;
 import io.tidemark.server.replica.Report;
 import io.tidemark.server.replica.Standing;
+import io.tidemark.store.app.Deployment;
+import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.Counters;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
+import io.tidemark.wire.v1.StatusRequest;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -32,11 +43,10 @@ public final class NodeStatuses {
   /** With less, the next file of the log or the engine may not fit. */
   private static final long LEAST_FREE_BYTES = 64L << 20;
 
-  private record Disk(EngineStats engine, long freeBytes) {}
+  private record Disk(EngineStats engine, long freeBytes, long openFiles) {}
 
   private final Supplier<NodeConfig> config;
   private final Sources sources;
-  private final Admission admission;
   private final Tally tally;
   private final LongSupplier sentBytes;
   private final LongSupplier connections;
@@ -44,18 +54,18 @@ public final class NodeStatuses {
   /** Not the process's start: a node that meets damage starts afresh within its process. */
   private final long startNanos = System.nanoTime();
 
+  private final PendingAge pendingAge = new PendingAge();
   private volatile Disk disk;
+  private volatile DiskUsage usage = DiskUsage.NONE;
 
   public NodeStatuses(
       Supplier<NodeConfig> config,
       Sources sources,
-      Admission admission,
       Tally tally,
       LongSupplier sentBytes,
       LongSupplier connections) {
     this.config = config;
     this.sources = sources;
-    this.admission = admission;
     this.tally = tally;
     this.sentBytes = sentBytes;
     this.connections = connections;
@@ -74,6 +84,13 @@ public final class NodeStatuses {
   /** Takes the figures of the disk afresh. It may block. */
   public void sampleDisk() {
     disk = sample(config.get(), sources);
+    usage = sources.engine().diskUsage();
+  }
+
+  /** Call it every {@link PendingAge#PERIOD}. */
+  public synchronized void samplePending() {
+    Standing now = sources.replica().standing();
+    pendingAge.note(System.nanoTime(), now.applied().seqno(), now.committed().seqno());
   }
 
   /** Fails if the core thread does not answer in time. */
@@ -81,11 +98,44 @@ public final class NodeStatuses {
     return Tasks.within(CORE_DEADLINE, sources.replica().report()).thenApplyAsync(this::describe);
   }
 
+  /** Leaves out tables and rows for a member, who is not told what the others store. */
+  static NodeStatus shownTo(Principal caller, NodeStatus status) {
+    if (caller.readsEverything()) {
+      return status;
+    }
+    NodeStatus.Builder shown = status.toBuilder();
+    shown.getCountersBuilder().clearTables();
+    shown
+        .getApplicationsBuilderList()
+        .forEach(each -> each.setReason(Deployment.Refusal.withoutRow(each.getReason())));
+    return shown.build();
+  }
+
+  /** The status for this caller, with the traffic if it has asked. */
+  NodeStatus answer(Principal caller, StatusRequest request, NodeStatus status) {
+    NodeStatus.Builder shown = shownTo(caller, status).toBuilder();
+    if (request.getTraffic()) {
+      shown
+          .getTrafficBuilder()
+          .setBoot(startNanos)
+          .addAllWaitBoundsMs(Waits.BOUNDS_MS)
+          .addAllIdentities(tally.identities().shownTo(caller))
+          .addAllProcedures(
+              caller.role() == Role.MEMBER ? List.of() : sources.procedureMeters().counts());
+    }
+    return shown.build();
+  }
+
   private static Disk sample(NodeConfig config, Sources sources) {
-    return new Disk(sources.engine().stats(), config.data().toFile().getUsableSpace());
+    var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+    return new Disk(
+        sources.engine().stats(),
+        config.data().toFile().getUsableSpace(),
+        system.getOpenFileDescriptorCount());
   }
 
   private NodeStatus describe(Report report) {
+    samplePending();
     NodeConfig node = config.get();
     Standing standing = report.standing();
     List<TxId> pins = sources.history().pinned();
@@ -101,6 +151,7 @@ public final class NodeStatuses {
             .setCommitted(Wire.version(standing.committed()))
             .setDurable(Wire.version(report.durable()))
             .setPending(standing.applied().seqno() - standing.committed().seqno())
+            .setOldestPendingMs(pendingAge.at(System.nanoTime()).toMillis())
             .setWritable(report.writable())
             .setFailuresSurvivable(report.failuresSurvivable())
             .setLimitedBy(limit(report))
@@ -108,8 +159,10 @@ public final class NodeStatuses {
             .setHasLease(report.hasLease())
             .setOldestAvailable(Wire.version(sources.history().oldest()))
             .setPins(pins.size())
+            .addAllApplications(sources.applications().get())
             .setCounters(counters(report.counters()));
 
+    sources.archive().status().ifPresent(status::setArchive);
     pins.stream().findFirst().map(Wire::version).ifPresent(status::setOldestPin);
     node.members().forEach(member -> status.addReplicas(progress(member, report)));
     return status.build();
@@ -120,21 +173,34 @@ public final class NodeStatuses {
     if (freeBytes < LEAST_FREE_BYTES) {
       return "its disk is full, with " + (freeBytes >> 20) + " MiB free";
     }
+    if (sources.archive().status().filter(ArchiveStatus::getAhead).isPresent()) {
+      return "the archive is ahead of this cluster, which waits for an operator; restore from it";
+    }
+    long committedTerm = report.standing().committed().term();
+    if (committedTerm > 0 && committedTerm < config.get().incarnation()) {
+      return "it was made by init --from, and started without a restore; begin again with init";
+    }
     if (!report.limitedBy().isEmpty()) {
       return report.limitedBy();
+    }
+    String blocked = sources.replica().proposer().blocked();
+    if (!blocked.isEmpty()) {
+      return "execution: blocked in " + blocked;
     }
     if (disk.engine().writesSlowed()) {
       return "the storage engine, which is behind with compaction";
     }
-    int queued = admission.queuedWrites();
+    int queued = sources.replica().proposer().waiting();
     return queued > BACKLOG ? "execution: " + queued + " writes wait for their turn" : "";
   }
 
   private static Replica progress(NodeConfig.Member member, Report report) {
-    Replica.Builder replica = describe(member).toBuilder();
-    for (Report.Member seen : report.members()) {
+    Replica.Builder replica = describe(member).toBuilder().setNonVoter(true);
+    for (Overview.Member seen : report.members()) {
       if (seen.name().equals(member.name())) {
         replica.setReachable(seen.reachable()).setConfirmed(seen.confirmed()).setLag(seen.lag());
+        replica.setStalled(seen.stalled()).setGeneration(seen.node().generation());
+        replica.setNonVoter(seen.suffrage() != Suffrage.VOTER);
       }
     }
     return replica.build();
@@ -142,7 +208,16 @@ public final class NodeStatuses {
 
   private Counters counters(Report.Counters replica) {
     Disk sampled = disk;
-    return ProcessUsage.counters()
+    Counters.Builder counters = ProcessUsage.counters();
+    usage.daysLeft(sampled.freeBytes()).ifPresent(counters::setDiskDaysLeft);
+    usage
+        .tableBytes()
+        .forEach((name, bytes) -> counters.addTablesBuilder().setName(name).setBytes(bytes));
+    return counters
+        .setLevel0Files(sampled.engine().level0Files())
+        .setSkippedDeletes(sampled.engine().skippedDeletes())
+        .setHistoryReadBytes(sampled.engine().undoBytesRead())
+        .setScrubbedBytes(sampled.engine().scrubbedBytes())
         .setUptimeMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
         .setReplicatedBytes(sentBytes.getAsLong())
         .setLogBytes(replica.logBytes())
@@ -157,6 +232,8 @@ public final class NodeStatuses {
         .setWindowBytes(sources.store().usage().bytes())
         .setHistoryBytes(sampled.engine().historyBytes())
         .setDataDiskBytes(sampled.engine().diskBytes())
+        .setUndatedIdBytes(sampled.engine().undatedIdBytes())
+        .setOpenFiles(sampled.openFiles())
         .setFreeDiskBytes(sampled.freeBytes())
         .build();
   }

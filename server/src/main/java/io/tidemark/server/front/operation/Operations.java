@@ -8,7 +8,6 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
-import io.tidemark.server.front.forward.ForwardLane;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Failures;
@@ -20,41 +19,42 @@ import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
-import io.tidemark.wire.v1.ShippedCall;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Every request, from whichever interface or node it came. */
-public final class Operations implements ForwardLane.Handler {
-  private final String cluster;
+public final class Operations {
   private final Sources sources;
   private final Revocations revocations;
+  private final FeedTicker feedTicker;
   private final NodeStatuses nodeStatuses;
   private final Tally tally;
   private final Versions versions;
   private final Writes writes;
   private final Reads reads;
   private final Audits audits;
+  private final Backups backups;
   private final TxStatuses txStatuses;
   private final Administration administration;
 
   public Operations(
       Supplier<NodeConfig> config,
       Sources sources,
-      Revocations revocations,
+      FeedTicker feedTicker,
       Forwarder forwarder,
       NodeStatuses nodeStatuses,
       Tally tally) {
-    this.cluster = config.get().cluster();
     this.sources = sources;
-    this.revocations = revocations;
+    this.revocations = sources.revocations();
+    this.feedTicker = feedTicker;
     this.nodeStatuses = nodeStatuses;
     this.tally = tally;
     this.versions = new Versions(sources.replica(), sources.store());
-    this.writes = new Writes(sources.replica(), forwarder, tally);
+    this.writes = new Writes(sources.replica(), tally, sources.procedureMeters());
     this.reads = new Reads(sources, versions);
     this.audits = new Audits(sources, versions);
+    this.backups = new Backups(sources, versions, config.get().cluster(), this::check);
     this.txStatuses = new TxStatuses(sources.replica());
     this.administration = new Administration(config, sources.replica(), forwarder, revocations);
   }
@@ -68,7 +68,7 @@ public final class Operations implements ForwardLane.Handler {
       throw TidemarkException.forbidden("a node's certificate is for other nodes only");
     }
     if (revocations.isRevoked(principal, caller.serial())) {
-      throw TidemarkException.forbidden("the certificate of " + principal.name() + " is revoked");
+      throw Revocations.refusal(principal);
     }
     if (System.currentTimeMillis() > caller.expiryMillis()) {
       throw TidemarkException.forbidden("the certificate of " + principal.name() + " has expired");
@@ -79,7 +79,6 @@ public final class Operations implements ForwardLane.Handler {
    * Gives the origin exactly one reply, now or later. Call it on the origin's loop, after {@link
    * #check}.
    */
-  @Override
   public void handle(Origin origin, Request request) {
     tally.countRequest(request.getOperationCase());
     try {
@@ -91,18 +90,20 @@ public final class Operations implements ForwardLane.Handler {
         answer(origin, request, bytes);
       }
     } catch (RuntimeException e) {
+      if (request.hasWrite()) {
+        tally.identities().refused(origin.caller().principal());
+      }
       tally.fail(origin, request.getTag(), Failures.explain(e));
     }
   }
 
-  /** As {@link #handle(Origin, Request)}, for a call that a follower has run. */
-  @Override
-  public void handle(Origin origin, ShippedCall call) {
-    tally.countRequest(Request.OperationCase.WRITE);
+  /** As {@link #handle}, for a request that another node has passed on. It checks the caller. */
+  public void handleForwarded(Origin origin, Request request) {
     try {
-      writes.admit(origin, call);
-    } catch (RuntimeException e) {
-      tally.fail(origin, call.getTag(), Failures.explain(e));
+      check(origin.caller());
+      handle(origin, request);
+    } catch (TidemarkException e) {
+      tally.fail(origin, request.getTag(), e);
     }
   }
 
@@ -110,13 +111,13 @@ public final class Operations implements ForwardLane.Handler {
     Limits.require("the number of tables in a feed", request.getTablesCount(), 1000);
     request.getTablesList().forEach(table -> Names.require("table", table));
     var after = versions.committed(request.hasAfter() ? request.getAfter() : null);
-    return new Feed(sources, caller, Set.copyOf(request.getTablesList()), after, this::check);
+    return new Feed(
+        sources, feedTicker, caller, Set.copyOf(request.getTablesList()), after, this::check);
   }
 
   public Source<BackupChunk> backup(Caller caller, BackupRequest request) {
     requireAdmin(caller);
-    var version = versions.drained(request.hasAt() ? request.getAt() : null);
-    return new BackupStream(sources.history(), cluster, caller, version, this::check);
+    return backups.start(caller, request);
   }
 
   private void answer(Origin origin, Request request, long bytes) {
@@ -150,12 +151,22 @@ public final class Operations implements ForwardLane.Handler {
       case GET -> reads.get(origin, request.getGet()).thenApply(reply::setGet);
       case SCAN -> reads.scan(origin, request.getScan()).thenApply(reply::setPage);
       case INDEX -> reads.index(origin, request.getIndex()).thenApply(reply::setPage);
+      case TABLES ->
+          TableList.read(sources, versions, caller, request.getTables())
+              .thenApply(reply::setTables);
+      case QUERY -> reads.query(origin, request.getQuery()).thenApply(reply::setQuery);
+      case LOOK_UP -> reads.lookUp(origin, request.getLookUp()).thenApply(reply::setWrite);
       case HISTORY -> audits.history(origin, request.getHistory()).thenApply(reply::setHistory);
       case PIN -> audits.pin(caller, request.getPin()).thenApply(reply::setPin);
       case TX -> txStatuses.status(origin, request.getTx()).thenApply(reply::setTx);
       case STATUS -> {
         origin.slowDown(caller.account().reports().delayNanos(System.nanoTime()));
-        yield nodeStatuses.status().thenApply(reply::setStatus);
+        yield nodeStatuses
+            .status()
+            .thenApply(
+                status ->
+                    reply.setStatus(
+                        nodeStatuses.answer(caller.principal(), request.getStatus(), status)));
       }
       case DIGEST -> {
         if (!caller.principal().readsEverything()) {
@@ -163,9 +174,19 @@ public final class Operations implements ForwardLane.Handler {
         }
         yield audits.digest(caller, request.getDigest()).thenApply(reply::setDigest);
       }
+      case ARCHIVE_SYNC -> {
+        requireAdmin(caller);
+        yield backups.syncArchive(request.getArchiveSync()).thenApply(reply::setArchiveSync);
+      }
       case TRANSFER_LEADER -> {
         requireAdmin(caller);
         yield administration.transferLeader(origin, request).thenApply(reply::setAdmin);
+      }
+      case CHANGE_MEMBER -> {
+        requireAdmin(caller);
+        yield administration
+            .changeMember(caller, request.getChangeMember())
+            .thenApply(reply::setAdmin);
       }
       case RECOVER -> {
         requireAdmin(caller);

@@ -51,8 +51,9 @@ final class ReadAhead {
   }
 
   private static ScanRequest after(ScanRequest request, Page page) {
+    var rest = request.getRange().toBuilder();
     return request.toBuilder()
-        .setRange(request.getRange().toBuilder().setFrom(page.getNext()))
+        .setRange(request.getReverse() ? rest.setTo(page.getNext()) : rest.setFrom(page.getNext()))
         .build();
   }
 }

@@ -4,6 +4,8 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Order;
+import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
@@ -15,20 +17,27 @@ import io.tidemark.server.front.admission.FairPool;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Result;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.IndexRequest;
 import io.tidemark.wire.v1.KeyName;
+import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Page;
+import io.tidemark.wire.v1.QueryReply;
+import io.tidemark.wire.v1.QueryRequest;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.ScanRequest;
+import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.Value;
+import io.tidemark.wire.v1.View;
+import io.tidemark.wire.v1.WriteReply;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -41,32 +50,35 @@ final class Reads {
   private static final int GET_BYTES = Limits.PAGE_BYTES + Limits.VALUE_BYTES;
 
   private final ReplicaService replica;
-  private final Catalog catalog;
-  private final Store store;
+  private final Catalogs catalog;
+  private final Sources sources;
   private final Versions versions;
+  private final RecordScans recordScans;
   private final ReadAhead readAhead = new ReadAhead();
 
   Reads(Sources sources, Versions versions) {
     this.replica = sources.replica();
     this.catalog = sources.catalog();
-    this.store = sources.store();
+    this.sources = sources;
     this.versions = versions;
+    this.recordScans = new RecordScans(sources);
   }
 
   CompletableFuture<GetReply> get(Origin origin, GetRequest request) {
     Limits.require("the number of keys in a get", request.getKeysCount(), Limits.PAGE_ROWS);
+    boolean mayWait = RecordScans.mayReplay(request);
     return read(
         origin,
         request.getOptions(),
-        request.getKeysCount(),
+        mayWait ? Limits.PAGE_ROWS : request.getKeysCount(),
         (access, snapshot) -> {
           GetReply.Builder reply = GetReply.newBuilder();
           long bytes = 0;
           for (KeyName name : request.getKeysList()) {
-            Table table = catalog.table(name.getTable());
+            Table table = catalog.table(name.getTable(), snapshot);
             Bytes key = Wire.bytes(name.getKey());
             access.requireKey(table, key);
-            Row row = snapshot.row(table, key);
+            Row row = mayWait ? recordScans.row(snapshot, table, key) : snapshot.row(table, key);
             Value.Builder value = reply.addValuesBuilder();
             if (row != null) {
               bytes += row.value().length();
@@ -79,42 +91,101 @@ final class Reads {
         });
   }
 
+  CompletableFuture<QueryReply> query(Origin origin, QueryRequest request) {
+    Principal caller = origin.caller().principal();
+    var call =
+        new Operation.Call(
+            request.getCall().getProcedure(), Wire.bytes(request.getCall().getArguments()));
+    return read(
+        origin,
+        request.getOptions(),
+        caller.role() == Role.AUDITOR ? DEFAULT_ROWS : 1,
+        (_, snapshot) -> {
+          if (request.getOptions().hasAt() && !caller.readsEverything()) {
+            requireStillAllowed(caller, call);
+          }
+          Result result = sources.preparer().query(snapshot, caller, call);
+          return QueryReply.newBuilder()
+              .setResult(Wire.bytes(result.json()))
+              .setDeclined(result instanceof Result.Declined)
+              .setPoint(vouch(snapshot))
+              .build();
+        });
+  }
+
+  /**
+   * A query checks rights at the version that it reads, and the caller may have lost them since.
+   */
+  private void requireStillAllowed(Principal caller, Operation.Call call) {
+    try (Snapshot committed = sources.store().committedSnapshot()) {
+      var _ = sources.preparer().query(committed, caller, call);
+    } catch (TidemarkException e) {
+      // Like a decline, rows that have been retired since say nothing about the caller's rights.
+      if (e.code() != ErrorCode.TOO_OLD) {
+        throw e;
+      }
+    }
+  }
+
+  CompletableFuture<WriteReply> lookUp(Origin origin, LookUpRequest request) {
+    Bytes id = Wire.bytes(request.getRequestId());
+    return read(
+        origin,
+        ReadOptions.newBuilder().setView(View.VIEW_LINEARIZABLE).build(),
+        1,
+        (_, snapshot) -> {
+          var found = sources.preparer().lookUp(snapshot, origin.caller().principal(), id);
+          return WriteReplies.describe(found).setStatus(Status.STATUS_COMMITTED).build();
+        });
+  }
+
   CompletableFuture<Page> scan(Origin origin, ScanRequest request) {
     return readAhead.page(origin.caller().principal(), request, wanted -> readPage(origin, wanted));
   }
 
   private CompletableFuture<Page> readPage(Origin origin, ScanRequest request) {
-    Table table = catalog.table(request.getRange().getTable());
     KeyRange range = Wire.range(request.getRange());
     boolean packed = request.getPacked();
     int limit = rowLimit(request.getLimit(), packed ? Limits.PACKED_PAGE_ROWS : Limits.PAGE_ROWS);
+    // Whatever may wait for the archive shares threads with long reads.
+    boolean mayWait = RecordScans.followsOneOwner(range);
     return read(
         origin,
         request.getOptions(),
-        limit,
+        mayWait ? Limits.PAGE_ROWS : limit,
         (access, snapshot) -> {
+          Table table = catalog.table(request.getRange().getTable(), snapshot);
           access.requireRange(table, range);
-          var page = new PageWriter(limit, packed);
-          new StoredTable(table).scan(snapshot, range, limit, Limits.PAGE_BYTES, page);
+          // The next page of a reverse scan ends where this one did.
+          var page =
+              new PageWriter(limit, packed, key -> request.getReverse() ? key : key.successor());
+          if (RecordScans.covers(table, request)) {
+            recordScans.read(snapshot, table, range, request, page);
+          } else {
+            new StoredTable(table)
+                .scan(
+                    snapshot,
+                    range,
+                    Order.of(request.getReverse()),
+                    limit,
+                    Limits.PAGE_BYTES,
+                    page);
+          }
           return page.finish(vouch(snapshot));
         });
   }
 
   CompletableFuture<Page> index(Origin origin, IndexRequest request) {
-    Table table = catalog.table(request.getTable());
-    Index index = catalog.index(request.getTable(), request.getIndex());
-    Bytes indexKey = Wire.bytes(request.getIndexKey());
-    Bytes after = request.getFrom().isEmpty() ? null : lastKey(Wire.bytes(request.getFrom()));
     int limit = rowLimit(request.getLimit());
+    var page = new IndexPage(request, limit);
     return read(
         origin,
         request.getOptions(),
         limit,
         (access, snapshot) -> {
-          access.requireIndexKey(index, indexKey);
-          var page = new PageWriter(limit, false);
-          snapshot.lookup(table, index, indexKey, after, limit, Limits.PAGE_BYTES).forEach(page);
-          return page.finish(vouch(snapshot));
+          Table table = catalog.table(request.getTable());
+          Index index = catalog.index(request.getTable(), request.getIndex());
+          return page.read(snapshot, access, table, index).finish(vouch(snapshot));
         });
   }
 
@@ -143,8 +214,8 @@ final class Reads {
         lane(origin.caller(), rows),
         () -> {
           requireRoom(origin);
-          try (var access = new Access(origin.caller().principal(), store);
-              Snapshot snapshot = choice.open().get()) {
+          try (Snapshot snapshot = choice.open().get();
+              var access = Access.to(snapshot, origin.caller(), sources)) {
             return body.apply(access, snapshot);
           } catch (TidemarkException e) {
             throw vouched(e);
@@ -163,17 +234,9 @@ final class Reads {
         : TidemarkException.unavailable("the leader changed during this read; try again");
   }
 
-  private static FairPool<Runnable>.Lane lane(Caller caller, int rows) {
+  private static FairPool.Lane lane(Caller caller, int rows) {
     int mostRows = caller.principal().role() == Role.AUDITOR ? 1 : DEFAULT_ROWS;
     return rows > mostRows ? caller.account().auditors() : caller.account().readers();
-  }
-
-  /** The key that a page's {@code next} follows. */
-  private static Bytes lastKey(Bytes next) {
-    if (next.byteAt(next.length() - 1) != 0) {
-      throw TidemarkException.badRequest("an index read continues from the last page's next");
-    }
-    return next.slice(0, next.length() - 1);
   }
 
   private ReadPoint vouch(Snapshot snapshot) {

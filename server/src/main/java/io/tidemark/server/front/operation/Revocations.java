@@ -1,44 +1,107 @@
 package io.tidemark.server.front.operation;
 
-import com.google.common.collect.Sets;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.server.front.request.Caller;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.txn.Mutation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** The committed rows of {@code sys.revoked}, in memory. Any thread may ask. */
 public final class Revocations {
-  private static final String TABLE = "sys.revoked";
+  static final String TABLE = "sys.revoked";
 
   /** A row's key is a serial number in hexadecimal, or this and a name. */
   private static final String NAME_PREFIX = "name/";
 
   private final Store store;
   private final Catalog catalog;
-  private volatile Set<String> revoked;
+  private volatile Set<String> revoked = Set.of();
+
+  /** {@link #revoked} is complete up to this sequence number. */
+  private volatile long throughSeqno = -1;
+
+  /** By serial number, a later version in which a certificate was last found to be good. */
+  private final Map<String, TxId> cleared = new ConcurrentHashMap<>();
 
   /** Reads what the store holds now. */
   public Revocations(Store store, Catalog catalog) {
     this.store = store;
     this.catalog = catalog;
-    this.revoked = read(store, catalog);
+    refresh(store.committed());
   }
 
+  /** The answer may be a moment old. It never waits. */
   public boolean isRevoked(Principal principal, String serial) {
     Set<String> keys = revoked;
     return !keys.isEmpty()
         && (keys.contains(serial) || keys.contains(NAME_PREFIX + principal.name()));
   }
 
-  /** Takes up new rows. It reads the store, so keep it off event loops. */
-  public synchronized void refresh() {
-    // Nothing is forgotten, as the store may be empty for a while when it is being repaired.
-    revoked = Set.copyOf(Sets.union(revoked, read(store, catalog)));
+  /** Takes up the rows as far as the watermark. It reads the store, so keep it off event loops. */
+  public synchronized void refresh(TxId watermark) {
+    if (watermark.seqno() > throughSeqno) {
+      try (Snapshot committed = store.snapshotAt(watermark)) {
+        // Even a scan that finds nothing looks at every write in the window.
+        if (committed.settingsSince() > throughSeqno) {
+          Set<String> keys = new HashSet<>(revoked);
+          committed
+              .scan(catalog.table(TABLE), KeyRange.ALL, Integer.MAX_VALUE)
+              .forEach(row -> keys.add(row.key().asUtf8()));
+          revoked = Set.copyOf(keys);
+        }
+      }
+      throughSeqno = watermark.seqno();
+    }
+  }
+
+  /**
+   * Throws if the caller was revoked in or before a version that it is about to be shown.
+   *
+   * @param state that version; asked for only if it is newer than the last refresh
+   */
+  void check(Caller caller, TxId version, Supplier<Snapshot> state, TxId watermark) {
+    long knownSeqno = throughSeqno;
+    if (isRevoked(caller.principal(), caller.serial())) {
+      throw refusal(caller.principal());
+    }
+    if (version.seqno() <= knownSeqno
+        || state.get().settingsSince() <= knownSeqno
+        || version.equals(cleared.get(caller.serial()))) {
+      return;
+    }
+    for (String key : List.of(caller.serial(), NAME_PREFIX + caller.principal().name())) {
+      Row row = state.get().row(catalog.table(TABLE), Bytes.utf8(key));
+      if (row != null) {
+        throw row.version().seqno() <= watermark.seqno()
+            ? refusal(caller.principal())
+            : TidemarkException.unavailable("this certificate is being revoked");
+      }
+    }
+    cleared.put(caller.serial(), version);
+  }
+
+  /** The whole table at a committed version. */
+  public static List<Row> rowsAt(TxId version, Store store) {
+    try (Snapshot committed = store.snapshotAt(version)) {
+      return committed.scan(Table.REVOKED, KeyRange.ALL, Integer.MAX_VALUE);
+    }
+  }
+
+  static TidemarkException refusal(Principal revoked) {
+    return TidemarkException.forbidden("the certificate of " + revoked.name() + " is revoked");
   }
 
   static Mutation ofSerial(String serial, Principal by) {
@@ -47,13 +110,5 @@ public final class Revocations {
 
   static Mutation ofName(String name, Principal by) {
     return ofSerial(NAME_PREFIX + name, by);
-  }
-
-  private static Set<String> read(Store store, Catalog catalog) {
-    try (Snapshot committed = store.committedSnapshot()) {
-      return committed.scan(catalog.table(TABLE), KeyRange.ALL, Integer.MAX_VALUE).stream()
-          .map(row -> row.key().asUtf8())
-          .collect(Collectors.toUnmodifiableSet());
-    }
   }
 }

@@ -1,17 +1,28 @@
 package io.tidemark.server.front.operation;
 
 import io.tidemark.log.LogReader;
+import io.tidemark.server.archive.ArchiveService;
+import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.history.History;
+import io.tidemark.store.txn.Preparer;
+import io.tidemark.wire.v1.ApplicationStatus;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** The parts of a node that answers come from. Only {@code replica} is ever asked to change. */
 public record Sources(
     ReplicaService replica,
-    Catalog catalog,
+    Catalogs catalog,
+    Supplier<List<ApplicationStatus>> applications,
+    ProcedureMeters procedureMeters,
+    Preparer preparer,
     Store store,
     Engine engine,
     History history,
-    LogReader log) {}
+    LogReader log,
+    Revocations revocations,
+    ArchiveService archive) {}

@@ -6,6 +6,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.metrics.IdentityCounts;
 import io.tidemark.wire.v1.Request.OperationCase;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -17,6 +18,7 @@ public final class Tally {
   private final Map<OperationCase, Counter> requests = new EnumMap<>(OperationCase.class);
   private final Map<ErrorCode, Counter> failures = new EnumMap<>(ErrorCode.class);
   private final Counter admitted;
+  private final IdentityCounts identities = new IdentityCounts();
 
   public Tally(MeterRegistry registry) {
     for (OperationCase operation : OperationCase.values()) {
@@ -58,6 +60,10 @@ public final class Tally {
       origin.slowDown(origin.caller().account().refusals().delayNanos(System.nanoTime()));
     }
     origin.reply(Failures.reply(tag, error));
+  }
+
+  IdentityCounts identities() {
+    return identities;
   }
 
   long admitted() {

@@ -15,7 +15,7 @@ final class Tasks {
 
   /** Runs the task in the lane once {@code ready} has completed, or fails as overloaded. */
   static <T> CompletableFuture<T> run(
-      CompletableFuture<?> ready, FairPool<Runnable>.Lane lane, Supplier<T> task) {
+      CompletableFuture<?> ready, FairPool.Lane lane, Supplier<T> task) {
     return ready.thenApplyAsync(
         _ -> task.get(),
         work -> {

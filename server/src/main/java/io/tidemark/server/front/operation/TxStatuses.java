@@ -2,8 +2,8 @@ package io.tidemark.server.front.operation;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.server.front.admission.Account;
-import io.tidemark.server.front.admission.Pacer;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.wire.Wire;

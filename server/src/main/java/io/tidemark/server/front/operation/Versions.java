@@ -42,8 +42,11 @@ final class Versions {
     TxId at = Wire.txId(options.getAt());
     Standing standing = replica.standing();
     standing.requireServing();
-    if (after != null && standing.finalStatus(after) == TxStatus.INVALID) {
-      throw Standing.rolledBack(after);
+    if (after != null) {
+      standing.requireAnswerable(after);
+      if (standing.finalStatus(after) == TxStatus.INVALID) {
+        throw Standing.rolledBack(after);
+      }
     }
     if (after != null && after.seqno() > at.seqno()) {
       throw TidemarkException.badRequest("version " + at + " cannot include the later " + after);
@@ -82,6 +85,11 @@ final class Versions {
   /** As {@link #committed}, once the engine has it too, for what reads the engine alone. */
   CompletableFuture<TxId> drained(@Nullable Version named) {
     return committed(named).thenCompose(id -> whenDrained(id, DRAIN_POLLS));
+  }
+
+  /** A version in the engine that includes all that was reported Committed before this call. */
+  CompletableFuture<TxId> drainedSinceNow() {
+    return replica.prepareRead(View.LINEARIZABLE, null).thenCompose(_ -> drained(null));
   }
 
   private CompletableFuture<TxId> whenDrained(TxId id, int pollsLeft) {

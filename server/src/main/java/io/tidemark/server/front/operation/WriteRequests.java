@@ -36,6 +36,7 @@ final class WriteRequests {
               new Operation.Call(
                   write.getCall().getProcedure(), Wire.bytes(write.getCall().getArguments()));
           case COMMIT -> commit(write.getCommit());
+          case CANCEL -> new Operation.Cancel();
           case BODY_NOT_SET ->
               throw TidemarkException.badRequest("a write needs a call or a commit");
         };
@@ -44,8 +45,8 @@ final class WriteRequests {
   }
 
   private static Operation commit(Commit commit) {
-    int reads = commit.getReadsCount() + commit.getRangesCount();
-    Limits.require("the number of reads", reads, Limits.TRANSACTION_KEYS);
+    Limits.require("the number of reads", commit.getReadsCount(), Limits.TRANSACTION_KEYS);
+    Limits.require("the number of ranges read", commit.getRangesCount(), Limits.TRANSACTION_RANGES);
     Limits.require("the number of mutations", commit.getMutationsCount(), Limits.TRANSACTION_KEYS);
     return new Operation.Commit(
         List.copyOf(Lists.transform(commit.getReadsList(), WriteRequests::read)),

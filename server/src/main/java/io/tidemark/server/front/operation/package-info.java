@@ -2,8 +2,8 @@
  * What each request does, written once for every interface: checks, authorisation, admission and
  * the answer.
  *
- * <p>Requests arrive on event loops, which never wait. Whatever reads the disk or runs an
- * application runs on a pool of {@code admission}. Start with {@link
+ * <p>Requests arrive on event loops, which never wait. Whatever reads the disk runs on a pool of
+ * {@code admission}, and writes go to the proposer. Start with {@link
  * io.tidemark.server.front.operation.Operations}.
  */
 @NullMarked

@@ -1,41 +1,70 @@
 package io.tidemark.server.front.request;
 
+import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import io.netty.channel.Channel;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.admission.Admission;
+import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
+import io.tidemark.server.replica.Standing;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
-/** Stands before every service: identifies the caller, and opens a {@link Visit} or refuses it. */
+/**
+ * Stands before every service: identifies the caller, opens a {@link Visit} or refuses it, and
+ * receives the request's body within the caller's share of memory.
+ */
 public final class Gate {
-  private static final AttributeKey<Caller> CALLER = AttributeKey.valueOf(Gate.class, "caller");
+  private static final AttributeKey<Client> CLIENT = AttributeKey.valueOf(Gate.class, "client");
   private static final AttributeKey<Visit> VISIT = AttributeKey.valueOf(Gate.class, "visit");
+
+  /** How many refusals an identity may leave untaken before its connections are closed. */
+  private static final int UNTAKEN_REFUSALS = 2048;
+
+  /** What differs between the interfaces. */
+  public interface Protocol {
+    /** Throws {@link TidemarkException} if the call's headers alone are reason to refuse it. */
+    default void checkHeaders(ServiceRequestContext context) {}
+
+    /** Whether the client sends a stream of messages, and not one body. */
+    boolean streamsRequests(ServiceRequestContext context);
+
+    int maxBodyBytes();
+
+    HttpResponse refusal(ServiceRequestContext context, TidemarkException error);
+  }
+
+  /** What is kept for one connection. */
+  private record Client(Caller caller, OwnWrites ownWrites) {}
 
   private final NodeTls tls;
   private final Admission admission;
   private final Consumer<Caller> check;
+  private final Supplier<Standing> standing;
   private final Map<EventExecutor, Mailbox> mailboxes = new ConcurrentHashMap<>();
 
   /** {@code check} throws for a caller that is not welcome. */
-  public Gate(NodeTls tls, Admission admission, Consumer<Caller> check) {
+  public Gate(
+      NodeTls tls, Admission admission, Consumer<Caller> check, Supplier<Standing> standing) {
     this.tls = tls;
     this.admission = admission;
     this.check = check;
+    this.standing = standing;
   }
 
   /** The visit of a call that has passed the gate. */
@@ -43,47 +72,81 @@ public final class Gate {
     return Objects.requireNonNull(context.attr(VISIT));
   }
 
-  /** The connection that carries a call. */
-  public static Channel connection(ServiceRequestContext context) {
-    return Objects.requireNonNull(context.log().partial().channel());
-  }
-
-  /** Guards a service whose protocol words its refusals in the given way. */
-  public DecoratingHttpServiceFunction guard(Function<TidemarkException, HttpResponse> refusal) {
-    return (service, context, request) -> {
-      Visit visit;
-      try {
-        visit = open(context);
-      } catch (TidemarkException e) {
-        return refusal.apply(e);
+  /** The service, behind this gate. */
+  public HttpService guard(HttpService service, Protocol protocol) {
+    return new SimpleDecoratingHttpService(service) {
+      // Armeria would otherwise hold a unary call's whole body before the gate has seen it.
+      @Override
+      public ExchangeType exchangeType(RoutingContext routing) {
+        return super.exchangeType(routing).isResponseStreaming()
+            ? ExchangeType.BIDI_STREAMING
+            : ExchangeType.REQUEST_STREAMING;
       }
-      return serve(service, context, request, visit);
+
+      @Override
+      public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+        Visit visit;
+        try {
+          visit = open(context, protocol);
+        } catch (TidemarkException e) {
+          return protocol.refusal(context, e);
+        }
+        // The context keeps the original request: updating it would replace its raw path, and with
+        // it the key, by the normalised one.
+        if (protocol.streamsRequests(context)) {
+          return call(service, context, request.peekData(data -> visit.received(data.length())));
+        }
+        return HttpResponse.of(
+            Upload.collect(context, request, visit, protocol.maxBodyBytes())
+                .handle(
+                    (body, thrown) ->
+                        switch (thrown) {
+                          case null ->
+                              call(service, context, HttpRequest.of(request.headers(), body));
+                          case TidemarkException error -> protocol.refusal(context, error);
+                          default -> HttpResponse.ofFailure(thrown);
+                        }));
+      }
     };
   }
 
-  private static HttpResponse serve(
-      HttpService service, ServiceRequestContext context, HttpRequest request, Visit visit)
-      throws Exception {
-    context.setAttr(VISIT, visit);
-    var _ = context.log().whenComplete().thenRun(visit::end);
-    // The context keeps the original request: updating it would replace its raw path, and with it
-    // the key, by the normalised one.
-    return service.serve(context, request.peekData(data -> visit.received(data.length())));
+  private static HttpResponse call(
+      HttpService service, ServiceRequestContext context, HttpRequest request) {
+    try {
+      return service.serve(context, request);
+    } catch (Exception e) {
+      return HttpResponse.ofFailure(e);
+    }
   }
 
-  private Visit open(ServiceRequestContext context) {
-    Attribute<Caller> known = connection(context).attr(CALLER);
+  /** A refused call is counted like any other, as it too holds memory until its reply is taken. */
+  private Visit open(ServiceRequestContext context, Protocol protocol) {
+    Channel connection = Objects.requireNonNull(context.log().partial().channel());
+    Attribute<Client> known = connection.attr(CLIENT);
     if (known.get() == null) {
-      known.set(identify(context));
+      known.set(new Client(identify(context), new OwnWrites(standing)));
     }
-    Caller caller = known.get();
+    Caller caller = known.get().caller();
+    FairBudget.Share calls = caller.account().calls();
+    boolean hasRoom = calls.hasRoomFor(1);
+    if (!calls.hasRoomFor(-UNTAKEN_REFUSALS)) {
+      var _ = connection.pipeline().firstContext().close();
+    }
+    var visit =
+        new Visit(
+            caller,
+            mailboxes.computeIfAbsent(context.eventLoop().withoutContext(), Mailbox::new),
+            known.get().ownWrites(),
+            protocol.streamsRequests(context));
+    context.setAttr(VISIT, visit);
+    var _ = context.log().whenComplete().thenRun(visit::end);
     check.accept(caller);
-    if (!caller.account().calls().tryTake(1)) {
+    if (!hasRoom) {
       throw TidemarkException.overloaded(
           "this identity has too many calls open on this node", Duration.ofSeconds(1));
     }
-    return new Visit(
-        caller, mailboxes.computeIfAbsent(context.eventLoop().withoutContext(), Mailbox::new));
+    protocol.checkHeaders(context);
+    return visit;
   }
 
   private Caller identify(ServiceRequestContext context) {

@@ -35,6 +35,14 @@ public abstract class Origin {
   /** Learns the ID of a write that is not answered yet. Any thread may call this. */
   public void issued(TxId id) {}
 
+  /** One of its writes has left the queue. Any thread may call this. */
+  public void writeStarted() {}
+
+  /** Whether the client no longer waits for answers. Any thread may call this. */
+  public boolean isGone() {
+    return false;
+  }
+
   /** Holds the client back, so that it cannot send its next request at once. */
   public void slowDown(long nanos) {}
 

@@ -1,5 +1,6 @@
 package io.tidemark.server.front.request;
 
+import com.google.common.base.Preconditions;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -31,11 +32,12 @@ public final class SingleRequest extends Origin {
   /** Gives the request to the handler. The reply, a failure too, arrives on the visit's loop. */
   public static CompletableFuture<Reply> run(
       Visit visit, Request request, BiConsumer<Origin, Request> handler) {
+    Preconditions.checkState(visit.mailbox().loop().inEventLoop(), "not on the visit's loop");
     var single = new SingleRequest(visit);
     if (request.hasWrite() || request.hasRevoke()) {
       single.deadline = visit.mailbox().postLater(single::giveUp, WRITE_DEADLINE.toNanos());
     }
-    handler.accept(single, request);
+    handler.accept(single, visit.ownWrites().apply(request));
     return single.answer;
   }
 
@@ -44,6 +46,7 @@ public final class SingleRequest extends Origin {
     if (deadline != null) {
       deadline.cancel(false);
     }
+    visit.ownWrites().observe(reply);
     visit.holdOutput(reply.getSerializedSize());
     if (delayNanos == 0) {
       answer.complete(reply);
@@ -60,6 +63,11 @@ public final class SingleRequest extends Origin {
   @Override
   public void slowDown(long nanos) {
     delayNanos = nanos;
+  }
+
+  @Override
+  public boolean isGone() {
+    return answer.isDone();
   }
 
   @Override

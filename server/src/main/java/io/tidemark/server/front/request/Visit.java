@@ -12,18 +12,28 @@ import org.jspecify.annotations.Nullable;
  * Only the call's event loop may change it.
  */
 public final class Visit {
-  /** Buffers are counted in whole units, so ordinary traffic never touches the shared budget. */
+  /** A session's buffers are counted in whole units, so its traffic seldom touches the budget. */
   public static final long UNIT_BYTES = 32 << 10;
+
+  private static final long SIGN_OF_LIFE_NANOS = Duration.ofMillis(20).toNanos();
 
   private final Caller caller;
   private final Mailbox mailbox;
+  private final OwnWrites ownWrites;
+  private final long unitBytes;
+  private Runnable showLife = () -> {};
+  private long showLifeAtNanos;
   private long inputBytes;
   private long outputBytes;
   private long writingBytes;
   private long chargedBytes;
   private boolean ended;
 
-  Visit(Caller caller, Mailbox mailbox) {
+  /** Counts as one of the caller's open calls until it {@linkplain #end ends}. */
+  Visit(Caller caller, Mailbox mailbox, OwnWrites ownWrites, boolean isSession) {
+    caller.account().calls().take(1);
+    this.ownWrites = ownWrites;
+    this.unitBytes = isSession ? UNIT_BYTES : 1;
     this.caller = caller;
     this.mailbox = mailbox;
   }
@@ -34,6 +44,19 @@ public final class Visit {
 
   public Mailbox mailbox() {
     return mailbox;
+  }
+
+  /** The Pending writes of the call's connection. */
+  public OwnWrites ownWrites() {
+    return ownWrites;
+  }
+
+  /**
+   * Runs the task now and then while one message is slow to arrive. The client's pings queue behind
+   * that message, so it needs another sign that this node lives.
+   */
+  public void whileReceiving(Runnable showLife) {
+    this.showLife = showLife;
   }
 
   /** States how many bytes of replies the client has yet to take. */
@@ -73,11 +96,25 @@ public final class Visit {
 
   /** Counts part of a message, and refuses it if the caller has too many half sent. */
   void received(int bytes) {
+    long nowNanos = System.nanoTime();
+    if (inputBytes == 0) {
+      showLifeAtNanos = nowNanos + SIGN_OF_LIFE_NANOS;
+    } else if (nowNanos - showLifeAtNanos >= 0) {
+      showLifeAtNanos = nowNanos + SIGN_OF_LIFE_NANOS;
+      showLife.run();
+    }
     inputBytes += bytes;
     recharge();
-    if (inputBytes >= UNIT_BYTES && !caller.account().bufferBytes().isWithinShare()) {
+    if (inputBytes >= UNIT_BYTES) {
+      requireRoom();
+    }
+  }
+
+  void requireRoom() {
+    if (!caller.account().bufferBytes().isWithinShare()) {
       throw TidemarkException.overloaded(
-          "this identity has too many large requests and replies under way", Duration.ofSeconds(1));
+          "this identity has too many requests half sent, or replies not taken",
+          Duration.ofSeconds(1));
     }
   }
 
@@ -88,7 +125,7 @@ public final class Visit {
   }
 
   private void recharge() {
-    long bytes = ended ? 0 : (inputBytes + outputBytes + writingBytes) / UNIT_BYTES * UNIT_BYTES;
+    long bytes = ended ? 0 : (inputBytes + outputBytes + writingBytes) / unitBytes * unitBytes;
     if (bytes != chargedBytes) {
       caller.account().bufferBytes().take(bytes - chargedBytes);
       chargedBytes = bytes;

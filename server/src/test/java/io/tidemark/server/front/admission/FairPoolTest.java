@@ -19,17 +19,10 @@ class FairPoolTest {
   private static final Duration MAX_WAIT = Duration.ofMinutes(1);
 
   private final CountDownLatch release = new CountDownLatch(1);
-  private FairPool<Runnable> pool;
+  private FairPool pool;
 
   private void start(int threads) {
-    pool =
-        new FairPool<>(
-            "test",
-            threads,
-            Math.min(threads, 2),
-            0,
-            MAX_WAIT,
-            tasks -> tasks.forEach(Runnable::run));
+    pool = new FairPool("test", threads, 0, MAX_WAIT);
   }
 
   @AfterEach
@@ -46,7 +39,7 @@ class FairPoolTest {
   void anIdentityWhoseWorkNeverEndsHoldsFewThreadsAndOthersGoOn() throws Exception {
     start(8);
     var stuck = new AtomicInteger();
-    var someTaken = new CountDownLatch(2);
+    var someTaken = new CountDownLatch(4);
     var hog = pool.newLane();
     for (int i = 0; i < 100; i++) {
       hog.offer(
@@ -64,7 +57,7 @@ class FairPoolTest {
     IntStream.range(0, 50).forEach(_ -> other.offer(served::countDown, 0));
     served.await();
 
-    assertThat(stuck).hasValueBetween(2, 3);
+    assertThat(stuck).hasValue(4);
   }
 
   @Test
@@ -82,7 +75,7 @@ class FairPoolTest {
     release.countDown();
     done.await();
 
-    assertThat(order.indexOf("newcomer")).isLessThanOrEqualTo(64);
+    assertThat(order.indexOf("newcomer")).isLessThanOrEqualTo(1);
   }
 
   private static void finish(List<String> order, String who, CountDownLatch done) {
@@ -94,8 +87,9 @@ class FairPoolTest {
   void onlyTheLaneThatIsBehindIsRefused() {
     start(1);
     var behind = pool.newLane();
-    behind.offer(this::block, 0);
-    behind.offer(() -> {}, 0);
+    for (int i = 0; i <= FairPool.ALWAYS_QUEUED; i++) {
+      behind.offer(this::block, 0);
+    }
     long later = MAX_WAIT.toNanos() + 1;
 
     assertThat(behind.offer(() -> {}, later)).isFalse();
@@ -103,33 +97,13 @@ class FairPoolTest {
   }
 
   @Test
-  void aSenderIsHeldWhileItsLaneHasPlentyAndResumedBeforeItRunsDry() throws Exception {
+  void anAuditWithAFewSlowPagesInFlightIsNeverRefused() {
     start(1);
-    var lane = pool.newLane();
-    var resumed = new CountDownLatch(3);
-    lane.offer(this::block, System.nanoTime());
-    assertThat(lane.holds(resumed::countDown)).isFalse();
-    IntStream.range(0, 5000).forEach(_ -> lane.offer(() -> {}, System.nanoTime()));
+    var audit = pool.newLane();
 
-    IntStream.range(0, 3).forEach(_ -> assertThat(lane.holds(resumed::countDown)).isTrue());
-    assertThat(resumed.getCount()).isEqualTo(3);
-    release.countDown();
-    resumed.await();
-  }
-
-  @Test
-  void aLaneWithoutRoomWaitsAndIsServedOnceItHasSome() throws Exception {
-    start(2);
-    var room = new AtomicInteger();
-    var throttled = new CountDownLatch(1);
-    var other = new CountDownLatch(1);
-    pool.newLane(room::get).offer(throttled::countDown, 0);
-    pool.newLane().offer(other::countDown, 0);
-
-    other.await();
-    assertThat(throttled.getCount()).isOne();
-    room.set(1);
-    throttled.await();
+    for (int page = 0; page < FairPool.ALWAYS_QUEUED; page++) {
+      assertThat(audit.offer(this::block, page * 2L * MAX_WAIT.toNanos())).isTrue();
+    }
   }
 
   @Test

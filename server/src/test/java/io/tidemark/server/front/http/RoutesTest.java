@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RoutesTest {
   private static Request parse(HttpMethod method, String target, String body) {
     return (Request)
-        Routes.parse(target, RequestHeaders.of(method, "/"), ByteString.copyFromUtf8(body));
+        Routes.parse(
+            new Target(target), RequestHeaders.of(method, "/"), ByteString.copyFromUtf8(body));
   }
 
   private static ByteString keyOf(String target) {

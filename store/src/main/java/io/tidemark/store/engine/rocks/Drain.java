@@ -1,26 +1,29 @@
 package io.tidemark.store.engine.rocks;
 
-import com.google.common.collect.Lists;
+import io.tidemark.api.TxId;
 import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.Family;
+import io.tidemark.store.engine.rocks.buffer.Coalescer;
+import io.tidemark.store.engine.rocks.buffer.KeyChange;
+import io.tidemark.store.engine.rocks.buffer.Layer;
+import io.tidemark.store.engine.rocks.cache.HotCache;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.read.ReadState;
+import io.tidemark.store.engine.rocks.requests.Frontiers;
+import io.tidemark.store.engine.rocks.undo.UndoRecorder;
+import io.tidemark.store.engine.rocks.upkeep.DeadBytes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 
 /** Turns batches into sorted rows and undo records, and writes them through the caches. */
 final class Drain implements AutoCloseable {
-  /** Large values are seldom cached, and one thread would wait for the disk read by read. */
-  private static final int READERS = 8;
-
-  private static final int LEAST_READS_EACH = 16;
-
-  private final ExecutorService readers = Workers.named("drain-reader-", READERS);
-  private final Changes changes = new Changes();
+  private final Priors priors = new Priors();
+  private final Coalescer coalescer = new Coalescer();
   private final HotCache hot;
   private final Frontiers frontiers;
+  private final DeadBytes deadBytes;
 
-  Drain(HotCache hot, Frontiers frontiers) {
+  Drain(HotCache hot, Frontiers frontiers, DeadBytes deadBytes) {
+    this.deadBytes = deadBytes;
     this.hot = hot;
     this.frontiers = frontiers;
   }
@@ -43,55 +46,49 @@ final class Drain implements AutoCloseable {
     return pieces;
   }
 
-  /** Gathers a piece that follows {@code before}, and returns its young undo run. */
-  UndoRun gather(List<Batch> piece, Generation before, Layer.Builder layer, long nowMillis) {
-    UndoRunWriter undo = new UndoRunWriter(layer, piece.getLast().last(), true);
+  /**
+   * Takes the first batches of a piece, and returns them. They are fewer than all only if they
+   * swell, as short writes to a table with a long name do.
+   */
+  List<Batch> take(List<Batch> piece, long mostBytes) {
+    return piece.subList(0, coalescer.fill(piece, mostBytes));
+  }
+
+  /** Gathers the batches just taken, which follow {@code before} and end at {@code last}. */
+  void gather(TxId last, ReadState before, Layer.Builder layer, UndoRecorder undo) {
     // Early entries harm nobody: they are committed, and no view uses one newer than itself.
-    hot.advance(piece.getLast().lastSeqno());
-    changes.forEachGroup(piece, group -> gather(group, before, layer, undo));
-    return undo.finish(nowMillis);
+    hot.advance(last.seqno());
+    coalescer.forEachGroup(group -> gather(group, before, layer, undo));
+    deadBytes.put(layer);
   }
 
   @Override
   public void close() {
-    readers.close();
+    priors.close();
   }
 
   private void gather(
-      List<Change> group, Generation before, Layer.Builder layer, UndoRunWriter undo) {
+      List<KeyChange> group, ReadState before, Layer.Builder layer, UndoRecorder undo) {
     Column column = Column.ofKey(group.getFirst().key);
     if (column == Column.SMALL) {
       hot.prefetch(group);
     }
-    if (column != Column.REQUESTS) {
-      findPriors(group, before);
-      group.forEach(undo::add);
+    if (!column.isWrittenOnce()) {
+      priors.forEach(
+          group,
+          before::get,
+          change -> {
+            undo.add(change);
+            deadBytes.count(column, change);
+          });
     }
-    for (Change change : group) {
-      layer.put(column, change.key, change.last);
+    for (KeyChange change : group) {
+      layer.put(column, change);
     }
     if (column == Column.SMALL) {
       hot.putAll(group);
     } else if (Frontiers.covers(column)) {
       frontiers.raise(group, layer);
     }
-  }
-
-  /** Looks up the states that writes replaced, where the leader did not send them. */
-  private void findPriors(List<Change> group, Generation before) {
-    List<Change> large = new ArrayList<>();
-    for (Change change : group) {
-      if (change.priorUnknown && Family.ofKey(change.key) == Family.LARGE) {
-        large.add(change);
-      } else if (change.priorUnknown) {
-        change.prepend(before.get(change.key));
-      }
-    }
-    List<Future<?>> reads = new ArrayList<>();
-    int each = Math.max(LEAST_READS_EACH, large.size() / READERS + 1);
-    for (List<Change> share : Lists.partition(large, each)) {
-      reads.add(readers.submit(() -> share.forEach(one -> one.prepend(before.get(one.key)))));
-    }
-    reads.forEach(Workers::await);
   }
 }

@@ -1,17 +1,28 @@
 package io.tidemark.store.engine.rocks;
 
+import io.tidemark.api.Check;
+import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Batch;
+import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.db.Checkpoints;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.Head;
+import io.tidemark.store.engine.rocks.db.Platform;
+import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** The engine that a node runs: RocksDB without its write-ahead log, plus undo records. */
@@ -26,35 +37,64 @@ public final class RocksEngine implements Engine {
   private final EngineOptions options;
   private final InstantSource clock;
   private final LongSupplier freeBytes;
+  private final Set<Shortcut> shortcuts;
   private volatile LongSupplier oldestPinned = () -> Long.MAX_VALUE;
-  private volatile Instance instance;
+  private final PinnedStates pinnedStates;
+  private volatile OpenState state;
   private boolean closed;
 
   RocksEngine(
-      StateFolder folder, EngineOptions options, InstantSource clock, LongSupplier freeBytes) {
+      StateFolder folder,
+      EngineOptions options,
+      InstantSource clock,
+      LongSupplier freeBytes,
+      Set<Shortcut> shortcuts) {
+    this.shortcuts = shortcuts;
     this.folder = folder;
     this.options = options;
     this.clock = clock;
     this.freeBytes = freeBytes;
-    this.instance = openInstance();
+    this.pinnedStates =
+        new PinnedStates(
+            folder.pinned(), kept -> openState(kept, EngineOptions.LEAST_MEMORY_BYTES));
+    this.state = openState();
   }
 
   /** Opens the state in a folder, or creates an empty one. */
   public static RocksEngine open(Path folder, EngineOptions options) {
-    StateFolder state = new StateFolder(folder);
-    return new RocksEngine(state, options, InstantSource.system(), state::freeBytes);
+    return open(folder, options, InstantSource.system());
   }
 
-  /** Checks the checksum of every block and value of a checkpoint, and returns its position. */
+  /** The same, with the clock that history ages by. */
+  public static RocksEngine open(Path folder, EngineOptions options, InstantSource clock) {
+    StateFolder files = new StateFolder(folder);
+    return new RocksEngine(files, options, clock, files::freeBytes, Shortcut.ALL);
+  }
+
+  /** Loads the native library now, which the first opening would otherwise wait for. */
+  public static void loadLibrary() {
+    Platform.prepare();
+  }
+
+  /** Checks every file of a checkpoint against its checksum, and returns the position. */
   public static TxId positionOf(Path checkpoint) {
-    Database.verify(checkpoint);
-    BlobFiles.verify(checkpoint);
-    return Database.headOf(checkpoint).position();
+    return Checkpoints.verify(checkpoint).position();
   }
 
-  /** Damage that a read has met. All else still works, so the owner chooses when to repair it. */
+  /**
+   * A checkpoint's files, with the checksums that they were written with. A copy that matches them
+   * is whole. This is quick, except that it reads any files that release 0.1.0 wrote.
+   */
+  public static List<StateFile> filesOf(Path checkpoint) {
+    return Checkpoints.filesOf(checkpoint);
+  }
+
+  /**
+   * Damage that a read or the scrub has met. All else still works, so the owner chooses when to
+   * repair it.
+   */
   public Optional<EngineException> damage() {
-    return instance.database().damage();
+    return state.database().damage();
   }
 
   @Override
@@ -64,54 +104,81 @@ public final class RocksEngine implements Engine {
       throw new EngineException(
           EngineException.Kind.DISK_FULL, "the state's disk has under 32 MiB free", null);
     }
-    instance.apply(batches);
+    state.apply(batches);
+  }
+
+  /**
+   * Adds rows with distinct stored keys to an engine that has applied nothing. They keep their
+   * versions.
+   */
+  public synchronized void load(List<Row> rows) {
+    requireOpen();
+    Check.that(position().equals(TxId.ZERO), "only an empty engine is loaded");
+    state.load(rows);
+  }
+
+  /** Makes all that was loaded the durable state at a position, with no history before it. */
+  public synchronized void finishLoad(TxId position) {
+    var _ = flush();
+    state.database().write(new Head(position, position)::put);
+    state.database().flush();
+    // The caches and the read state know only the position that they were opened at.
+    closed = true;
+    state.close();
+    state = openState();
+    closed = false;
   }
 
   @Override
   public synchronized void maintain() {
     requireOpen();
-    instance.database().paceDeletes(freeBytes.getAsLong() > AMPLE_BYTES);
-    instance.maintain();
+    state.database().paceDeletes(freeBytes.getAsLong() > AMPLE_BYTES);
+    pinnedStates.releaseBelow(
+        freeBytes.getAsLong() > AMPLE_BYTES ? oldestPinned.getAsLong() : Long.MAX_VALUE);
+    state.maintain();
   }
 
   @Override
   public synchronized void raiseRequestFloor(long millis) {
     requireOpen();
-    instance.raiseRequestFloor(millis);
+    state.raiseRequestFloor(millis);
   }
 
   @Override
   public TxId position() {
-    return instance.position();
+    return state.position();
   }
 
   @Override
   public TxId flushed() {
-    return instance.flusher().flushed();
+    return state.flusher().flushed();
   }
 
   @Override
   public synchronized TxId flush() {
     requireOpen();
-    instance.flusher().flush();
+    state.flusher().flush();
     return flushed();
   }
 
   @Override
   public View view() {
-    return instance.view(null);
+    return state.view(null);
   }
 
   @Override
   public View viewAt(TxId version) {
-    Instance open = instance;
-    Refusals.requireKept(version, open.oldest());
-    return open.view(version);
+    return stateWith(version).view(version);
+  }
+
+  @Override
+  public void requireKept(TxId version) {
+    var _ = stateWith(version);
   }
 
   @Override
   public TxId oldest() {
-    return instance.oldest();
+    return state.oldest();
   }
 
   @Override
@@ -121,46 +188,79 @@ public final class RocksEngine implements Engine {
 
   @Override
   public TxId checkpoint(Path target) {
-    Instance open;
+    OpenState open;
     synchronized (this) {
       requireOpen();
-      open = instance;
+      open = state;
       open.flusher().hurry();
     }
     open.flusher().betweenFlushes(() -> open.database().checkpoint(target));
-    return Database.headOf(target).position();
+    return Checkpoints.headOf(target).position();
   }
 
   @Override
   public synchronized TxId replaceWith(Path checkpoint) {
     requireOpen();
-    // Refuses what is no checkpoint while the present state is still whole.
-    TxId position = Database.headOf(checkpoint).position();
+    // Refuses what cannot be opened while the present state is still whole.
+    TxId position = Checkpoints.headOf(checkpoint).position();
+    if (oldestPinned.getAsLong() <= position().seqno()) {
+      pinnedStates.keep(this::checkpoint);
+    }
     folder.stage(checkpoint);
     closed = true;
-    instance.close();
-    instance = openInstance();
+    state.close();
+    state = openState();
     closed = false;
     return position;
   }
 
   @Override
   public EngineStats stats() {
-    return instance.stats();
+    return state.stats();
+  }
+
+  @Override
+  public DiskUsage diskUsage() {
+    return state.diskUsage();
   }
 
   @Override
   public synchronized void close() {
     if (!closed) {
       closed = true;
-      instance.close();
+      pinnedStates.close();
+      state.close();
     }
   }
 
-  private Instance openInstance() {
-    Database database = new Database(folder.prepare(), options.memoryBytes());
+  private OpenState stateWith(TxId version) {
+    OpenState open = state;
+    if (version.seqno() < open.oldest().seqno()) {
+      open = pinnedStates.with(version).orElse(open);
+    }
+    Refusals.requireKept(version, open.oldest());
+    return open;
+  }
+
+  /** For tests. */
+  OpenState state() {
+    return state;
+  }
+
+  private OpenState openState() {
+    return openState(folder.prepare(), options.memoryBytes());
+  }
+
+  private OpenState openState(Path path, long memoryBytes) {
+    Database database = new Database(path, memoryBytes);
     try {
-      return new Instance(database, options, clock, () -> oldestPinned.getAsLong());
+      return new OpenState(
+          database,
+          options.withMemoryBytes(memoryBytes),
+          clock,
+          () -> oldestPinned.getAsLong(),
+          freeBytes,
+          shortcuts);
     } catch (RuntimeException e) {
       database.close();
       throw e;

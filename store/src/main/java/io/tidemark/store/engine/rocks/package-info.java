@@ -1,15 +1,19 @@
 /**
  * The engine on RocksDB. {@code docs/storage.md} describes what it stores.
  *
- * <p>Start at {@link io.tidemark.store.engine.rocks.RocksEngine}. The write path is {@code Drain},
- * which coalesces and sorts batches into a {@code Layer} in memory, then {@code Flusher}, which
- * merges the layers into RocksDB's files. The read path is {@code Generation}, which tries {@code
- * HotCache} and {@code Frontiers}, then the layers, then RocksDB, and {@code Past}, which corrects
- * a generation with undo records.
+ * <p>Start at {@link io.tidemark.store.engine.rocks.RocksEngine}, which is the engine for as long
+ * as its owner runs. It replaces its {@code OpenState} when a checkpoint is installed. That in turn
+ * joins the packages below, of which each uses only those before it:
  *
- * <p>Invariants: readers see nothing of a write until it has succeeded; every native call runs
- * inside {@code Database.call}, so closing never frees a handle in use; and no native iterator
- * outlives the call that opened it.
+ * <ol>
+ *   <li>{@code db}: RocksDB itself;
+ *   <li>{@code buffer}: writes that are not flushed yet, which {@code Drain} makes of batches;
+ *   <li>{@code cache}, {@code requests}, {@code record} and {@code undo}: small values, request
+ *       IDs, appended rows and history;
+ *   <li>{@code read}: views of the present and the past;
+ *   <li>{@code flush}: making buffers durable;
+ *   <li>{@code upkeep}: compactions that RocksDB would not make by itself.
+ * </ol>
  */
 @NullMarked
 package io.tidemark.store.engine.rocks;

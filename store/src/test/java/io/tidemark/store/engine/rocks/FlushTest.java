@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
@@ -44,7 +45,7 @@ class FlushTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"staged-2-small, 0", "staged-2-requests, 0", "staged-link, 1"})
+  @CsvSource({"staged-2-small, 0", "staged-2-undated, 0", "staged-link, 1"})
   void aCrashWithinAFlushLeavesAllOfItOrNone(String obstacle, int survivor) throws IOException {
     writeEveryTable();
     Path blocked = block(obstacle);
@@ -126,7 +127,7 @@ class FlushTest {
               for (Space space : Rig.SPACES) {
                 writer.write(Rig.key(space, "same"), value);
               }
-              writer.insert(Rig.key(Space.REQUESTS, fresh), value);
+              writer.insert(Rig.key(RequestKeys.UNDATED, fresh), value);
               writer.write(Rig.key(BALANCES, "fleeting"), value[0] % 2 == 0 ? value : null);
             }));
   }

@@ -4,21 +4,19 @@ import static io.tidemark.store.engine.rocks.Rig.BALANCES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.api.procedure.Table;
-import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.history.History;
 import io.tidemark.store.history.Pin;
 import io.tidemark.store.history.PinLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +47,34 @@ class RetentionTest {
   }
 
   @Test
+  void aPinOutlastsTheInstallOfACheckpointThatLacksItsVersion() {
+    try (Rig rig = new Rig(temp.resolve("behind"), Rig.SMALLEST);
+        Rig source = new Rig(temp.resolve("source"), Rig.SMALLEST)) {
+      History history = new History(rig.engine);
+      TxId pinned = rig.put(BALANCES, "a", "pinned");
+      Pin pin = history.pin("auditor", pinned, Duration.ZERO);
+      rig.put(BALANCES, "a", "later");
+      for (int i = 0; i < 4; i++) {
+        source.put(BALANCES, "a", "much later");
+        source.pass(KEPT);
+      }
+      source.engine.checkpoint(temp.resolve("checkpoint"));
+      TxId installed = rig.engine.replaceWith(temp.resolve("checkpoint"));
+      rig.engine.maintain();
+
+      assertThat(rig.engine.oldest()).isGreaterThan(pinned);
+      history.renew("auditor", pin.id(), Duration.ZERO);
+      assertThat(rig.read(pinned, BALANCES, "a")).isEqualTo("pinned");
+      assertThat(rig.read(installed, BALANCES, "a")).isEqualTo("much later");
+
+      history.release("auditor", pin.id());
+      rig.engine.maintain();
+      assertTooOld(rig.engine.oldest(), () -> rig.engine.viewAt(pinned));
+      assertThat(temp.resolve("behind/pinned")).isEmptyDirectory();
+    }
+  }
+
+  @Test
   void aPinOutlastsTheRetentionWhileItIsRenewedAndNoLonger() {
     try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       History history = new History(rig.engine, PinLimits.DEFAULT, () -> rig.nowMillis * 1_000_000);
@@ -64,9 +90,7 @@ class RetentionTest {
       rig.pass(KEPT);
       assertThat(history.pinned()).isEmpty();
       assertTooOld(rig.engine.position(), () -> history.pin("auditor", pinned, Duration.ZERO));
-      assertTooOld(
-          rig.engine.position(),
-          () -> history.revisions(Table.of("t", Table.Layout.SMALL), Bytes.utf8("a"), pinned, 1));
+      assertTooOld(rig.engine.position(), () -> rig.read(pinned, BALANCES, "a"));
     }
   }
 
@@ -136,43 +160,6 @@ class RetentionTest {
     }
   }
 
-  @Test
-  void requestIdsAreReclaimedAfterTheirRetentionWithoutChangingDigests() {
-    try (Rig rig = new Rig(temp.resolve("sweeping"), Rig.SMALLEST);
-        Rig idle = new Rig(temp.resolve("idle"), Rig.SMALLEST)) {
-      for (int hour = 0; hour < 40; hour++) {
-        byte[] key = Rig.key(Space.REQUESTS, "bank/" + hour);
-        Batch batch = rig.prepare(writer -> writer.insert(key, new byte[1]));
-        rig.engine.apply(List.of(batch));
-        idle.engine.apply(List.of(batch));
-        rig.pass(Duration.ofHours(1));
-        assertThat(new History(rig.engine).digest(batch.last()))
-            .isEqualTo(new History(idle.engine).digest(batch.last()));
-      }
-      TxId now = rig.engine.position();
-      assertThat(rig.read(now, Space.REQUESTS, "bank/10")).isNull();
-      for (int hour = 15; hour < 40; hour++) {
-        assertThat(rig.read(now, Space.REQUESTS, "bank/" + hour)).isNotNull();
-      }
-    }
-  }
-
-  @Test
-  void aLeaderWithAClockYearsAheadForgetsNoRequestId() {
-    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
-      rig.put(Space.REQUESTS, "bank/1", "");
-      rig.pass(Duration.ofMinutes(2));
-      rig.put(Space.REQUESTS, "bank/2", "");
-      long trueMillis = rig.nowMillis;
-      rig.nowMillis += Duration.ofDays(999).toMillis();
-      Batch fromTheFuture = rig.prepare(_ -> {});
-      rig.nowMillis = trueMillis;
-      rig.engine.apply(List.of(fromTheFuture));
-      rig.pass(Duration.ofHours(1));
-      assertThat(rig.read(fromTheFuture.last(), Space.REQUESTS, "bank/1")).isNotNull();
-    }
-  }
-
   private static void assertTooOld(TxId oldest, Runnable action) {
     assertThatThrownBy(action::run)
         .isInstanceOfSatisfying(
@@ -181,5 +168,21 @@ class RetentionTest {
               assertThat(e.code()).isEqualTo(ErrorCode.TOO_OLD);
               assertThat(e.version()).contains(oldest);
             });
+  }
+
+  @Test
+  void historyIsStillReclaimedAfterAClockThatRanAhead() {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
+      rig.put(Rig.BALANCES, "a", "1");
+      rig.nowMillis += Duration.ofDays(365).toMillis();
+      rig.put(Rig.BALANCES, "a", "2");
+      rig.engine.flush();
+      rig.nowMillis -= Duration.ofDays(365).toMillis();
+      TxId later = rig.put(Rig.BALANCES, "a", "3");
+      rig.engine.flush();
+      rig.pass(Duration.ofMinutes(16));
+
+      assertThat(rig.engine.oldest()).isEqualTo(later);
+    }
   }
 }

@@ -13,7 +13,10 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -23,42 +26,54 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A real engine and the model beside it, with a clock and a disk that the test controls. */
-final class Rig implements AutoCloseable {
-  static final EngineOptions SMALLEST =
+public final class Rig implements AutoCloseable {
+  public static final EngineOptions SMALLEST =
       EngineOptions.DEFAULT.withMemoryBytes(EngineOptions.LEAST_MEMORY_BYTES);
-  static final Space BALANCES = new Space(Family.SMALL, "balances");
-  static final List<Space> SPACES =
+  public static final Space BALANCES = new Space(Family.SMALL, "balances");
+  public static final List<Space> SPACES =
       List.of(
           BALANCES,
           new Space(Family.SMALL, "balances2"),
           new Space(Family.LARGE, "details"),
           new Space(Family.APPEND, "payments"));
 
-  final MemoryEngine model = new MemoryEngine();
-  final Path folder;
-  final EngineOptions options;
-  RocksEngine engine;
-  long nowMillis = 1_800_000_000_000L;
-  long freeBytes = Long.MAX_VALUE;
-  long term = 1;
+  public final MemoryEngine model = new MemoryEngine();
+  public final Path folder;
+  public final EngineOptions options;
+  public RocksEngine engine;
+  public long nowMillis = 1_800_000_000_000L;
+  public volatile long freeBytes = Long.MAX_VALUE;
+  public long term = 1;
 
-  Rig(Path folder, EngineOptions options) {
+  private final Set<Shortcut> shortcuts;
+
+  public Rig(Path folder, EngineOptions options) {
+    this(folder, options, Shortcut.ALL);
+  }
+
+  Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts) {
+    this.shortcuts = shortcuts;
     this.folder = folder;
     this.options = options;
     this.engine = open();
   }
 
-  static byte[] key(Space space, String text) {
+  public static byte[] key(Space space, String text) {
     return space.key(Bytes.utf8(text));
   }
 
-  static List<String> rows(View view, byte[] from, byte[] to) {
+  public static List<String> rows(View view, byte[] from, byte[] to) {
+    return rows(view, ScanRange.forward(from, to), Integer.MAX_VALUE);
+  }
+
+  public static List<String> rows(View view, ScanRange range, int limit) {
     List<String> rows = new ArrayList<>();
-    try (Cursor cursor = view.scan(from, to)) {
-      while (cursor.next()) {
+    try (Cursor cursor = view.scan(range)) {
+      while (rows.size() < limit && cursor.next()) {
         Versioned value = cursor.value();
         rows.add(Bytes.wrap(cursor.key()) + "=" + value + Arrays.hashCode(value.value()));
       }
@@ -68,10 +83,14 @@ final class Rig implements AutoCloseable {
 
   RocksEngine open() {
     return new RocksEngine(
-        new StateFolder(folder), options, () -> Instant.ofEpochMilli(nowMillis), () -> freeBytes);
+        new StateFolder(folder),
+        options,
+        () -> Instant.ofEpochMilli(nowMillis),
+        () -> freeBytes,
+        shortcuts);
   }
 
-  void restart() {
+  public void restart() {
     engine.close();
     engine = open();
   }
@@ -96,7 +115,7 @@ final class Rig implements AutoCloseable {
   }
 
   /** One transaction, applied to the model only. */
-  Batch prepare(Consumer<BatchWriter> writes) {
+  public Batch prepare(Consumer<BatchWriter> writes) {
     BatchWriter writer = new BatchWriter();
     writer.begin(term, model.position().seqno() + 1, nowMillis);
     writes.accept(writer);
@@ -106,25 +125,31 @@ final class Rig implements AutoCloseable {
     return batch;
   }
 
-  TxId commit(Consumer<BatchWriter> writes) {
+  public TxId commit(Consumer<BatchWriter> writes) {
     engine.apply(List.of(prepare(writes)));
     return engine.position();
   }
 
-  TxId put(Space space, String key, String value) {
+  public TxId put(Space space, String key, String value) {
     return commit(writer -> writer.write(key(space, key), value.getBytes(UTF_8)));
   }
 
   /** Lets time pass, and upkeep run to its end. */
-  void pass(Duration time) {
+  public void pass(Duration time) {
     nowMillis += time.toMillis();
     engine.maintain();
     engine.flush();
     engine.maintain();
   }
 
+  /** Flushes, and makes every compaction that the engine would come to. */
+  public void settle() {
+    pass(Duration.ZERO);
+    engine.state().upkeep().finish();
+  }
+
   /** The value as text, or null. */
-  String read(TxId version, Space space, String key) {
+  public String read(TxId version, Space space, String key) {
     try (View view = engine.viewAt(version)) {
       Versioned value = view.get(key(space, key));
       return value == null ? null : value.bytes().asUtf8();

@@ -8,6 +8,7 @@ import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.Revision;
+import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.history.StateDigest;
 import java.nio.file.Path;
@@ -132,6 +133,12 @@ class RocksModelTest {
       byte[] from = anyKey(random, keys);
       byte[] to = Space.ofKey(from).end();
       assertThat(Rig.rows(real, from, to)).isEqualTo(Rig.rows(model, from, to));
+      for (ScanRange back :
+          List.of(
+              new ScanRange(from, to, true),
+              new ScanRange(Space.ofKey(from).start(), from, true))) {
+        assertThat(Rig.rows(real, back, 2000)).isEqualTo(Rig.rows(model, back, 2000));
+      }
       assertThat(StateDigest.of(real)).isEqualTo(StateDigest.of(model));
     }
   }

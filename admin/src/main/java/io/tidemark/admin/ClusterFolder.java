@@ -1,0 +1,332 @@
+package io.tidemark.admin;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.log.NodeId;
+import io.tidemark.server.archive.ArchiveKey;
+import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.identity.CertificateAuthority;
+import io.tidemark.server.identity.Credential;
+import io.tidemark.server.identity.Identity;
+import io.tidemark.server.identity.Pem;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The folder that holds a cluster's certificates and configurations.
+ *
+ * <pre>
+ * cluster.json
+ * certs/   ca.pem, ca.key, admin.pem, admin.key, and other clients
+ * NODE/    node.toml, ca.pem, node.pem, node.key, founding: all that one machine needs
+ * </pre>
+ */
+public final class ClusterFolder {
+  /** Where the demo keeps its cluster, and where commands look, unless told otherwise. */
+  public static final String DEMO = ".demo";
+
+  private static final String SERVICE_NAMES = "service-names";
+
+  private static final String CERTS = "certs";
+
+  /** Beside a node's configuration: serial numbers that a restore revokes, one a line. */
+  private static final String REVOKED = "revoked";
+
+  /** Long enough for somebody to notice that a node is out, also over holidays. */
+  private static final Duration EXPIRY_GAP = Duration.ofDays(14);
+
+  private final Path root;
+  private final CertificateAuthority authority;
+
+  private ClusterFolder(Path root, CertificateAuthority authority) {
+    this.root = root;
+    this.authority = authority;
+  }
+
+  /**
+   * Opens the cluster in {@code folder}, first giving it an authority and a new ID if it has none.
+   * Only what founds a cluster may call this.
+   */
+  public static ClusterFolder openOrCreate(Path folder) throws IOException {
+    Path certs = folder.resolve(CERTS);
+    if (!Files.exists(certs.resolve("ca.pem"))) {
+      for (String key : List.of("ca.key", "admin.key")) {
+        if (Files.exists(certs.resolve(key))) {
+          throw new IOException(
+              "%s is missing, and a new authority would overwrite %s; put it back, or use another folder"
+                  .formatted(certs.resolve("ca.pem"), key));
+        }
+      }
+      String id = "tm-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 12);
+      var created = CertificateAuthority.create(id);
+      created
+          .issue(new Principal("admin", Role.ADMIN))
+          .write(certs.resolve("admin.pem"), certs.resolve("admin.key"));
+      created.write(certs.resolve("ca.pem"), certs.resolve("ca.key"));
+    }
+    return open(folder);
+  }
+
+  /**
+   * Makes the folder of this cluster's next incarnation, which keeps the authority, the members'
+   * certificates and the archive's key. The old nodes' certificates count as revoked there.
+   */
+  public ClusterFolder successorIn(Path folder) throws IOException {
+    Path certs = root.resolve(CERTS);
+    Path copy = Files.createDirectories(folder).resolve(CERTS);
+    if (Files.exists(copy)) {
+      throw new IOException(copy + " exists; use another folder");
+    }
+    try (Stream<Path> files = Files.walk(certs)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file,
+            copy.resolve(certs.relativize(file).toString()),
+            StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    Path revoked = Files.createDirectories(copy.resolve(REVOKED));
+    for (NodeConfig node : configs()) {
+      Path cert = tls(node.name()).cert();
+      if (Files.exists(cert)) {
+        Files.copy(
+            cert,
+            revoked.resolve(Identity.read(cert).serial() + ".pem"),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    return open(folder);
+  }
+
+  /** Each member's configuration. They are read alone, as a stopped demo has no cluster.json. */
+  public List<NodeConfig> configs() throws IOException {
+    Path newest =
+        MoreFiles.listFiles(root).stream()
+            .map(folder -> configFile(folder.getFileName().toString()))
+            .filter(Files::exists)
+            .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
+            .orElseThrow(() -> new IOException(root + " holds no node's folder"));
+    return ConfigFile.read(newest).members().stream()
+        .map(member -> ConfigFile.read(configFile(member.name())))
+        .toList();
+  }
+
+  /** Leaves the serial numbers of all revoked certificates beside a node's configuration. */
+  public void listRevokedFor(String node) throws IOException {
+    List<String> serials = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(root.resolve(CERTS).resolve(REVOKED), "*.pem")) {
+      for (Path file : files) {
+        serials.add(Identity.read(file).serial());
+      }
+    }
+    Files.write(configFile(node).resolveSibling(REVOKED), serials);
+  }
+
+  /** What {@link #listRevokedFor} wrote, if anything. */
+  public static List<String> revokedBeside(Path configFile) throws IOException {
+    Path file = configFile.resolveSibling(REVOKED);
+    return Files.exists(file) ? Files.readAllLines(file) : List.of();
+  }
+
+  /** Where a node's copy of the archive's key lies. {@link #write} puts it there. */
+  public Path archiveKey(String node) {
+    return root.resolve(node).resolve(ArchiveKey.FILE_NAME);
+  }
+
+  /** Opens the cluster in {@code folder}, and writes nothing. */
+  public static ClusterFolder open(Path folder) throws IOException {
+    Path root = folder.toAbsolutePath().normalize();
+    Path certs = root.resolve(CERTS);
+    return new ClusterFolder(
+        root, CertificateAuthority.read(certs.resolve("ca.pem"), certs.resolve("ca.key")));
+  }
+
+  public Path root() {
+    return root;
+  }
+
+  public CertificateAuthority authority() {
+    return authority;
+  }
+
+  public Path clusterFile() {
+    return root.resolve(Inventory.NAME);
+  }
+
+  public Path configFile(String node) {
+    return root.resolve(node).resolve("node.toml");
+  }
+
+  /** Where a node's PEM files lie. */
+  public NodeConfig.Tls tls(String node) {
+    Path folder = root.resolve(node);
+    return new NodeConfig.Tls(
+        folder.resolve("ca.pem"), folder.resolve("node.pem"), folder.resolve("node.key"));
+  }
+
+  /** A node's configuration with this folder's usual paths. Nothing is written yet. */
+  public NodeConfig configure(
+      String node,
+      NodeConfig.Listen listen,
+      List<NodeConfig.Member> members,
+      List<Path> applications,
+      NodeConfig.Budget budget) {
+    if (node.equals(CERTS) || node.equals(Inventory.NAME)) {
+      throw new IllegalArgumentException("a node cannot be named '" + node + "'");
+    }
+    String cluster = authority.cluster();
+    return new NodeConfig(
+        cluster,
+        node,
+        root.resolve(node).resolve("data"),
+        NodeConfig.defaultWitness(cluster, node),
+        listen,
+        tls(node),
+        members,
+        applications,
+        budget,
+        0,
+        null);
+  }
+
+  /**
+   * Writes a node's configuration, and the archive's key if it lacks that. A node with no
+   * certificate yet becomes a founder.
+   */
+  public void write(NodeConfig config) throws IOException {
+    if (!Files.exists(tls(config.name()).cert())) {
+      certify(new NodeId(config.name(), 0), config.self().url().getHost());
+      FoundingPermit.beside(configFile(config.name())).issue();
+    }
+    if (config.archive() != null && !Files.exists(archiveKey(config.name()))) {
+      Path key = root.resolve(CERTS).resolve(ArchiveKey.FILE_NAME);
+      if (!Files.exists(key)) {
+        ArchiveKey.generate().write(key);
+      }
+      ArchiveKey.read(key).write(archiveKey(config.name()));
+    }
+    ConfigFile.write(config, configFile(config.name()));
+  }
+
+  /**
+   * Writes every node's configuration, and a {@code cluster.json} whose paths are relative, so that
+   * the folder can be copied to another machine.
+   */
+  public void writeAll(List<NodeConfig> configs, RoundTrips roundTrips) throws IOException {
+    for (NodeConfig config : configs) {
+      write(config);
+    }
+    describe(configs.stream().map(config -> entry(config, Map.of())).toList(), roundTrips)
+        .withPaths(
+            path -> path.startsWith(root + "/") ? root.relativize(Path.of(path)).toString() : path)
+        .write(clusterFile());
+  }
+
+  /** The names, such as a load balancer's, that every node's new certificate is also good for. */
+  public List<String> serviceNames() throws IOException {
+    Path file = root().resolve(SERVICE_NAMES);
+    return Files.exists(file) ? Files.readAllLines(file) : List.of();
+  }
+
+  public void addServiceNames(List<String> names) throws IOException {
+    if (!names.isEmpty()) {
+      var all = new LinkedHashSet<>(serviceNames());
+      all.addAll(names);
+      Files.write(root().resolve(SERVICE_NAMES), all);
+    }
+  }
+
+  /** Gives the machine that has this name a new key and certificate, good for {@code host}. */
+  public void certify(String node, String host) throws IOException {
+    certify(new NodeId(node, Identity.read(tls(node).cert()).generation()), host);
+  }
+
+  /** Gives a machine a key and certificate, good for {@code host} and for its own loopback. */
+  public void certify(NodeId machine, String host) throws IOException {
+    String node = machine.name();
+    NodeConfig.Tls files = tls(node);
+    List<String> hosts =
+        new ArrayList<>(List.of(host.replaceAll("[\\[\\]]", ""), "localhost", "127.0.0.1"));
+    hosts.addAll(serviceNames());
+    Pem.writeCertificate(files.ca(), authority.certificate());
+    authority
+        .issue(new Principal(node, Role.NODE), machine.generation(), hosts, validityFor(node))
+        .write(files.cert(), files.key());
+  }
+
+  /**
+   * How long the node's next certificate should last: a year, and as much more as keeps its expiry
+   * {@link #EXPIRY_GAP} from every other node's. If nobody renews them, the cluster then loses one
+   * node at a time, and not all its links in the same minute.
+   */
+  public Duration validityFor(String node) throws IOException {
+    var others = new TreeSet<Instant>();
+    try (var folders = Files.newDirectoryStream(root)) {
+      for (Path folder : folders) {
+        Path cert = tls(folder.getFileName().toString()).cert();
+        if (!cert.equals(tls(node).cert()) && Files.exists(cert)) {
+          others.add(Identity.read(cert).expiry());
+        }
+      }
+    }
+    Instant now = Instant.now();
+    Instant expiry = now.plus(CertificateAuthority.DEFAULT_VALIDITY);
+    for (Instant other : others) {
+      if (Duration.between(other, expiry).abs().compareTo(EXPIRY_GAP) < 0) {
+        expiry = other.plus(EXPIRY_GAP);
+      }
+    }
+    return Duration.between(now, expiry);
+  }
+
+  /** The serial number of a node's present certificate. */
+  public String serial(String node) throws IOException {
+    return Credential.read(tls(node).cert(), tls(node).key()).identity().serial();
+  }
+
+  /** A node's entry for {@link #describe}. */
+  public static Inventory.Node entry(NodeConfig config, Map<String, URI> urlsByRegion) {
+    URI url = config.self().url();
+    URI operations =
+        URI.create("http://" + url.getHost() + ":" + config.listen().operations().port());
+    return new Inventory.Node(
+        config.name(),
+        config.self().region(),
+        url,
+        operations,
+        config.data().toString(),
+        urlsByRegion);
+  }
+
+  /** The content of this folder's {@code cluster.json}, with absolute paths. */
+  public Inventory describe(List<Inventory.Node> nodes, RoundTrips roundTrips) {
+    Path certs = root.resolve(CERTS);
+    return new Inventory(
+        new Inventory.Fields(
+            Inventory.FORMAT,
+            authority.cluster(),
+            certs.resolve("ca.pem").toString(),
+            certs.resolve("ca.key").toString(),
+            new Inventory.KeyFiles(
+                certs.resolve("admin.pem").toString(), certs.resolve("admin.key").toString()),
+            nodes,
+            roundTrips));
+  }
+}

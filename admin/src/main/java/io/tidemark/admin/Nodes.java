@@ -1,0 +1,217 @@
+package io.tidemark.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.CallOptions;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.ClientCalls;
+import io.netty.handler.ssl.SslContext;
+import io.tidemark.server.config.Address;
+import io.tidemark.server.identity.Credential;
+import io.tidemark.server.identity.Identity;
+import io.tidemark.server.identity.Pem;
+import io.tidemark.wire.v1.AdminReply;
+import io.tidemark.wire.v1.ApplicationStatus;
+import io.tidemark.wire.v1.ChangeMemberRequest;
+import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.RevokeRequest;
+import io.tidemark.wire.v1.StatusRequest;
+import io.tidemark.wire.v1.TidemarkGrpc;
+import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
+import io.tidemark.wire.v1.TransferLeaderRequest;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * The administrator's direct line to each node of a cluster, local or remote. Unlike the client, it
+ * never resends or picks another node, so its caller sees exactly what one node answered.
+ */
+public final class Nodes implements AutoCloseable {
+  private static final Duration STATUS_DEADLINE = Duration.ofSeconds(1);
+  private static final Duration HANDSHAKE_DEADLINE = Duration.ofSeconds(5);
+  private static final Duration ADMIN_DEADLINE = Duration.ofSeconds(15);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Supplier<? extends Inventory> cluster;
+  private final SslContext tls;
+  private final Map<URI, ManagedChannel> channels = new ConcurrentHashMap<>();
+
+  /** Connects lazily, and asks {@code cluster} each time, as a node may move. */
+  public Nodes(Supplier<? extends Inventory> cluster) throws IOException {
+    this(cluster, cluster.get().adminCredential());
+  }
+
+  /** Connects as someone other than the administrator. */
+  public Nodes(Supplier<? extends Inventory> cluster, Credential caller) throws IOException {
+    this.cluster = cluster;
+    tls =
+        GrpcSslContexts.forClient()
+            .keyManager(caller.key(), caller.certificate())
+            .trustManager(Pem.readCertificates(Path.of(cluster.get().ca())))
+            .build();
+  }
+
+  /** Every node's name. */
+  public List<String> names() {
+    return cluster.get().names();
+  }
+
+  /** A stub for one call to one node. */
+  public TidemarkBlockingStub stub(String node, Duration deadline) {
+    ManagedChannel channel =
+        channels.computeIfAbsent(cluster.get().node(node).url(), this::connect);
+    // A node that has just come back is the interesting one, so never back off.
+    channel.resetConnectBackoff();
+    return TidemarkGrpc.newBlockingStub(channel).withDeadlineAfter(deadline);
+  }
+
+  /** What a node says about itself, unless it is silent. */
+  public Optional<NodeStatus> status(String node) {
+    try {
+      return Optional.of(stub(node, STATUS_DEADLINE).getStatus(StatusRequest.getDefaultInstance()));
+    } catch (StatusRuntimeException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** What a node says about itself, once it answers. */
+  public NodeStatus awaitStatus(String node) {
+    return Await.value(node + " to answer", PATIENCE, () -> status(node));
+  }
+
+  /** The certificate that a node shows on a new connection, unless it is silent. */
+  public Optional<Identity> presented(String node) {
+    ManagedChannel channel = connect(cluster.get().node(node).url());
+    try {
+      var call =
+          channel.newCall(
+              TidemarkGrpc.getGetStatusMethod(),
+              CallOptions.DEFAULT.withDeadlineAfter(HANDSHAKE_DEADLINE));
+      var _ = ClientCalls.blockingUnaryCall(call, StatusRequest.getDefaultInstance());
+      var session = requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+      return Optional.of(Identity.of((X509Certificate) session.getPeerCertificates()[0]));
+    } catch (StatusRuntimeException | SSLPeerUnverifiedException | CertificateException e) {
+      return Optional.empty();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  /** Asks these nodes at once, and returns the answers of those that gave one. */
+  public Map<String, NodeStatus> statuses(Collection<String> nodes) {
+    var answers = new LinkedHashMap<String, NodeStatus>();
+    nodes.stream()
+        .gather(Gatherers.mapConcurrent(Math.max(1, nodes.size()), this::status))
+        .flatMap(Optional::stream)
+        .forEach(status -> answers.put(status.getNode(), status));
+    return answers;
+  }
+
+  /** The leader of the highest term among these nodes, if one of them leads and takes writes. */
+  public Optional<String> leader(Collection<String> among) {
+    return statuses(among).values().stream()
+        .filter(status -> status.getRole().equals("leader") && status.getWritable())
+        .max(Comparator.comparingLong(NodeStatus::getTerm))
+        .map(NodeStatus::getNode);
+  }
+
+  /** Waits until some node leads and takes writes. */
+  public String awaitLeader() {
+    return awaitLeader(names());
+  }
+
+  /** Waits until one of these nodes leads and takes writes. */
+  public String awaitLeader(Collection<String> among) {
+    return Await.value("a leader among " + among, PATIENCE, () -> leader(among));
+  }
+
+  /** Whether all these nodes are confirmed, hold a lease and take writes for one leader. */
+  public boolean isHealthy(Collection<String> nodes) {
+    Collection<NodeStatus> all = statuses(nodes).values();
+    return all.size() == nodes.size()
+        && all.stream().allMatch(s -> s.getConfirmed() && s.getHasLease() && s.getWritable())
+        && all.stream()
+            .flatMap(s -> s.getApplicationsList().stream())
+            .noneMatch(ApplicationStatus::getStarting)
+        && all.stream().map(NodeStatus::getLeader).distinct().count() == 1;
+  }
+
+  /** Waits until {@link #isHealthy}. */
+  public void awaitHealthy(Collection<String> nodes) {
+    Await.until(nodes + " to be confirmed and take writes", PATIENCE, () -> isHealthy(nodes));
+  }
+
+  /** Has the leader commit a revocation, and returns its account of what it did. */
+  @CanIgnoreReturnValue
+  public String revoke(RevokeRequest request) {
+    String leader = Await.value("a leader", ADMIN_DEADLINE, () -> leader(names()));
+    return stub(leader, ADMIN_DEADLINE).revoke(request).getMessage();
+  }
+
+  /**
+   * Has the leader commit a change of the members. It waits out an election or an earlier change,
+   * and first moves leadership away from a member that is to leave.
+   */
+  @CanIgnoreReturnValue
+  public AdminReply changeMember(ChangeMemberRequest.Kind kind, String name) {
+    var request = ChangeMemberRequest.newBuilder().setKind(kind).setName(name).build();
+    boolean leaves =
+        kind == ChangeMemberRequest.Kind.REMOVE || kind == ChangeMemberRequest.Kind.REPLACE;
+    return Await.value(
+        "a leader with a majority to change the members",
+        PATIENCE,
+        () -> {
+          String leader = Await.value("a leader", ADMIN_DEADLINE, () -> leader(names()));
+          try {
+            if (leaves && leader.equals(name) && names().size() > 1) {
+              var _ =
+                  stub(leader, ADMIN_DEADLINE)
+                      .transferLeader(TransferLeaderRequest.getDefaultInstance());
+              return Optional.empty();
+            }
+            return Optional.of(stub(leader, ADMIN_DEADLINE).changeMember(request));
+          } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
+              throw e;
+            }
+            return Optional.empty();
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private ManagedChannel connect(URI url) {
+    Address address = Address.of(url);
+    return NettyChannelBuilder.forAddress(address.host(), address.port())
+        .sslContext(tls)
+        .proxyDetector(_ -> null)
+        .disableRetry()
+        .directExecutor()
+        .maxInboundMessageSize(64 << 20)
+        .build();
+  }
+}

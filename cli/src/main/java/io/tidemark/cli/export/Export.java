@@ -1,0 +1,179 @@
+package io.tidemark.cli.export;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.cli.export.Manifest.Scope;
+import io.tidemark.cli.export.Manifest.TableFile;
+import io.tidemark.cli.export.TableReader.Place;
+import io.tidemark.client.Snapshot;
+import io.tidemark.client.TableInfo;
+import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes an export's folder. Until the manifest is there, {@code progress.json} says how much is
+ * durable. A later run keeps whatever still matches its hash, and reads the rest again.
+ */
+final class Export {
+  static final String PROGRESS = "progress.json";
+  static final String LOCK = "export.lock";
+
+  /** How many small rows are written between two notes of progress: about a second's work. */
+  private static final int ROWS_PER_SAVE = 250_000;
+
+  /** A table costs a request and a sync, and so counts as this many rows. */
+  private static final int ROWS_PER_TABLE = ROWS_PER_SAVE / 100;
+
+  /** A row counts once more for each time that its value has this size. */
+  private static final int BYTES_PER_ROW = 256;
+
+  /**
+   * What is durable.
+   *
+   * @param place where to go on in the last file, or null if that is whole too
+   */
+  record Progress(Scope scope, List<TableFile> files, @Nullable Place place) {}
+
+  private final Path folder;
+  private final Scope scope;
+  private final Consumer<String> report;
+  private final List<TableFile> done = new ArrayList<>();
+  private long unsaved;
+
+  Export(Path folder, Scope scope, Consumer<String> report) {
+    this.folder = folder;
+    this.scope = scope;
+    this.report = report;
+  }
+
+  /** What an earlier run left unfinished in the folder, if anything. */
+  static @Nullable Progress progressIn(Path folder) throws IOException {
+    Path file = folder.resolve(PROGRESS);
+    try {
+      return Files.exists(file)
+          ? Json.read(Bytes.wrap(Files.readAllBytes(file)), Progress.class)
+          : null;
+    } catch (TidemarkException e) {
+      throw new IOException(file + " is damaged; export to another folder", e);
+    }
+  }
+
+  Manifest write(TidemarkClient client, Snapshot snapshot)
+      throws IOException, InterruptedException {
+    List<TableInfo> tables = snapshot.tables();
+    Files.createDirectories(folder);
+    try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new IOException("another export is writing to " + folder);
+      }
+      Progress before = progressIn(folder);
+      Map<String, TableFile> saved = new HashMap<>();
+      if (before == null) {
+        saveProgress(List.of(), null);
+      } else {
+        before.files().forEach(file -> saved.put(file.table(), file));
+      }
+      for (TableInfo table : tables) {
+        TableFile file = saved.get(table.name());
+        Place place =
+            before != null && file != null && file.equals(before.files().getLast())
+                ? before.place()
+                : null;
+        done.add(writeTable(client, snapshot, table, file, place));
+        report.accept(
+            "%s: %,d rows (table %d of %d)"
+                .formatted(table.name(), done.getLast().rows(), done.size(), tables.size()));
+      }
+      var manifest = new Manifest(Manifest.FORMAT, scope, done);
+      replace(Manifest.SUMS, manifest.sums());
+      replace(Manifest.FILE, manifest.bytes());
+      Files.delete(folder.resolve(PROGRESS));
+      Files.delete(folder.resolve(LOCK));
+      return manifest;
+    }
+  }
+
+  private TableFile writeTable(
+      TidemarkClient client,
+      Snapshot snapshot,
+      TableInfo table,
+      @Nullable TableFile saved,
+      @Nullable Place place)
+      throws IOException, InterruptedException {
+    try (var writer = new TableWriter(folder, table.name())) {
+      boolean isKept = saved != null && writer.carryOnFrom(saved);
+      if (isKept && place == null) {
+        return writer.save();
+      }
+      Place from = isKept && place != null ? place : Place.START;
+      new TableReader(client, snapshot, scope, new Saving(writer)).read(table, from);
+      unsaved += ROWS_PER_TABLE;
+      if (unsaved >= ROWS_PER_SAVE) {
+        saveWith(writer, null);
+      }
+      return writer.save();
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private TableFile saveWith(TableWriter writer, @Nullable Place place) throws IOException {
+    List<TableFile> files = new ArrayList<>(done);
+    files.add(writer.save());
+    saveProgress(files, place);
+    return files.getLast();
+  }
+
+  private void saveProgress(List<TableFile> files, @Nullable Place place) throws IOException {
+    replace(PROGRESS, Json.write(new Progress(scope, files, place)).array());
+    unsaved = 0;
+  }
+
+  private void replace(String name, byte[] content) throws IOException {
+    Path draft = folder.resolve(name + ".new");
+    Files.write(draft, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel names = FileChannel.open(folder)) {
+      names.force(true);
+    }
+  }
+
+  private final class Saving implements TableReader.Sink {
+    private final TableWriter writer;
+
+    Saving(TableWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void add(Row row) throws IOException {
+      writer.add(row);
+      unsaved += 1 + row.value().length() / BYTES_PER_ROW;
+    }
+
+    @Override
+    public void reached(Place place) throws IOException {
+      if (unsaved >= ROWS_PER_SAVE) {
+        TableFile file = saveWith(writer, place);
+        report.accept("%s: %,d rows so far".formatted(file.table(), file.rows()));
+      }
+    }
+  }
+}

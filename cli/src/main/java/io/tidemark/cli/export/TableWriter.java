@@ -1,0 +1,116 @@
+package io.tidemark.cli.export;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.ByteStreams;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.cli.export.Manifest.TableFile;
+import io.tidemark.cli.user.Text;
+import io.tidemark.ledger.Tables;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one table's file, and hashes it on the way. */
+final class TableWriter implements AutoCloseable {
+  /**
+   * One row.
+   *
+   * @param key as the command line takes it
+   * @param text the value again, if it is printable text
+   * @param decoded the value again, in the ledger's tables
+   */
+  private record Line(
+      String table,
+      String key,
+      TxId version,
+      Bytes value,
+      @Nullable String text,
+      @Nullable Object decoded) {}
+
+  private final String table;
+  private final FileChannel file;
+  private final MessageDigest hash = sha256();
+  private final OutputStream out;
+  private long rows;
+
+  /** Starts at the beginning of the table's file. */
+  TableWriter(Path folder, String table) throws IOException {
+    this.table = table;
+    this.file = FileChannel.open(folder.resolve(TableFile.nameOf(table)), CREATE, READ, WRITE);
+    this.out =
+        new BufferedOutputStream(
+            new DigestOutputStream(Channels.newOutputStream(file), hash), 1 << 16);
+  }
+
+  /** Keeps what was saved earlier, if the file still starts with it. Call it before any row. */
+  boolean carryOnFrom(TableFile saved) throws IOException {
+    ByteStreams.limit(Channels.newInputStream(file), saved.bytes())
+        .transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), hash));
+    boolean isIntact = hashSoFar().equals(saved.sha256());
+    if (isIntact) {
+      rows = saved.rows();
+    } else {
+      hash.reset();
+      file.position(0);
+    }
+    return isIntact;
+  }
+
+  void add(Row row) throws IOException {
+    Object decoded = Tables.decode(table, row.key(), row.value());
+    String text = decoded == null ? textOf(row.value()) : null;
+    out.write(
+        Json.write(new Line(table, Text.show(row.key()), row.version(), row.value(), text, decoded))
+            .array());
+    out.write('\n');
+    rows++;
+  }
+
+  /** Makes the rows so far durable, and cuts off whatever an earlier run left after them. */
+  TableFile save() throws IOException {
+    out.flush();
+    file.truncate(file.position()).force(true);
+    return new TableFile(table, rows, file.position(), hashSoFar());
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private static @Nullable String textOf(Bytes value) {
+    String text = value.asUtf8();
+    boolean printable = text.chars().allMatch(c -> c >= ' ' || c == '\n' || c == '\t' || c == '\r');
+    return printable && Bytes.utf8(text).equals(value) ? text : null;
+  }
+
+  private String hashSoFar() {
+    try {
+      return HexFormat.of().formatHex(((MessageDigest) hash.clone()).digest());
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError("the JDK's SHA-256 can be copied", e);
+    }
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}

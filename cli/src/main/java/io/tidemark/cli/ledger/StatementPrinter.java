@@ -1,0 +1,125 @@
+package io.tidemark.cli.ledger;
+
+import io.tidemark.api.Json;
+import io.tidemark.cli.user.Text;
+import io.tidemark.ledger.Entry;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Prints a statement line by line, as text, CSV or JSON, and counts an account's balance on. */
+final class StatementPrinter {
+
+  private static final List<String> HEADER =
+      List.of(
+          "txid",
+          "time",
+          "kind",
+          "account",
+          "counterparty",
+          "amount",
+          "balance",
+          "currency",
+          "request_id",
+          "message");
+
+  private final PrintWriter out;
+  private final boolean ofAccount;
+  private final boolean csv;
+  private final boolean json;
+  private final Map<String, Long> balances = new TreeMap<>();
+  private Map<String, Long> opening = Map.of();
+  private boolean headed;
+
+  /** The last line of a bank's statement in JSON. An account's entries each have a balance. */
+  private record Totals(Map<String, Long> opening, Map<String, Long> closing) {}
+
+  StatementPrinter(PrintWriter out, boolean ofAccount, boolean csv, boolean json) {
+    this.out = out;
+    this.ofAccount = ofAccount;
+    this.csv = csv;
+    this.json = json;
+  }
+
+  /** For an account, this comes before the entries. */
+  void opening(Map<String, Long> before) {
+    opening = before;
+    balances.putAll(before);
+    totals("opening", before);
+  }
+
+  void entry(Entry found) {
+    Entry entry =
+        ofAccount
+            ? found.withBalance(balances.merge(found.currency(), found.amount(), Long::sum))
+            : found;
+    if (json) {
+      out.println(Json.write(entry).asUtf8());
+    } else {
+      line(
+          entry.txid(),
+          Instant.ofEpochMilli(entry.atMs()),
+          entry.kind(),
+          text(entry.account()),
+          text(entry.counterparty()),
+          entry.amount(),
+          entry.balance(),
+          entry.currency(),
+          text(entry.requestId()),
+          text(entry.message()));
+    }
+  }
+
+  void closing(Map<String, Long> after) {
+    totals("closing", after);
+    if (json && !ofAccount) {
+      out.println(Json.write(new Totals(opening, after)).asUtf8());
+    }
+  }
+
+  /** An account's balance after the entries so far. */
+  Map<String, Long> balances() {
+    return balances;
+  }
+
+  private void totals(String kind, Map<String, Long> amounts) {
+    if (!json) {
+      amounts.forEach((currency, sum) -> line("", "", kind, "", "", "", sum, currency, "", ""));
+    }
+  }
+
+  /**
+   * Another bank chose this text. A spreadsheet would run it as a formula or turn it into a number
+   * or a date, unless it starts with a letter or an apostrophe.
+   */
+  private String text(@Nullable String text) {
+    if (text == null || text.isEmpty()) {
+      return "";
+    }
+    String printable = Text.printable(text);
+    return csv && !Character.isLetter(printable.codePointAt(0)) ? "'" + printable : printable;
+  }
+
+  private void line(@Nullable Object... cells) {
+    if (!headed) {
+      headed = true;
+      line(HEADER.stream().map(name -> csv ? name : name.toUpperCase(Locale.ROOT)).toArray());
+    }
+    Object[] shown = Stream.of(cells).map(cell -> Objects.toString(cell, "")).toArray();
+    if (csv) {
+      out.println(CSVFormat.DEFAULT.format(shown));
+    } else {
+      out.println(
+          "%-12s  %-24s  %-8s  %-20s  %-20s  %14s  %14s  %-8s  %-36s  %s"
+              .formatted(shown)
+              .stripTrailing());
+    }
+  }
+}

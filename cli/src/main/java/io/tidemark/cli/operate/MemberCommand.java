@@ -1,0 +1,93 @@
+package io.tidemark.cli.operate;
+
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Nodes;
+import io.tidemark.cli.user.FolderOption;
+import io.tidemark.server.config.NodeConfig.Member;
+import io.tidemark.wire.v1.ChangeMemberRequest.Kind;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Grows and shrinks a running cluster, one node at a time. Each command can be repeated. */
+@Command(name = "member", description = "Add, promote and remove nodes.")
+public final class MemberCommand {
+  @Mixin FolderOption folder = new FolderOption();
+
+  @Command(name = "add", description = "Prepare a new node, which serves reads and does not vote.")
+  void add(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "REGION=HOST[:PORT]") String place)
+      throws IOException {
+    List<Member> given = Hosts.members(List.of(place));
+    if (given.size() > 1) {
+      throw new IllegalArgumentException("give one host; nodes are added one at a time");
+    }
+    Member at = given.getFirst();
+    var member = new Member(name, at.region(), at.peer(), at.url());
+    Inventory cluster = folder.cluster();
+    if (cluster.names().contains(name) && !cluster.node(name).url().equals(member.url())) {
+      throw new IllegalArgumentException(
+          name + " is a member already, at another address; 'tidemark replace' moves it");
+    }
+    var files = new MemberFiles(cluster, folder.path());
+    files.place(member);
+    try (var nodes = new Nodes(() -> cluster)) {
+      files.certify(member, nodes.changeMember(Kind.ADD, name).getGeneration());
+    }
+    files.write();
+    System.out.printf(
+        """
+        %s is a member. Now:
+          1. copy each other node's node.toml from %s to its machine; it needs no restart
+          2. copy %s/ to %s, and run 'tidemark start node.toml' there
+          3. if it is to vote, run 'tidemark member promote %s' once it has caught up
+        """,
+        name, folder.path(), folder.path().resolve(name), member.url().getHost(), name);
+  }
+
+  @Command(name = "promote", description = "Make a node that has caught up a voter.")
+  void promote(@Parameters(paramLabel = "NAME") String name) throws IOException {
+    Inventory cluster = folder.cluster();
+    try (var nodes = new Nodes(() -> cluster)) {
+      System.out.println(name + " votes: " + nodes.changeMember(Kind.PROMOTE, name).getMessage());
+    }
+  }
+
+  @Command(name = "remove", description = "Take a node out, and revoke its certificates.")
+  void remove(@Parameters(paramLabel = "NAME") String name) throws IOException {
+    Inventory cluster = folder.cluster();
+    if (!cluster.names().contains(name)) {
+      System.out.printf("%s is not among the members, %s.%n", name, cluster.names());
+      return;
+    }
+    var files = new MemberFiles(cluster, folder.path());
+    files.drop(name);
+    List<String> staying = cluster.names().stream().filter(n -> !n.equals(name)).toList();
+    try (var nodes = new Nodes(() -> cluster)) {
+      int before = survivable(nodes, cluster.names());
+      String voters = nodes.changeMember(Kind.REMOVE, name).getMessage();
+      files.revoke(name, nodes);
+      files.write();
+      System.out.printf(
+          """
+          %s is out, and its certificates are revoked: %s. Now:
+            1. stop it
+            2. copy each other node's node.toml from %s to its machine; it needs no restart
+          """,
+          name, voters, folder.path());
+      int after = survivable(nodes, staying);
+      if (after < before) {
+        System.err.printf(
+            "tidemark: warning: the failures that the cluster survives fell from %d to %d%n",
+            before, after);
+      }
+    }
+  }
+
+  private static int survivable(Nodes nodes, List<String> among) {
+    return nodes.awaitStatus(nodes.awaitLeader(among)).getFailuresSurvivable();
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.cli.operate;
+
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Nodes;
+import io.tidemark.cli.operate.Register.Entry;
+import io.tidemark.cli.operate.Register.State;
+import io.tidemark.log.NodeId;
+import io.tidemark.server.config.ArchiveConfig;
+import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.NodeConfig.Member;
+import io.tidemark.server.identity.Identity;
+import io.tidemark.wire.v1.RevokeRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The nodes' files in a cluster's folder, as its members change. A change is first worked out and
+ * checked in memory, then committed by the cluster, and only then {@linkplain #write written}.
+ */
+final class MemberFiles {
+  private final Inventory inventory;
+  private final ClusterFolder folder;
+  private final Map<String, NodeConfig> configs = new LinkedHashMap<>();
+  private final NodeConfig model;
+
+  MemberFiles(Inventory inventory, Path path) throws IOException {
+    this.inventory = inventory;
+    folder = ClusterFolder.open(path);
+    for (String name : inventory.names()) {
+      configs.put(name, ConfigFile.read(folder.configFile(name)));
+    }
+    model = configs.values().iterator().next();
+  }
+
+  /** Gives a member this address. A new one gets the other settings of the first. */
+  void place(Member member) {
+    NodeConfig old = configs.getOrDefault(member.name(), model);
+    boolean openMetrics = old.listen().operations().host().equals("0.0.0.0");
+    NodeConfig.Listen listen = Hosts.listen(member, openMetrics);
+    configs.replaceAll((_, config) -> config.withAddresses(config.listen(), with(config, member)));
+    configs.put(
+        member.name(),
+        old.name().equals(member.name())
+            ? old.withAddresses(listen, with(old, member))
+            : likeTheModel(member, listen));
+  }
+
+  void drop(String name) {
+    configs.remove(name);
+    configs.replaceAll(
+        (_, config) ->
+            config.withAddresses(
+                config.listen(),
+                config.members().stream().filter(m -> !m.name().equals(name)).toList()));
+  }
+
+  /** Revokes every certificate of the node: after a rotation it may hold an earlier one. */
+  void revoke(String name, Nodes nodes) throws IOException {
+    var register = new Register(inventory, folder);
+    for (Entry entry : register.entries()) {
+      if (entry.name().equals(name) && entry.state() != State.REVOKED) {
+        nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
+        register.note(entry.file(), State.REVOKED);
+      }
+    }
+  }
+
+  /** Issues the certificate of a generation that the cluster has committed, unless it has one. */
+  void certify(Member member, int generation) throws IOException {
+    Path cert = folder.tls(member.name()).cert();
+    if (!Files.exists(cert) || Identity.read(cert).generation() != generation) {
+      folder.certify(new NodeId(member.name(), generation), member.url().getHost());
+    }
+  }
+
+  void write() throws IOException {
+    for (NodeConfig config : configs.values()) {
+      // The cluster has been founded, and these copies must not help to found it again.
+      FoundingPermit.beside(folder.configFile(config.name())).spend();
+      ArchiveConfig own = config.archive();
+      ArchiveConfig shared = model.archive();
+      if (own != null && shared != null && isInFolder(own.key()) && !Files.exists(own.key())) {
+        Files.copy(shared.key(), own.key(), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    folder.writeAll(List.copyOf(configs.values()), inventory.roundTripsMs());
+  }
+
+  private NodeConfig likeTheModel(Member member, NodeConfig.Listen listen) {
+    String name = member.name();
+    ArchiveConfig archive = model.archive();
+    return folder
+        .configure(name, listen, with(model, member), model.applications(), model.budget())
+        .withData(renamed(model.data(), name))
+        .withHistory(
+            model.incarnation(),
+            archive == null
+                ? null
+                : new ArchiveConfig(
+                    archive.url(),
+                    renamed(archive.key(), name),
+                    archive.delay(),
+                    archive.retention()));
+  }
+
+  /** A path of the model's, with the other node's name wherever {@code init} put the model's. */
+  private Path renamed(Path path, String name) {
+    Path base = isInFolder(path) ? folder.root() : path.toAbsolutePath().getRoot();
+    return base.resolve(
+        base.relativize(path.toAbsolutePath()).toString().replace(model.name(), name));
+  }
+
+  private boolean isInFolder(Path path) {
+    return path.toAbsolutePath().startsWith(folder.root());
+  }
+
+  private static List<Member> with(NodeConfig config, Member member) {
+    var members = new ArrayList<>(config.members());
+    members.replaceAll(other -> other.name().equals(member.name()) ? member : other);
+    if (!members.contains(member)) {
+      members.add(member);
+    }
+    Hosts.requireReachable(members);
+    return members;
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.cli.user;
+
+import io.tidemark.wire.v1.Counters;
+import io.tidemark.wire.v1.NodeStatus;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The disk of the node that will fill first, or else of the one with the least room.
+ *
+ * @param daysLeft null until the node has seen its state grow for ten minutes
+ * @param tableBytes estimates, largest first; empty for a caller who may not read everything
+ */
+record DiskStatus(
+    String node,
+    long usedBytes,
+    long freeBytes,
+    @Nullable Double daysLeft,
+    Map<String, Long> tableBytes) {
+  private static final int TABLES_IN_TEXT = 4;
+
+  static DiskStatus of(Collection<NodeStatus> answers) {
+    return answers.stream()
+        .map(DiskStatus::ofNode)
+        .min(
+            Comparator.comparingDouble(
+                    (DiskStatus disk) ->
+                        Objects.requireNonNullElse(disk.daysLeft, Double.MAX_VALUE))
+                .thenComparingLong(DiskStatus::freeBytes))
+        .orElseThrow();
+  }
+
+  String text() {
+    String lasts =
+        daysLeft == null ? "" : String.format(Locale.ROOT, ", enough for %.1f days", daysLeft);
+    String largest =
+        tableBytes.entrySet().stream()
+            .limit(TABLES_IN_TEXT)
+            .map(table -> table.getKey() + " " + size(table.getValue()))
+            .collect(Collectors.joining(", "));
+    return "%s uses %s and has %s free%s%s"
+        .formatted(
+            node, size(usedBytes), size(freeBytes), lasts, largest.isEmpty() ? "" : ": " + largest);
+  }
+
+  private static DiskStatus ofNode(NodeStatus status) {
+    Counters counters = status.getCounters();
+    Map<String, Long> tables = new LinkedHashMap<>();
+    counters.getTablesList().forEach(table -> tables.put(table.getName(), table.getBytes()));
+    return new DiskStatus(
+        status.getNode(),
+        counters.getDataDiskBytes(),
+        counters.getFreeDiskBytes(),
+        counters.hasDiskDaysLeft() ? counters.getDiskDaysLeft() : null,
+        tables);
+  }
+
+  private static String size(long bytes) {
+    return bytes < 1 << 30
+        ? String.format(Locale.ROOT, "%.1f MiB", bytes / (double) (1 << 20))
+        : String.format(Locale.ROOT, "%.1f GiB", bytes / (double) (1 << 30));
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.cli.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.ledger.Entry;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.Test;
+
+class StatementPrinterTest {
+  @Test
+  void textInACsvStaysTextAndAmountsStayNumbers() throws IOException {
+    var text = new StringWriter();
+    var printer = new StatementPrinter(new PrintWriter(text), true, true, false);
+    printer.opening(Map.of("EUR", 10L));
+    for (String message : List.of("=1+1", "@SUM(A1)", " -2", "00123", "rent, \"May\"\n=2")) {
+      printer.entry(
+          new Entry(new TxId(1, 2), "a/1", -3, null, "EUR", "transfer", "b/1", 0, null, message));
+    }
+    printer.closing(printer.balances());
+
+    List<CSVRecord> rows =
+        CSVFormat.DEFAULT
+            .builder()
+            .setHeader()
+            .get()
+            .parse(new StringReader(text.toString()))
+            .getRecords();
+    assertThat(rows)
+        .map(row -> row.get("message"))
+        .containsExactly("", "'=1+1", "'@SUM(A1)", "' -2", "'00123", "rent, \"May\"\\x0a=2", "");
+    assertThat(rows)
+        .map(row -> row.get("balance"))
+        .containsExactly("10", "7", "4", "1", "-2", "-5", "-5");
+  }
+}

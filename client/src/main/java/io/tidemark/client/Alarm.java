@@ -1,0 +1,71 @@
+package io.tidemark.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loop's clock and its one timer. Times count from the client's start. Code that acts at a
+ * certain time asks {@link #isDue} at each step, and is stepped again by then.
+ */
+final class Alarm {
+  static final long NEVER = Long.MAX_VALUE;
+
+  private final Environment environment;
+  private final long startNanos;
+  private final Runnable step;
+  private long nowNanos;
+  private long wantedNanos = NEVER;
+  private long setForNanos = NEVER;
+  private @Nullable Runnable cancel;
+
+  Alarm(Environment environment, Runnable step) {
+    this.environment = environment;
+    this.step = step;
+    startNanos = environment.nanoTime();
+  }
+
+  /** Any thread may ask. */
+  long readClock() {
+    return environment.nanoTime() - startNanos;
+  }
+
+  /** Takes the time of the event that is about to be handled. */
+  void advance() {
+    nowNanos = readClock();
+  }
+
+  long now() {
+    return nowNanos;
+  }
+
+  /** Whether the time has come. If not, there will be a step when it does. */
+  boolean isDue(long atNanos) {
+    if (atNanos <= nowNanos) {
+      return true;
+    }
+    wantedNanos = Math.min(wantedNanos, atNanos);
+    return false;
+  }
+
+  /** Ends a step. A timer that is early is left alone, which is cheaper than moving it. */
+  void set() {
+    if (wantedNanos < setForNanos) {
+      stop();
+      setForNanos = wantedNanos;
+      cancel = environment.schedule(this::ring, wantedNanos - nowNanos);
+    }
+    wantedNanos = NEVER;
+  }
+
+  void stop() {
+    if (cancel != null) {
+      cancel.run();
+    }
+  }
+
+  private void ring() {
+    cancel = null;
+    setForNanos = NEVER;
+    advance();
+    step.run();
+  }
+}

@@ -1,0 +1,311 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.wire.v1.Leadership;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the node for each operation. The client keeps to one, its <em>home</em>, so that its
+ * calls share messages. That is a near follower if there is one, which spares the leader.
+ */
+final class Balancer {
+  /** Differences in distance below this are noise. */
+  private static final long NEAR_NANOS = MILLISECONDS.toNanos(4);
+
+  private static final long SHUN_NANOS = SECONDS.toNanos(1);
+
+  /** How long a call that wants a certain node waits for the client's first dial of it. */
+  private static final long FIRST_DIAL_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** Longer than an election, through which a node keeps what it holds. */
+  private static final long LEADERLESS_NANOS = SECONDS.toNanos(1);
+
+  /** The mean time between looks at the load. Nodes measure it several times as often. */
+  private static final long REBALANCE_NANOS = SECONDS.toNanos(1);
+
+  /** A smaller difference in load, which runs from 0 to 100, is not worth a move. */
+  private static final int LOAD_SLACK = 10;
+
+  /** Below this a node has room enough, whatever the others have. */
+  private static final int HIGH_LOAD = 40;
+
+  /** A leader that is busier than this needs its cores for what only it can do. */
+  private static final int LEADER_LOAD = 60;
+
+  private final Nodes nodes;
+  private final String region;
+  private final Alarm alarm;
+  private final Lateness lateness;
+  private final RandomGenerator random;
+  private final Predicate<Link> inTouch = this::isInTouch;
+  private final Predicate<Link> unshunned = this::isUnshunned;
+  private final Predicate<Link> follower = this::isFollower;
+  private final Predicate<Link> inRegion = this::isInRegion;
+
+  /** The nodes that are as good as each other but for their load. */
+  private final List<Link> best = new ArrayList<>();
+
+  private @Nullable Link home;
+  private int mostChoices;
+  private long rebalanceAtNanos;
+  private @Nullable Link asked;
+  private long askedAtNanos;
+  private long askFartherAtNanos;
+
+  Balancer(Nodes nodes, String region, Alarm alarm, Lateness lateness, RandomGenerator random) {
+    this.nodes = nodes;
+    this.region = region;
+    this.alarm = alarm;
+    this.lateness = lateness;
+    this.random = random;
+  }
+
+  /** Chooses the home anew. Call it at each step, before asking for a link. */
+  void update() {
+    collectUsable(best);
+    narrow(best, inTouch);
+    // A near follower that falters is likely to be overloaded, and its load would sink the leader.
+    if (hasFollowerInRegion()) {
+      narrow(best, follower);
+    }
+    narrowByDistance(best);
+    narrow(best, follower);
+    if (best.isEmpty()) {
+      home = null;
+      return;
+    }
+    // If all are overdue then the cluster is slow, and moving would gain nothing.
+    narrow(best, link -> !link.isOverdue());
+    // The first node to connect is the same for most clients, so they draw again as others join.
+    boolean joining = best.size() > mostChoices && alarm.now() < FIRST_DIAL_NANOS;
+    mostChoices = best.contains(home) ? Math.max(mostChoices, best.size()) : best.size();
+    if (home == null || joining || !best.contains(home)) {
+      home = best.get(random.nextInt(best.size()));
+    } else {
+      rebalance(home);
+    }
+  }
+
+  /**
+   * Now and then asks another near node for its load, if the home's is high. It then moves with a
+   * chance of half the relative difference. If all clients do, the loads meet, whereas moving for
+   * certain would send them all back and forth together.
+   */
+  private void rebalance(Link current) {
+    int load = current.leadership().getLoad();
+    if (asked != null && asked.leadershipAtNanos() > askedAtNanos) {
+      int gain = load - asked.leadership().getLoad();
+      if (best.contains(asked) && gain > LOAD_SLACK && random.nextDouble() * 2 * load < gain) {
+        home = asked;
+      }
+      asked = null;
+    } else if (alarm.now() >= rebalanceAtNanos && load >= HIGH_LOAD && best.size() > 1) {
+      rebalanceAtNanos = alarm.now() + random.nextLong(2 * REBALANCE_NANOS);
+      asked = best.get((best.indexOf(current) + random.nextInt(1, best.size())) % best.size());
+      askedAtNanos = alarm.now();
+      asked.ping();
+    }
+  }
+
+  /** The link for the next write, or null if it has to wait. */
+  @Nullable Link forWrite() {
+    if (home == null || !isInTouch(home)) {
+      return null;
+    }
+    Link link = home;
+    for (int i = 0; i < best.size() && !hasRoom(link); i++) {
+      link = best.get(i);
+    }
+    if (!hasRoom(link)) {
+      return overflow(home.leadership().getLoad());
+    }
+    return link.exchange().isReady() ? link : null;
+  }
+
+  /**
+   * Credit is in bytes, and on a node that cannot keep up it buys seconds in a queue. Writes are
+   * better off here, from where they can go to whichever node has room first.
+   */
+  private boolean hasRoom(Link link) {
+    return link.exchange().hasCredit()
+        && (link.leadership().getLoad() < Link.FULL_LOAD
+            || !link.exchange().hasQueue(lateness, alarm));
+  }
+
+  /**
+   * The nearest follower beyond the best that is less busy than the home, and has room. A detour
+   * costs a write less than a backlog does, as when one follower is left for a whole region. The
+   * leader serves so only if there is no such follower, and while it has cores to spare.
+   */
+  private @Nullable Link overflow(int homeLoad) {
+    if (homeLoad < HIGH_LOAD) {
+      return null;
+    }
+    boolean ask = alarm.now() >= askFartherAtNanos;
+    askFartherAtNanos = ask ? alarm.now() + REBALANCE_NANOS : askFartherAtNanos;
+    Link nearest = null;
+    Link leader = null;
+    boolean anyFollower = false;
+    for (Link link : nodes.links()) {
+      if (!link.isUsable() || best.contains(link)) {
+        continue;
+      }
+      if (ask) {
+        link.ping();
+      }
+      anyFollower |= isFollower(link);
+      if (!isFollower(link)) {
+        leader = homeLoad >= Link.FULL_LOAD && takesMore(link, LEADER_LOAD) ? link : null;
+      } else if (takesMore(link, homeLoad - LOAD_SLACK)
+          && (nearest == null || link.roundTripNanos() < nearest.roundTripNanos())) {
+        nearest = link;
+      }
+    }
+    return anyFollower ? nearest : leader;
+  }
+
+  private boolean takesMore(Link link, int belowLoad) {
+    return alarm.now() - link.leadershipAtNanos() < 2 * REBALANCE_NANOS
+        && link.leadership().getLoad() < belowLoad
+        && isInTouch(link)
+        && isUnshunned(link)
+        && hasRoom(link)
+        && link.exchange().hasRoomForDetour()
+        && link.exchange().isReady();
+  }
+
+  /** Whether a node would take a write but for its credit. */
+  boolean hasWriter() {
+    return home != null && isInTouch(home);
+  }
+
+  /** The link for anything but a write, or null if it has to wait. */
+  @Nullable Link pick(Route route) {
+    String wanted = route.kind() == Route.Kind.LEADER ? nodes.leader() : route.node();
+    Link named = wanted.isEmpty() ? null : nodes.named(wanted);
+    if (route.kind() == Route.Kind.ONLY) {
+      return named != null && named.isUsable() ? named : null;
+    }
+    if (named != null && named.isUsable() && isUnshunned(named)) {
+      return named;
+    }
+    if (named != null && isAwaited(named)) {
+      return null;
+    }
+    return home != null && isUnshunned(home) && route.avoid().isEmpty() ? home : nearby(route);
+  }
+
+  /** Unlike the home, this may be a node that is cut off, which still has committed data. */
+  private @Nullable Link nearby(Route route) {
+    Predicate<Link> allowed = link -> !route.avoid().contains(link.name());
+    List<Link> links = new ArrayList<>();
+    collectUsable(links);
+    if (links.stream().noneMatch(allowed) && nodes.links().stream().anyMatch(this::isAwaited)) {
+      return null;
+    }
+    narrow(links, allowed);
+    narrow(links, unshunned);
+    narrow(links, inTouch);
+    narrowByDistance(links);
+    narrow(links, follower);
+    return links.isEmpty() ? null : links.get(0);
+  }
+
+  /** Prefers other nodes for a moment, because this one could not answer. */
+  void shun(Link link) {
+    link.shunnedUntilNanos = alarm.now() + SHUN_NANOS;
+  }
+
+  /** Whether the node has lost the leader that others have, so that what it holds is stranded. */
+  boolean isStranded(Link link) {
+    if (!link.isUsable() || isInTouch(link) || !hasWriter()) {
+      return false;
+    }
+    return link.leadership().getTerm() < nodes.term()
+        ? hasMissedElection(link)
+        : link.leaderlessSinceNanos() != Alarm.NEVER
+            && alarm.isDue(link.leaderlessSinceNanos() + LEADERLESS_NANOS);
+  }
+
+  /** Whether the node names the newest leader, or can be expected to in a moment. */
+  boolean isInTouch(Link link) {
+    Leadership said = link.leadership();
+    return !said.getLeader().isEmpty()
+        && (said.getTerm() >= nodes.term() || !hasMissedElection(link));
+  }
+
+  /** A follower gets the usual time to hear the news. A leader that lacks it is surely cut off. */
+  private boolean hasMissedElection(Link link) {
+    return link.leadership().getLeader().equals(link.name())
+        || alarm.isDue(nodes.electedAtNanos() + lateness.timeoutNanos());
+  }
+
+  /** Keeps the nearest of those that are not shunned, or the one that was shunned longest ago. */
+  private void narrowByDistance(List<Link> links) {
+    if (!narrow(links, unshunned) && !links.isEmpty()) {
+      links.sort(Comparator.comparingLong(link -> link.shunnedUntilNanos));
+      links.subList(1, links.size()).clear();
+    } else if (!narrow(links, inRegion)) {
+      narrow(links, link -> link.roundTripNanos() > 0);
+      long nearestNanos = links.stream().mapToLong(Link::roundTripNanos).min().orElse(0);
+      narrow(links, link -> link.roundTripNanos() <= nearestNanos + NEAR_NANOS);
+    }
+  }
+
+  private boolean hasFollowerInRegion() {
+    for (Link link : nodes.links()) {
+      if (link.isConnected() && isFollower(link) && isInRegion(link)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void collectUsable(List<Link> usable) {
+    usable.clear();
+    for (Link link : nodes.links()) {
+      if (link.isUsable()) {
+        usable.add(link);
+      }
+    }
+  }
+
+  /** Keeps the links that match, unless none does. Says whether any did. */
+  @CanIgnoreReturnValue
+  private static boolean narrow(List<Link> links, Predicate<Link> matches) {
+    int kept = 0;
+    for (int i = 0; i < links.size(); i++) {
+      if (matches.test(links.get(i))) {
+        links.set(kept++, links.get(i));
+      }
+    }
+    while (kept > 0 && links.size() > kept) {
+      links.remove(links.size() - 1);
+    }
+    return kept > 0;
+  }
+
+  private boolean isAwaited(Link link) {
+    return link.isUntried() && !alarm.isDue(FIRST_DIAL_NANOS);
+  }
+
+  private boolean isUnshunned(Link link) {
+    return link.shunnedUntilNanos <= alarm.now();
+  }
+
+  private boolean isFollower(Link link) {
+    return !link.name().equals(nodes.leader());
+  }
+
+  private boolean isInRegion(Link link) {
+    return link.region().equals(region);
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The client's one estimate of how long an answer takes, kept as TCP keeps its own. A node whose
+ * answer is overdue gets no new work while a near one can take it. It is then given a short grace
+ * to show that it lives and is no slower than the others; if it fails to, what it holds is sent
+ * again by another path. A node that is only as slow as the whole cluster keeps its work.
+ */
+final class Lateness {
+  private static final long FIRST_NANOS = MILLISECONDS.toNanos(250);
+  private static final long LEAST_MARGIN_NANOS = MILLISECONDS.toNanos(12);
+  private static final long LEAST_GRACE_NANOS = MILLISECONDS.toNanos(20);
+  private static final int MOST_DOUBLINGS = 6;
+  private static final long HALVING_NANOS = SECONDS.toNanos(1);
+
+  private long meanNanos;
+  private long deviationNanos;
+  private long leastNanos = FIRST_NANOS;
+  private int doublings;
+  private long doubledAtNanos;
+
+  /** The time within which a write is nearly always answered. */
+  long expectedNanos() {
+    return meanNanos + marginNanos();
+  }
+
+  /** After this long, an answer is overdue. */
+  long timeoutNanos() {
+    return meanNanos == 0 ? FIRST_NANOS : expectedNanos();
+  }
+
+  /** About what an answer takes when nothing queues. */
+  long leastNanos() {
+    return leastNanos;
+  }
+
+  /** The way to another leader may be longer. */
+  void forgetLeast() {
+    leastNanos = timeoutNanos();
+  }
+
+  /** How much longer than usual an answer may take. */
+  long marginNanos() {
+    return Math.max(LEAST_MARGIN_NANOS, 4 * deviationNanos);
+  }
+
+  /** It doubles with each resend and halves each second, so resends cannot feed on their load. */
+  long graceNanos(long roundTripNanos, long nowNanos) {
+    return (LEAST_GRACE_NANOS + 2 * roundTripNanos) << doublings(nowNanos);
+  }
+
+  /** A stall counts as no more than overdue, so that it is soon forgotten. */
+  void answered(long waitNanos) {
+    if (meanNanos == 0) {
+      meanNanos = Math.min(Math.max(1, waitNanos), FIRST_NANOS);
+    }
+    leastNanos = Math.min(waitNanos, leastNanos);
+    long errorNanos = Math.min(waitNanos, timeoutNanos()) - meanNanos;
+    meanNanos += errorNanos / 16;
+    deviationNanos += (Math.abs(errorNanos) - deviationNanos) / 16;
+  }
+
+  void resent(long nowNanos) {
+    doublings = Math.min(doublings(nowNanos) + 1, MOST_DOUBLINGS);
+    doubledAtNanos = nowNanos;
+  }
+
+  private int doublings(long nowNanos) {
+    return (int) Math.max(0, doublings - (nowNanos - doubledAtNanos) / HALVING_NANOS);
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.net.URI;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** The real thing: an event loop of a {@link Transport}, and gRPC over TLS. */
+record NetworkEnvironment(EventLoop loop, SslContext tls, RandomGenerator random)
+    implements Environment {
+
+  NetworkEnvironment(EventLoop loop, SslContext tls) {
+    this(loop, tls, new SplittableRandom());
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public boolean inLoop() {
+    return loop.inEventLoop();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public Runnable schedule(Runnable task, long delayNanos) {
+    Future<?> timer = loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public Connection connect(URI url, Listener listener) {
+    return Session.open(Transport.dial(url, tls, loop), listener);
+  }
+}

@@ -1,0 +1,334 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Leadership;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Welcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees each operation through: sends it as soon as a node can take it, sends it again if that node
+ * is lost or late, retries it, and ends it at its deadline. Each event changes some state, and
+ * {@link #step} then does all that has become possible or due. Belongs to the loop.
+ */
+final class Scheduler implements Link.Owner {
+  /** A search for operations past their deadline visits all, so it is made no more often. */
+  private static final long SWEEP_GAP_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+
+  private final Allowance allowance;
+  private final Alarm alarm;
+  private final Lateness lateness = new Lateness();
+  private final Nodes nodes;
+  private final Balancer balancer;
+  private final Retries retries;
+  private final Backlog writes = new Backlog();
+  private final Consumer<Operation<?>> enqueue = this::enqueue;
+
+  /** All but writes. They need no credit, so they never wait behind the writes. */
+  private final List<Operation<?>> others = new ArrayList<>();
+
+  private long submitted;
+  private long firstDeadlineNanos = Alarm.NEVER;
+  private long nextSweepNanos;
+  private boolean closed;
+  private volatile int connections;
+
+  Scheduler(Settings settings, Environment environment, Allowance allowance) {
+    this.allowance = allowance;
+    alarm = new Alarm(environment, this::step);
+    nodes =
+        new Nodes(settings, (name, url) -> new Link(name, url, environment, alarm, lateness, this));
+    balancer = new Balancer(nodes, settings.region(), alarm, lateness, environment.random());
+    retries = new Retries(alarm, environment.random());
+  }
+
+  Alarm alarm() {
+    return alarm;
+  }
+
+  /** Any thread may ask. */
+  int connections() {
+    return connections;
+  }
+
+  /** Takes a new operation, which the next step sends. */
+  void add(Operation<?> operation) {
+    operation.number = ++submitted;
+    if (alarm.now() >= operation.deadlineNanos) {
+      fail(operation, TidemarkException.unavailable("timed out before it could be sent"));
+    } else {
+      firstDeadlineNanos = Math.min(firstDeadlineNanos, operation.deadlineNanos);
+      enqueue(operation);
+    }
+  }
+
+  @Override
+  public void step() {
+    if (closed) {
+      return;
+    }
+    nodes.links().forEach(Link::check);
+    balancer.update();
+    int connected = 0;
+    for (Link link : nodes.links()) {
+      connected += link.isConnected() ? 1 : 0;
+      boolean lost = isLost(link);
+      if (lost && !link.left) {
+        leave(link);
+      }
+      link.left = lost;
+    }
+    if (connections != connected) {
+      connections = connected;
+    }
+    endHopeless(connected);
+    retries.releaseDue(enqueue);
+    sendOthers();
+    sendWrites();
+    for (Link link : nodes.links()) {
+      link.awaited = !writes.isEmpty() && !balancer.isInTouch(link);
+      link.flush();
+    }
+    alarm.set();
+  }
+
+  void close() {
+    closed = true;
+    alarm.stop();
+    nodes.links().forEach(Link::close);
+    connections = 0;
+    for (Operation<?> operation : unfinished(any -> true)) {
+      fail(operation, TidemarkException.unavailable("the client is closed"));
+    }
+  }
+
+  @Override
+  public void welcomed(Link link, Welcome welcome) {
+    nodes.welcome(link, welcome);
+  }
+
+  /** Without a leader every node has been refusing, so a new one ends all waits. */
+  @Override
+  public void heard(Leadership leadership) {
+    if (nodes.learn(leadership, alarm.now())) {
+      nodes.links().forEach(link -> link.shunnedUntilNanos = 0);
+      retries.releaseAll(enqueue);
+      lateness.forgetLeast();
+    }
+  }
+
+  @Override
+  public void punctual() {
+    for (Link link : nodes.links()) {
+      if (link.isOverdue()) {
+        long graceNanos = lateness.graceNanos(link.roundTripNanos(), alarm.now());
+        link.outdoneAtNanos = Math.min(link.outdoneAtNanos, alarm.now() + graceNanos);
+      }
+    }
+  }
+
+  @Override
+  public void replied(Link link, Operation<?> operation, int tag, Reply reply) {
+    operation.openAttempts--;
+    if (link.equals(operation.link) && tag == operation.tag) {
+      operation.link = null;
+    }
+    if (operation.ended) {
+      return;
+    }
+    if (reply.hasFailure()) {
+      failed(link, operation, Wire.exception(reply.getFailure()));
+    } else {
+      complete(link, operation, reply);
+    }
+  }
+
+  @Override
+  public void abandoned(Link link, Operation<?> operation) {
+    operation.openAttempts--;
+    operation.abandoned();
+    if (link.equals(operation.link)) {
+      requeue(link, operation);
+      operation.link = null;
+    }
+  }
+
+  /** Whether what the node holds would be answered sooner by another. */
+  private boolean isLost(Link link) {
+    return link.isSilent() || balancer.isStranded(link) || alarm.isDue(link.outdoneAtNanos);
+  }
+
+  /** The attempts stay open, so a node that was only slow can still be the first to answer. */
+  private void leave(Link link) {
+    if (!balancer.isStranded(link)) {
+      lateness.resent(alarm.now());
+    }
+    link.forEachAttempt(operation -> requeue(link, operation));
+  }
+
+  private void requeue(Link from, Operation<?> operation) {
+    if (from.equals(operation.link) && !operation.waiting && !operation.ended) {
+      enqueue(operation);
+    }
+  }
+
+  private void enqueue(Operation<?> operation) {
+    operation.waiting = true;
+    if (operation.isWrite()) {
+      writes.add(operation);
+    } else {
+      others.add(operation);
+    }
+  }
+
+  private void sendOthers() {
+    if (!others.isEmpty() && connections > 0) {
+      others.removeIf(
+          operation -> {
+            Link link = operation.ended ? null : balancer.pick(operation.route);
+            if (link != null) {
+              send(operation, link);
+            }
+            return link != null || operation.ended;
+          });
+    }
+  }
+
+  private void sendWrites() {
+    while (!writes.isEmpty()) {
+      Link link = balancer.forWrite();
+      Operation<?> write = link == null ? null : writes.poll();
+      if (link == null || write == null) {
+        return;
+      }
+      // After a long wait, a write sent too late to be answered in time would end as unknown.
+      long neededNanos = Math.min(lateness.expectedNanos(), alarm.now() - write.submittedAtNanos);
+      if (write.link == null && write.deadlineNanos - alarm.now() < neededNanos) {
+        fail(write, timedOut(write));
+      } else {
+        send(write, link);
+      }
+    }
+  }
+
+  private void send(Operation<?> operation, Link link) {
+    operation.waiting = false;
+    Link holder = operation.link;
+    if (holder == null || (!holder.equals(link) && isLost(holder))) {
+      link.send(operation);
+    } else {
+      // The node that has it is the best after all.
+      holder.outdoneAtNanos = Alarm.NEVER;
+    }
+  }
+
+  private <T> void complete(Link link, Operation<T> operation, Reply reply) {
+    T result;
+    try {
+      result = operation.result(reply, link);
+    } catch (TidemarkException error) {
+      failed(operation.isWrite() ? null : link, operation, error);
+      return;
+    }
+    operation.ended = true;
+    allowance.release(operation);
+    operation.future.complete(result);
+  }
+
+  /** Takes the failure of one attempt, and the node that is to blame for it, if one is. */
+  private void failed(@Nullable Link link, Operation<?> operation, TidemarkException error) {
+    operation.failed(error);
+    if (link != null && error.code() == ErrorCode.UNAVAILABLE) {
+      balancer.shun(link);
+    }
+    // Only the node that holds a pin need keep its version, and that node may be back in a moment.
+    boolean pinnedElsewhere =
+        link != null && error.code() == ErrorCode.TOO_OLD && operation.route.isDetour(link.name());
+    boolean mayMend = error.code().retryable() || pinnedElsewhere;
+    if (operation.link != null && (mayMend || operation.isWrite())) {
+      return; // A later attempt is open, and will decide.
+    }
+    if (!mayMend) {
+      fail(operation, error);
+    } else if (!operation.waiting) {
+      operation.waiting = true;
+      retries.add(operation, error);
+    }
+  }
+
+  private void fail(Operation<?> operation, TidemarkException error) {
+    if (!operation.ended) {
+      operation.ended = true;
+      allowance.release(operation);
+      operation.future.completeExceptionally(operation.verdict(error));
+    }
+  }
+
+  /** Ends the operations that are past their deadline, or all if no node accepts this client. */
+  private void endHopeless(int connected) {
+    TidemarkException refusal = connected == 0 ? nodes.refusal() : null;
+    if (refusal != null) {
+      String message = "no node accepts this connection: " + refusal.getMessage();
+      unfinished(any -> true).forEach(each -> fail(each, TidemarkException.forbidden(message)));
+    } else if (alarm.isDue(Math.max(firstDeadlineNanos, nextSweepNanos))) {
+      firstDeadlineNanos = Alarm.NEVER;
+      nextSweepNanos = alarm.now() + SWEEP_GAP_NANOS;
+      unfinished(this::isPastDeadline).forEach(late -> fail(late, timedOut(late)));
+      var unused = alarm.isDue(Math.max(firstDeadlineNanos, nextSweepNanos));
+    } else {
+      return;
+    }
+    writes.removeEnded();
+    others.removeIf(operation -> operation.ended);
+  }
+
+  /** If it is not, the next sweep will come in time for it. */
+  private boolean isPastDeadline(Operation<?> operation) {
+    if (operation.deadlineNanos <= alarm.now()) {
+      return true;
+    }
+    firstDeadlineNanos = Math.min(firstDeadlineNanos, operation.deadlineNanos);
+    return false;
+  }
+
+  private TidemarkException timedOut(Operation<?> operation) {
+    TidemarkException last = operation.lastError;
+    if (last != null) {
+      return new TidemarkException(
+          last.code(),
+          "timed out: " + last.getMessage(),
+          last.retryAfter(),
+          last.version().orElse(null));
+    }
+    return operation.isWrite() && operation.openAttempts == 0 && balancer.hasWriter()
+        ? TidemarkException.overloaded("timed out in this client's backlog", RETRY_AFTER)
+        : TidemarkException.unavailable("timed out: " + nodes.trouble(operation.route));
+  }
+
+  /** One with several open attempts may be listed more than once. */
+  private List<Operation<?>> unfinished(Predicate<Operation<?>> matches) {
+    List<Operation<?>> found = new ArrayList<>();
+    Consumer<Operation<?>> visit =
+        operation -> {
+          if (!operation.ended && matches.test(operation)) {
+            found.add(operation);
+          }
+        };
+    nodes.links().forEach(link -> link.forEachAttempt(visit));
+    retries.forEach(visit);
+    others.forEach(visit);
+    writes.forEach(visit);
+    return found;
+  }
+}

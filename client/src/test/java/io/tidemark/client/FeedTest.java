@@ -1,0 +1,54 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.FeedPage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that has just installed a checkpoint lacks a position that the others still have. */
+class FeedTest extends ClientFixture {
+  private static final TxId START = new TxId(1, 5);
+  private static final TxId LATER = new TxId(1, 9);
+
+  @Test
+  void aFeedGoesOnAtTheOneNodeThatKeepsItsPosition() throws InterruptedException {
+    n3.feed = FeedTest::tooOld;
+    n2.feed = FeedTest::tooOld;
+    n1.feed = pages -> pages.onNext(FeedPage.newBuilder().setThrough(Wire.version(LATER)).build());
+    connect(allNodes());
+
+    try (Feed feed = client.feed(START, List.of())) {
+      while (feed.position().equals(START)) {
+        assertThat(feed.poll(Duration.ofMillis(10))).isEmpty();
+      }
+      assertThat(feed.position()).isEqualTo(LATER);
+    }
+  }
+
+  @Test
+  void itIsTooOldOnlyOnceEveryNodeHasSaidSo() throws InterruptedException {
+    List.of(n1, n2, n3).forEach(node -> node.feed = FeedTest::tooOld);
+    connect(allNodes());
+
+    try (Feed feed = client.feed(START, List.of())) {
+      assertThatThrownBy(() -> feed.poll(Duration.ofMinutes(1))).hasMessageContaining("gone");
+    }
+  }
+
+  private static void tooOld(StreamObserver<FeedPage> pages) {
+    var trailers = new Metadata();
+    var error = new TidemarkException(ErrorCode.TOO_OLD, "that position is gone");
+    trailers.put(Wire.FAILURE_TRAILER, Wire.failure(error));
+    pages.onError(Status.OUT_OF_RANGE.asException(trailers));
+  }
+}

@@ -1,0 +1,325 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ClientMessage;
+import io.tidemark.wire.v1.Leadership;
+import io.tidemark.wire.v1.Replica;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.ServerMessage;
+import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.TxReply;
+import io.tidemark.wire.v1.Wait;
+import io.tidemark.wire.v1.Welcome;
+import io.tidemark.wire.v1.WriteReply;
+import java.net.URI;
+import java.sql.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+
+/** Nodes that commit whatever they are sent at a set pace, in simulated time, for real clients. */
+final class ModelCluster implements Environment {
+  private record Event(long atNanos, long number, Runnable task) {}
+
+  private final Queue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::number));
+  private final Random random = new Random(1);
+  private final Map<String, Node> members = new LinkedHashMap<>();
+  private long nowNanos;
+  private long scheduled;
+  private long seqno;
+
+  /** Adds a node at a new address, in place of any other of its name. */
+  Node add(String name, String region, long oneWayMillis) {
+    var node = new Node(name, region, MILLISECONDS.toNanos(oneWayMillis));
+    Node old = members.put(name, node);
+    if (old != null) {
+      old.kill();
+    }
+    members.values().forEach(each -> each.sessions.forEach(ModelSession::welcome));
+    return node;
+  }
+
+  ClientBuilder client() {
+    ClientBuilder builder = TidemarkClient.builder().environment(this);
+    members.values().forEach(node -> builder.node(node.name, node.url));
+    return builder;
+  }
+
+  long nowMillis() {
+    return nowNanos / 1_000_000;
+  }
+
+  void run(long millis) {
+    long endNanos = nowNanos + MILLISECONDS.toNanos(millis);
+    while (!events.isEmpty() && events.peek().atNanos() <= endNanos) {
+      Event event = events.remove();
+      nowNanos = event.atNanos();
+      event.task().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public boolean inLoop() {
+    return true;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    after(0, task);
+  }
+
+  @Override
+  public Runnable schedule(Runnable task, long delayNanos) {
+    boolean[] cancelled = {false};
+    after(
+        delayNanos,
+        () -> {
+          if (!cancelled[0]) {
+            task.run();
+          }
+        });
+    return () -> cancelled[0] = true;
+  }
+
+  @Override
+  public Connection connect(URI url, Listener listener) {
+    Node node =
+        members.values().stream()
+            .filter(each -> each.url.equals(url.toString()) && !each.dead)
+            .findAny()
+            .orElse(null);
+    var session = new ModelSession(node, listener);
+    if (node == null) {
+      session.end();
+    } else {
+      node.sessions.add(session);
+      session.welcome();
+    }
+    return session;
+  }
+
+  private void after(long delayNanos, Runnable task) {
+    events.add(new Event(nowNanos + delayNanos, scheduled++, task));
+  }
+
+  final class Node {
+    final String name;
+    final String url;
+
+    /** Every request that has arrived. */
+    final List<Request> requests = new ArrayList<>();
+
+    long serviceNanos;
+    long commitNanos = MILLISECONDS.toNanos(20);
+
+    /** What a session may have unanswered; zero for no limit. */
+    long windowBytes;
+
+    /** How long a reply takes to arrive, in parts 10 ms apart. */
+    long trickleMillis;
+
+    int pings;
+    long incarnation;
+
+    private final String region;
+    private final long oneWayNanos;
+    private final List<ModelSession> sessions = new ArrayList<>();
+    private final Queue<Runnable> held = new ArrayDeque<>();
+    private Leadership leadership = Leadership.newBuilder().setTerm(1).setLeader("n1").build();
+    private long freeAtNanos;
+    private boolean frozen;
+    private boolean stalled;
+    private boolean dead;
+
+    private Node(String name, String region, long oneWayNanos) {
+      this.name = name;
+      this.region = region;
+      this.oneWayNanos = oneWayNanos;
+      url = "https://%s-%d:7400".formatted(name, scheduled++);
+    }
+
+    /** Sends nothing at all until it is resumed. */
+    void freeze() {
+      frozen = true;
+    }
+
+    /** Answers pings, and keeps its requests until it is resumed. */
+    void stall() {
+      stalled = true;
+    }
+
+    void resume() {
+      frozen = false;
+      stalled = false;
+      while (!held.isEmpty()) {
+        held.remove().run();
+      }
+    }
+
+    void kill() {
+      dead = true;
+      sessions.forEach(ModelSession::end);
+      sessions.clear();
+    }
+
+    /** Loses power and returns. Its old connections stay silent until something is sent on them. */
+    void reboot() {
+      sessions.forEach(session -> session.forgotten = true);
+      sessions.clear();
+    }
+
+    void announce(long term, String leader) {
+      leadership = leadership.toBuilder().setTerm(term).setLeader(leader).build();
+      sessions.forEach(each -> each.push(ServerMessage.newBuilder()));
+    }
+
+    /** It goes out with the next message of each session. */
+    void reportLoad(int load) {
+      leadership = leadership.toBuilder().setLoad(load).build();
+    }
+
+    private void unlessStalled(Runnable task) {
+      if (stalled) {
+        held.add(task);
+      } else {
+        task.run();
+      }
+    }
+  }
+
+  private final class ModelSession implements Connection {
+    private final Node node;
+    private final Listener listener;
+    private long answeredBytes;
+    private boolean closed;
+    private boolean forgotten;
+
+    ModelSession(Node node, Listener listener) {
+      this.node = node;
+      this.listener = listener;
+    }
+
+    @Override
+    public boolean isReady() {
+      return true;
+    }
+
+    @Override
+    public void send(ClientMessage message) {
+      if (forgotten) {
+        end();
+        return;
+      }
+      after(
+          node.oneWayNanos,
+          () -> {
+            if (message.getPing() != 0) {
+              node.pings++;
+              after(
+                  MILLISECONDS.toNanos(node.trickleMillis),
+                  () -> push(ServerMessage.newBuilder().setPong(message.getPing())));
+            }
+            message.getRequestsList().forEach(this::serve);
+          });
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private void serve(Request request) {
+      node.requests.add(request);
+      var id = Wire.version(new TxId(1, ++seqno));
+      var status = TxReply.newBuilder().setTxid(id).setStatus(Status.STATUS_COMMITTED);
+      var write = WriteReply.newBuilder().setTxid(id).setStatus(Status.STATUS_COMMITTED);
+      Reply.Builder reply = Reply.newBuilder().setTag(request.getTag());
+      ServerMessage.Builder last = ServerMessage.newBuilder();
+      if (request.hasTx()) {
+        last.addReplies(reply.setTx(status));
+      } else if (request.getWrite().getWait() == Wait.WAIT_PENDING) {
+        reply.setWrite(write.setStatus(Status.STATUS_PENDING));
+        push(ServerMessage.newBuilder().addReplies(reply));
+        last.addFinals(status);
+      } else {
+        last.addReplies(reply.setWrite(write));
+      }
+      for (long millis = 0; millis < node.trickleMillis; millis += 10) {
+        after(MILLISECONDS.toNanos(millis), listener::receiving);
+      }
+      node.freeAtNanos = Math.max(node.freeAtNanos, nowNanos);
+      node.freeAtNanos += request.hasWrite() ? node.serviceNanos : 0;
+      long waitNanos = request.hasWrite() ? node.freeAtNanos - nowNanos + node.commitNanos : 0;
+      Runnable answer =
+          () -> {
+            answeredBytes += request.hasWrite() ? Wire.writeCost(request) : 0;
+            push(last);
+          };
+      after(waitNanos + MILLISECONDS.toNanos(node.trickleMillis), () -> node.unlessStalled(answer));
+    }
+
+    void welcome() {
+      var welcome = Welcome.newBuilder().setClusterId("c").setNode(node.name);
+      welcome.setIncarnation(node.incarnation);
+      members
+          .values()
+          .forEach(m -> welcome.addReplicas(Replica.newBuilder().setName(m.name).setUrl(m.url)));
+      after(
+          0,
+          () ->
+              push(
+                  ServerMessage.newBuilder()
+                      .setWelcome(welcome.setRegion(node.region))
+                      .setLeadership(node.leadership)));
+    }
+
+    void push(ServerMessage.Builder message) {
+      if (node.frozen) {
+        node.held.add(() -> push(message));
+      } else if (!node.dead) {
+        message.setLeadership(node.leadership);
+        message.setWriteCredit(node.windowBytes == 0 ? 0 : answeredBytes + node.windowBytes);
+        deliver(node.oneWayNanos, () -> listener.received(message.build()));
+      }
+    }
+
+    void end() {
+      deliver(1, () -> listener.closed(TidemarkException.unavailable("connection refused")));
+    }
+
+    private void deliver(long delayNanos, Runnable callback) {
+      after(
+          delayNanos,
+          () -> {
+            if (!closed) {
+              callback.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,386 @@
+package io.tidemark.client;
+
+import static io.tidemark.client.ClientFixture.failure;
+import static io.tidemark.client.ClientFixture.put;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.client.ModelCluster.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Where and when the client sends, in simulated time. It is in the west, beside two followers. The
+ * leader n1 and another follower are in the east.
+ */
+class SchedulingTest {
+  private final ModelCluster cluster = new ModelCluster();
+  private final Node leader = cluster.add("n1", "east", 15);
+  private final Node far = cluster.add("n2", "east", 15);
+  private final List<Node> near =
+      List.of(cluster.add("n3", "west", 1), cluster.add("n4", "west", 1));
+
+  private TidemarkClient client;
+  private Node home;
+  private Node spare;
+
+  /** Connects, and writes until the client knows the usual time of 22 ms. */
+  private void warmUp(ClientBuilder builder) {
+    client = builder.build();
+    cluster.run(200);
+    for (int i = 0; i < 20; i++) {
+      var _ = client.writeAsync(put());
+      cluster.run(50);
+    }
+    home = near.getFirst().requests.isEmpty() ? near.getLast() : near.getFirst();
+    spare = near.getFirst().requests.isEmpty() ? near.getFirst() : near.getLast();
+    assertThat(home.requests).hasSize(20);
+    home.requests.clear();
+  }
+
+  /** Submits some writes each millisecond. */
+  private List<CompletableFuture<Outcome>> offer(int each, int millis) {
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int i = 0; i < each * millis; i++) {
+      outcomes.add(client.writeAsync(put()));
+      cluster.run(i % each == each - 1 ? 1 : 0);
+    }
+    return outcomes;
+  }
+
+  private int attempts() {
+    return Stream.of(leader, far, home, spare).mapToInt(node -> node.requests.size()).sum();
+  }
+
+  private static boolean succeeded(CompletableFuture<?> future) {
+    return future.isDone() && !future.isCompletedExceptionally();
+  }
+
+  @Test
+  void nodesLeftOverFromBeforeARestoreAreNotUsedThoughTheyAreNearest() {
+    leader.incarnation = 7;
+    far.incarnation = 7;
+    client = cluster.client().build();
+    cluster.run(200);
+
+    var outcomes = offer(1, 3);
+    cluster.run(500);
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+    assertThat(near).allMatch(node -> node.requests.isEmpty());
+  }
+
+  @Test
+  void aWriteLeavesAtOnceForANearFollowerAndAnIdleClientSendsNothing() {
+    warmUp(cluster.client());
+    int pings = home.pings;
+
+    var outcomes = offer(1, 3);
+    cluster.run(21);
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+
+    cluster.run(60_000);
+    assertThat(home.pings).isEqualTo(pings);
+    assertThat(attempts()).isEqualTo(3);
+  }
+
+  @Test
+  void aClientThatWasIdleThroughAPowerCutWritesAgain() {
+    warmUp(cluster.client());
+    List<Node> all = List.of(leader, far, home, spare);
+    all.forEach(node -> node.announce(1, ""));
+    cluster.run(100);
+    all.forEach(Node::reboot);
+    all.forEach(node -> node.announce(2, "n1"));
+    cluster.run(5_000);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(1_000);
+
+    assertThat(outcome).isCompleted();
+  }
+
+  @Test
+  void aNearLeaderIsBetterThanAFarFollowerAndWorseThanANearOne() {
+    Stream.of(leader, far, near.getFirst(), near.getLast()).forEach(n -> n.announce(2, "n3"));
+    warmUp(cluster.client());
+    assertThat(home.name).isEqualTo("n4");
+
+    home.kill();
+    var outcome = client.writeAsync(put());
+    cluster.run(30);
+
+    assertThat(outcome).isCompleted();
+    assertThat(spare.requests).hasSize(1);
+  }
+
+  @Test
+  void aBacklogWaitsInOrderAndNothingIsSentTwice() {
+    for (Node node : near) {
+      node.serviceNanos = MILLISECONDS.toNanos(1) / 3;
+      node.windowBytes = 100_000;
+    }
+    warmUp(cluster.client());
+    List<Integer> finished = new ArrayList<>();
+
+    // A third more than the two near nodes can do.
+    var outcomes = new ArrayList<CompletableFuture<?>>();
+    for (int i = 0; i < 40_000; i++) {
+      int number = i;
+      outcomes.add(client.writeAsync(put()).thenRun(() -> finished.add(number)));
+      cluster.run(i % 8 == 7 ? 1 : 0);
+    }
+    var status = client.statusAsync(new TxId(1, 1), false);
+    cluster.run(3);
+    assertThat(status).as("a question does not queue behind the writes").isCompleted();
+    cluster.run(1750);
+
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+    assertThat(attempts()).isEqualTo(40_001);
+    for (int place = 0; place < finished.size(); place++) {
+      assertThat(Math.abs(finished.get(place) - place)).isLessThan(400);
+    }
+  }
+
+  @Test
+  void whatCannotBeAnsweredInTimeIsRefusedUnsentAndTheRestStillCommits() {
+    for (Node node : near) {
+      node.serviceNanos = MILLISECONDS.toNanos(1);
+      node.windowBytes = 30_000;
+    }
+    warmUp(cluster.client().timeout(Duration.ofMillis(500)));
+
+    var outcomes = offer(4, 3000);
+    cluster.run(600);
+
+    var failed = outcomes.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
+    assertThat(failed.stream().map(ClientFixture::failure)).containsOnly(ErrorCode.OVERLOADED);
+    assertThat(outcomes.size() - failed.size()).isEqualTo(attempts()).isGreaterThan(6000);
+  }
+
+  @Test
+  void aBacklogOverflowsToAFartherFollowerOnlyIfThatIsLessBusy() {
+    for (Node node : near) {
+      node.serviceNanos = MILLISECONDS.toNanos(1);
+      node.windowBytes = 100_000;
+      node.reportLoad(60);
+    }
+    far.reportLoad(55);
+    warmUp(cluster.client());
+    var _ = offer(4, 500);
+    assertThat(far.requests).isEmpty();
+
+    far.reportLoad(20);
+    var outcomes = offer(4, 1500);
+    cluster.run(300);
+
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+    assertThat(far.requests).isNotEmpty();
+    assertThat(leader.requests).isEmpty();
+  }
+
+  @Test
+  void aNodeThatCannotKeepUpIsNotGivenALongQueueThoughItGrantsCredit() {
+    warmUp(cluster.client());
+    spare.kill();
+    home.serviceNanos = MILLISECONDS.toNanos(1);
+    home.reportLoad(100);
+    far.reportLoad(60);
+
+    var outcomes = offer(2, 3000);
+    cluster.run(250);
+
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+    assertThat(home.requests).as("it is kept at work").hasSizeGreaterThan(2400);
+    assertThat(attempts()).as("nothing is sent twice").isEqualTo(6000);
+  }
+
+  @Test
+  void aSuddenBacklogReachesAFartherFollowerOnlyGradually() {
+    for (Node node : near) {
+      node.serviceNanos = MILLISECONDS.toNanos(1);
+      node.windowBytes = 100_000;
+    }
+    warmUp(cluster.client());
+    near.forEach(node -> node.reportLoad(100));
+
+    var _ = offer(10_000, 1);
+    cluster.run(200);
+    assertThat(far.requests).hasSizeBetween(1, 100);
+
+    cluster.run(1000);
+    assertThat(far.requests).hasSizeGreaterThan(2000);
+  }
+
+  @Test
+  void theLeaderTakesWhatNoFollowerCanWhileItHasCoresToSpare() {
+    leader.reportLoad(70);
+    warmUp(cluster.client());
+    Stream.of(spare, far).forEach(Node::kill);
+    home.serviceNanos = MILLISECONDS.toNanos(1);
+    home.reportLoad(100);
+    var _ = offer(2, 500);
+    assertThat(leader.requests).isEmpty();
+
+    leader.reportLoad(30);
+    var outcomes = offer(2, 2500);
+    cluster.run(250);
+
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+  }
+
+  @Test
+  void aFrozenFollowersWritesGoUnchangedThroughAnother() {
+    warmUp(cluster.client());
+    home.freeze();
+
+    var outcome = client.writeAsync(put());
+    cluster.run(90);
+
+    assertThat(outcome).isCompleted();
+    assertThat(spare.requests.getFirst().getWrite()).isEqualTo(home.requests.getFirst().getWrite());
+    assertThat(attempts()).isEqualTo(2);
+  }
+
+  @Test
+  void aFollowerThatAnswersOnlyPingsIsLeftOnceAnotherDoesBetter() {
+    warmUp(cluster.client());
+    home.stall();
+
+    var outcomes = offer(1, 100);
+    cluster.run(25);
+
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+    assertThat(home.requests.size()).isLessThan(40);
+  }
+
+  @Test
+  void aNodeThatWasOnlySlowCanStillAnswerFirst() {
+    warmUp(cluster.client());
+    home.freeze();
+    spare.stall();
+    var outcome = client.writeAsync(put());
+    cluster.run(100);
+    assertThat(spare.requests).hasSize(1);
+
+    home.resume();
+    cluster.run(2);
+
+    assertThat(outcome).isCompleted();
+  }
+
+  @Test
+  void nothingIsSentTwiceThroughAnElection() {
+    warmUp(cluster.client());
+    leader.kill();
+    Stream.of(far, home, spare).forEach(Node::stall);
+    var outcomes = new ArrayList<>(offer(5, 400));
+    Stream.of(far, home, spare).forEach(node -> node.announce(2, ""));
+    outcomes.addAll(offer(5, 100));
+
+    for (Node node : List.of(home, far, spare)) {
+      node.announce(2, "n2");
+      node.resume();
+      cluster.run(5);
+    }
+    cluster.run(20);
+
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+    assertThat(attempts()).isEqualTo(outcomes.size());
+  }
+
+  @Test
+  void aFollowerThatMissesTheElectionIsLeft() {
+    warmUp(cluster.client());
+    home.stall();
+    var outcome = client.writeAsync(put());
+    cluster.run(500);
+
+    spare.announce(2, "n2");
+    cluster.run(60);
+
+    assertThat(outcome).isCompleted();
+  }
+
+  @Test
+  void writesAndHandlesLeaveAFollowerThatHasLostItsPeers() {
+    warmUp(cluster.client());
+    home.stall();
+    var outcome = client.writeAsync(put());
+    var handle = client.submitAsync(put());
+    cluster.run(400);
+    assertThat(handle.resultNow().status()).isEqualTo(TxStatus.PENDING);
+
+    home.announce(1, "");
+    cluster.run(1050);
+
+    assertThat(outcome).isCompleted();
+    assertThat(handle.resultNow().status()).isEqualTo(TxStatus.COMMITTED);
+  }
+
+  @Test
+  void withoutALeaderAWriteIsNotSentAndSoEndsAsRefused() {
+    warmUp(cluster.client());
+    Stream.of(leader, far, home, spare).forEach(node -> node.announce(1, ""));
+    cluster.run(20);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(30_000);
+
+    assertThat(failure(outcome)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(attempts()).isZero();
+  }
+
+  @Test
+  void aReplyThatIsSlowToArriveIsNotAskedForElsewhere() {
+    warmUp(cluster.client());
+    home.trickleMillis = 5000;
+
+    var status = client.statusAsync(new TxId(1, 1), false);
+    cluster.run(5010);
+
+    assertThat(status).isCompleted();
+    assertThat(attempts()).isEqualTo(1);
+  }
+
+  @Test
+  void clientsMoveUntilTheNearNodesAreEquallyLoaded() {
+    var clients = Stream.generate(() -> cluster.client().build()).limit(100).toList();
+    Node burdened = near.getFirst();
+    cluster.run(200);
+
+    for (int round = 0; round < 80; round++) {
+      near.forEach(node -> node.requests.clear());
+      clients.forEach(each -> each.writeAsync(put()).isDone());
+      cluster.run(250);
+      burdened.reportLoad(60 + burdened.requests.size());
+      near.getLast().reportLoad(near.getLast().requests.size());
+      if (round >= 60) {
+        // They begin at about 50, and 20 would be equal.
+        assertThat(burdened.requests.size()).isBetween(10, 30);
+      }
+    }
+  }
+
+  @Test
+  void aClientFollowsTheClusterWhileEveryMachineIsReplaced() {
+    client = TidemarkClient.builder().environment(cluster).seed(leader.url).build();
+    cluster.run(200);
+
+    for (String name : List.of("n1", "n2", "n3", "n4")) {
+      cluster.add(name, "east", 1);
+      cluster.run(5000);
+      assertThat(client.connections()).isEqualTo(4);
+    }
+    var outcome = client.writeAsync(put());
+    cluster.run(30);
+
+    assertThat(outcome).isCompleted();
+  }
+}

@@ -1,0 +1,214 @@
+package io.tidemark.consensus;
+
+import static io.tidemark.consensus.Timing.NEVER;
+
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.Message.DiskState;
+import io.tidemark.consensus.message.Message.Origin;
+import io.tidemark.log.Log;
+import io.tidemark.log.NodeId;
+import io.tidemark.log.Vote;
+import io.tidemark.log.WitnessState;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this member has promised, and whether it can be trusted to remember: its term and vote, its
+ * boot, whether that is confirmed, and until when it must not vote.
+ */
+final class HardState {
+  /** More terms than the lost members of a recovered cluster can have begun unseen. */
+  static final long RECOVERY_TERM_JUMP = 1000;
+
+  private final Settings settings;
+  private final Log disk;
+  private final Host host;
+  private final ReplicatedLog log;
+  private final long boot;
+  private final long startedAt;
+  private final long promiseNanos;
+  private long promisedUntil = NEVER;
+  private boolean confirmed;
+  private Origin origin;
+  private boolean recovering;
+  private Set<NodeId> givenUp = Set.of();
+
+  // What the disk was last seen to hold. Messages speak only of this, never of the disk itself.
+  private WitnessState witnessed;
+
+  HardState(
+      Settings settings,
+      Log disk,
+      ReplicatedLog log,
+      @Nullable WitnessState witness,
+      Host host,
+      long now,
+      RandomGenerator random) {
+    this.settings = settings;
+    this.disk = disk;
+    this.log = log;
+    this.host = host;
+    startedAt = now;
+    promiseNanos = settings.timing().promise();
+    confirmed = witness != null && keeps(witness, disk.vote(), log);
+    boot = witness != null && confirmed ? witness.bootId() : random.nextLong();
+    origin = new Origin(settings.self(), boot, log.incarnation());
+    witnessed = new WitnessState(boot, disk.durableVote(), disk.durable());
+    if (confirmed) {
+      // The last process may have synced more than it lived to tell the witness.
+      host.witness(witnessed);
+    }
+    if (witness != null && showsLoss(witness, disk.vote(), log)) {
+      disk.saveVote(disk.vote().withIntact(false));
+    }
+    if (disk.last().term() > disk.vote().term()) {
+      disk.saveVote(new Vote(disk.last().term(), settings.self().toString(), disk.vote().intact()));
+    }
+    host.note(
+        confirmed
+            ? "resumes: the disk holds all that the witness saw"
+            : "starts unconfirmed: "
+                + (witness == null ? "no witness" : "the disk is behind the witness"));
+  }
+
+  private static boolean keeps(WitnessState witness, Vote vote, ReplicatedLog log) {
+    return vote.intact() && keepsVote(witness.vote(), vote) && keepsLog(witness.durable(), log);
+  }
+
+  /** Entries may have been truncated just before the crash, but not those of the present term. */
+  private static boolean showsLoss(WitnessState witness, Vote vote, ReplicatedLog log) {
+    return !keepsVote(witness.vote(), vote)
+        || (witness.durable().term() == vote.term() && !keepsLog(witness.durable(), log));
+  }
+
+  private static boolean keepsVote(Vote seen, Vote vote) {
+    return vote.term() > seen.term()
+        || (vote.term() == seen.term()
+            && (seen.votedFor() == null || seen.votedFor().equals(vote.votedFor())));
+  }
+
+  /** A fork below the watermark was replaced by a checkpoint, and can never be committed. */
+  private static boolean keepsLog(TxId seen, ReplicatedLog log) {
+    return log.contains(seen) || seen.seqno() <= log.committed().seqno();
+  }
+
+  /** How this member signs its messages. */
+  Origin origin() {
+    if (!Objects.equals(origin.incarnation(), log.incarnation())) {
+      origin = new Origin(settings.self(), boot, log.incarnation());
+    }
+    return origin;
+  }
+
+  DiskState diskState() {
+    return disk.vote().intact()
+        ? DiskState.INTACT
+        : settings.mayFound() ? DiskState.NEW : DiskState.LOST;
+  }
+
+  long startedAt() {
+    return startedAt;
+  }
+
+  long term() {
+    return disk.vote().term();
+  }
+
+  boolean confirmed() {
+    return confirmed;
+  }
+
+  /** Looks at what the disk has synced, and tells the witness before anybody else can hear it. */
+  void observeDisk() {
+    TxId durable = disk.durable();
+    Vote vote = disk.durableVote();
+    if (!durable.equals(witnessed.durable()) || !vote.equals(witnessed.vote())) {
+      witnessed = new WitnessState(boot, vote, durable);
+      if (confirmed) {
+        host.witness(witnessed);
+      }
+    }
+  }
+
+  TxId durable() {
+    return witnessed.durable();
+  }
+
+  boolean termIsDurable() {
+    return witnessed.vote().term() == term();
+  }
+
+  boolean voteIsDurable() {
+    return witnessed.vote().equals(disk.vote());
+  }
+
+  boolean allIsDurable() {
+    return voteIsDurable() && durable().equals(disk.last());
+  }
+
+  /** Moves to a term, with a free vote, if it is later. */
+  void enter(long term) {
+    if (term > term()) {
+      disk.saveVote(new Vote(term, null, disk.vote().intact()));
+    }
+  }
+
+  /** Gives this term's vote to a node, unless another has it, even one of the same name. */
+  boolean voteFor(NodeId node) {
+    if (disk.vote().votedFor() == null) {
+      disk.saveVote(new Vote(term(), node.toString(), disk.vote().intact()));
+    }
+    return node.toString().equals(disk.vote().votedFor());
+  }
+
+  /**
+   * Counts as having voted in this term, which an earlier boot may have done. Call it once the log
+   * lacks nothing: it also marks the disk as intact, which the writer does after the entries.
+   */
+  void abstain() {
+    voteFor(settings.self());
+    disk.saveVote(disk.vote().withIntact(true));
+  }
+
+  void confirm(String how) {
+    confirmed = true;
+    host.witness(witnessed);
+    host.note("is confirmed by " + how);
+  }
+
+  /** Backs the leader's lease: no vote for anybody until it has run out. */
+  void promise(long now) {
+    promisedUntil = now + promiseNanos;
+  }
+
+  /** Whether an earlier boot's promise, which is not on disk, may still be running. */
+  boolean justStarted(long now) {
+    return now < startedAt + promiseNanos;
+  }
+
+  boolean mayVote(long now) {
+    return confirmed && !justStarted(now) && now >= promisedUntil;
+  }
+
+  /** Lets roll calls go on without these nodes, and with any disks, at an operator's risk. */
+  void recoverWithout(Collection<NodeId> gone) {
+    recovering = true;
+    givenUp = Set.copyOf(gone);
+  }
+
+  boolean isRecovering() {
+    return recovering;
+  }
+
+  boolean isGivenUp(NodeId node) {
+    return givenUp.contains(node);
+  }
+
+  /** Ends a roll call that found no term above {@code highest}. */
+  void adoptRollCall(long highest) {
+    enter(Math.max(highest, term()) + (recovering ? RECOVERY_TERM_JUMP : 0));
+  }
+}

@@ -1,0 +1,46 @@
+package io.tidemark.consensus;
+
+/** Whether this member's disk and its host's store keep up with its log. */
+final class Health {
+  private final Timing timing;
+  private final LagTimer disk;
+  private final LagTimer store;
+
+  private long applied;
+  private boolean storeStuck;
+  private boolean stalled;
+  private boolean behind;
+
+  Health(Timing timing) {
+    this.timing = timing;
+    disk = new LagTimer(timing.heartbeat());
+    store = new LagTimer(timing.heartbeat());
+  }
+
+  void onApplied(long seqno, boolean stuck) {
+    applied = seqno;
+    storeStuck = stuck;
+  }
+
+  void update(long durable, long last, long now) {
+    disk.update(durable, last, now);
+    store.update(applied, last, now);
+    stalled = storeStuck || disk.behindFor(now) > timing.diskStall();
+    behind = store.behindFor(now) > timing.lease();
+  }
+
+  /** How much of the log the host has applied. */
+  long applied() {
+    return applied;
+  }
+
+  /** Whether its log or its store has stopped taking writes, as on a hung or full disk. */
+  boolean stalled() {
+    return stalled;
+  }
+
+  /** Whether clients would have to wait if this member were elected now. */
+  boolean unfitToLead() {
+    return stalled || behind;
+  }
+}

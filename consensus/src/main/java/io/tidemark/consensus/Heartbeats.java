@@ -1,0 +1,122 @@
+package io.tidemark.consensus;
+
+import static io.tidemark.consensus.Timing.NEVER;
+
+import io.tidemark.consensus.message.Message.Heartbeat;
+
+/**
+ * A leader's heartbeats. A round is named by the time at which it was sent. Once a majority has
+ * acknowledged it, no later leader existed at that time, which confirms the reads that came before;
+ * and none can be elected for one lease from then, because that majority has promised not to vote.
+ */
+final class Heartbeats {
+  private final Timing timing;
+  private final HardState state;
+  private final ReplicatedLog log;
+  private final Roster roster;
+  private final Host host;
+  private final Followers followers;
+  private final long firstSeqno;
+  private final long electedAt;
+
+  private long sent = NEVER;
+  private long acknowledged = NEVER;
+  private long announcedSeqno;
+  private long announcedAt;
+  private boolean urgent;
+
+  Heartbeats(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      Roster roster,
+      Host host,
+      Followers followers,
+      long now) {
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.roster = roster;
+    this.host = host;
+    this.followers = followers;
+    firstSeqno = log.last().seqno() + 1;
+    electedAt = now;
+  }
+
+  /** Takes in the acknowledgements received. */
+  void count() {
+    acknowledged = Math.max(acknowledged, followers.majority(sent, Progress::round));
+  }
+
+  long unansweredFor(long now) {
+    return now - Math.max(acknowledged, electedAt);
+  }
+
+  long leaseUntil() {
+    return established() ? acknowledged + timing.lease() : NEVER;
+  }
+
+  /** Whether the lease would be no shorter if only the present voters had ever been counted. */
+  boolean leaseRestsOnPresentVoters() {
+    return followers.majority(sent, Progress::round) >= acknowledged;
+  }
+
+  /** Until its first entry is committed, a leader does not know the watermark. */
+  private boolean established() {
+    return log.committed().seqno() >= firstSeqno && acknowledged != NEVER;
+  }
+
+  /** Returns a ticket that only a round not yet sent will reach. */
+  long beginRead() {
+    hurry();
+    return sent - electedAt + 1;
+  }
+
+  long confirmedRead() {
+    return established() ? acknowledged - electedAt : 0;
+  }
+
+  void hurry() {
+    urgent = true;
+  }
+
+  /** Takes note that entries have just carried the watermark, which then needs no round. */
+  void onAnnounced(long now) {
+    announcedSeqno = log.committed().seqno();
+    announcedAt = now;
+  }
+
+  void sendIfDue(long now) {
+    boolean news =
+        log.committed().seqno() > announcedSeqno && now - announcedAt >= timing.watermarkRound();
+    if (news || now - sent >= (urgent ? timing.urgentRound() : timing.heartbeat())) {
+      send(now);
+    }
+  }
+
+  private void send(long now) {
+    sent = now;
+    urgent = false;
+    onAnnounced(now);
+    state.promise(now); // The leader is one of its own majority.
+    count();
+    long commitTrip = followers.majorityTrip(_ -> true, now);
+    for (Progress follower : followers.all()) {
+      var heartbeat =
+          new Heartbeat(
+              state.origin(),
+              state.term(),
+              now,
+              announcedSeqno,
+              log.anchorFor(follower.anchorTerm()),
+              log.base(),
+              roster.rank(follower.name(), follower.contact().distance(now), now),
+              follower.grant(
+                  leaseUntil(),
+                  follower.isVoter()
+                      && Math.abs(follower.contact().roundTrip(now) - commitTrip)
+                          < timing.ackSlack()));
+      host.send(follower.name(), heartbeat);
+    }
+  }
+}

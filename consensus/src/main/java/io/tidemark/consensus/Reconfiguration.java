@@ -1,0 +1,156 @@
+package io.tidemark.consensus;
+
+import io.tidemark.log.Entry;
+import io.tidemark.log.Membership;
+import io.tidemark.log.Membership.Suffrage;
+import io.tidemark.log.NodeId;
+import java.util.Optional;
+
+/**
+ * A leader's changes of the members. Each entry adds or removes at most one voter, so any majority
+ * before it overlaps any majority after it (Ongaro's thesis, 4.1).
+ *
+ * <p>A node is first staged, and becomes a voter by a later entry. A roll call asks staged nodes
+ * too, so it cannot miss a promotion that only the promoted node and a lost disk knew of.
+ */
+final class Reconfiguration {
+  private final NodeId self;
+  private final int protocol;
+  private final Timing timing;
+  private final long term;
+  private final ReplicatedLog log;
+  private final Followers followers;
+  private final Heartbeats heartbeats;
+  private final Host host;
+
+  Reconfiguration(
+      Settings settings,
+      long term,
+      ReplicatedLog log,
+      Followers followers,
+      Heartbeats heartbeats,
+      Host host) {
+    self = settings.self();
+    protocol = settings.protocol();
+    timing = settings.timing();
+    this.term = term;
+    this.log = log;
+    this.followers = followers;
+    this.heartbeats = heartbeats;
+    this.host = host;
+  }
+
+  /** Takes the steps that need no operator. */
+  void advance(long now) {
+    if (log.hasOutgoingVoter()) {
+      // Only a committed change is followed by another, so this tells roll calls to let it go.
+      if (mayChange()) {
+        append(log.membership(), now);
+      }
+      return;
+    }
+    if (protocol > log.membership().protocol()) {
+      markProtocol(now);
+    }
+    for (Progress follower : followers.all()) {
+      Suffrage step =
+          switch (follower.suffrage()) {
+            case JOINING -> Suffrage.STAGING;
+            case STAGING -> Suffrage.VOTER;
+            case VOTER, NONVOTER -> null;
+          };
+      if (step != null && follower.hasCaughtUp(now) && mayChange()) {
+        append(log.membership().with(follower.node(), step), now);
+        return;
+      }
+    }
+  }
+
+  /** Records a newer version once every member speaks it, non-voters included. */
+  private void markProtocol(long now) {
+    int shared = protocol;
+    for (Progress follower : followers.all()) {
+      shared = Math.min(shared, follower.contact().protocol(now));
+    }
+    if (shared > log.membership().protocol() && mayChange()) {
+      host.note("moves the cluster to protocol " + shared);
+      append(new Membership(log.membership().members(), shared), now);
+    }
+  }
+
+  /** See {@link Consensus#change}. */
+  boolean request(MemberChange change, long now) {
+    if (!mayChange() || log.hasOutgoingVoter()) {
+      return false;
+    }
+    Membership next = after(change, now);
+    if (!next.equals(log.membership())) {
+      requireWorkingMajority(next, now);
+      append(next, now);
+    }
+    return true;
+  }
+
+  /**
+   * A predecessor's change may be missing from this log until this term has a commit, and two
+   * changes in a row need share no majority. For the same reason, the lease must rest on promises
+   * of the present voters.
+   */
+  private boolean mayChange() {
+    return log.committed().term() == term
+        && log.members().changedAt() <= log.committed().seqno()
+        && heartbeats.leaseRestsOnPresentVoters();
+  }
+
+  private Membership after(MemberChange change, long now) {
+    Membership present = log.membership();
+    String name = change.name();
+    Optional<NodeId> holder = present.named(name);
+    NodeId successor = log.members().successorTo(name);
+    return switch (change.kind()) {
+      case ADD -> holder.isPresent() ? present : present.with(successor, Suffrage.NONVOTER);
+      case REMOVE -> holder.map(present::without).orElse(present);
+      case REPLACE -> {
+        boolean votes = present.suffrageOf(require(holder, name)) != Suffrage.NONVOTER;
+        yield present.with(successor, votes ? Suffrage.JOINING : Suffrage.NONVOTER);
+      }
+      case PROMOTE -> {
+        NodeId node = require(holder, name);
+        if (present.votersAndStaging().contains(node)) {
+          yield present;
+        }
+        if (followers.all().stream().noneMatch(f -> f.node().equals(node) && f.hasCaughtUp(now))) {
+          throw new IllegalStateException(name + " has not caught up");
+        }
+        yield present.with(node, Suffrage.STAGING);
+      }
+    };
+  }
+
+  private static NodeId require(Optional<NodeId> holder, String name) {
+    return holder.orElseThrow(() -> new IllegalArgumentException("there is no member " + name));
+  }
+
+  private void requireWorkingMajority(Membership next, long now) {
+    if (!next.isVoter(self)) {
+      throw new IllegalStateException(self.name() + " leads, and must hand over first");
+    }
+    long working =
+        followers.all().stream()
+            .filter(follower -> next.isVoter(follower.node()) && follower.confirmed())
+            .filter(follower -> follower.heardWithin(timing.lease(), now) && !follower.stalled())
+            .count();
+    if (working + 1 < next.quorum()) {
+      throw new IllegalArgumentException(
+          "too few of %s are working to make a majority".formatted(next.voters()));
+    }
+  }
+
+  private void append(Membership next, long now) {
+    if (!next.members().equals(log.membership().members())) {
+      host.note("changes the members to " + next);
+    }
+    log.appendOwn(term, Entry.Kind.MEMBERS, next.encode());
+    followers.takeUpMembership(now);
+  }
+}

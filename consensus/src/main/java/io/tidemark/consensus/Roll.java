@@ -1,0 +1,149 @@
+package io.tidemark.consensus;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidemark.consensus.message.Message.DiskState;
+import io.tidemark.consensus.message.Message.Origin;
+import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answers of one pass of a {@link RollCall}, and what follows from them.
+ *
+ * <p>The caller's own list of members may be as old as its disk, so the list that counts is that of
+ * the most advanced log among the answers. Its latest change may yet be undone, so the members
+ * before that must answer too. If a later change has been committed, one of these holds it.
+ */
+final class Roll {
+  private final Report own;
+  private final Report best;
+  private final Map<NodeId, Report> answers = new TreeMap<>();
+  private final List<Membership> lists;
+  private final SortedSet<NodeId> required = new TreeSet<>();
+
+  Roll(Report own, Collection<Report> others) {
+    this.own = own;
+    answers.put(own.from().node(), own);
+    Report furthest = own;
+    for (Report report : others) {
+      answers.put(report.from().node(), report);
+      furthest = report.last().compareTo(furthest.last()) > 0 ? report : furthest;
+    }
+    best = furthest;
+    lists = best.members();
+    lists.forEach(list -> required.addAll(list.votersAndStaging()));
+  }
+
+  /** The answer with the most advanced log, which is the caller's own if none is ahead of it. */
+  Report best() {
+    return best;
+  }
+
+  long highestTerm() {
+    return answers.values().stream().mapToLong(Report::term).max().orElseThrow();
+  }
+
+  /** The starts that have answered, of those that must. */
+  List<Origin> boots() {
+    return required.stream().map(answers::get).filter(Objects::nonNull).map(Report::from).toList();
+  }
+
+  /** Those that must answer and have not. */
+  List<NodeId> absent() {
+    return required.stream().filter(node -> !answers.containsKey(node)).toList();
+  }
+
+  /** Also those that answered already, in case they are needed for another pass. */
+  SortedSet<String> othersToAsk() {
+    var names = new TreeSet<String>();
+    required.forEach(node -> names.add(node.name()));
+    names.add(best.from().member());
+    names.remove(own.from().member());
+    return names;
+  }
+
+  /** Whether a majority of the latest voters has answered. */
+  boolean hasMajority() {
+    Membership latest = lists.getLast();
+    return latest.voters().stream().filter(answers::containsKey).count() >= latest.quorum();
+  }
+
+  /**
+   * What the caller must wait for although all have answered, or null if it may go on.
+   *
+   * @param vouched whether an operator has accepted the loss of whatever these disks lack
+   */
+  @Nullable String obstacle(boolean vouched) {
+    if (lists.stream().noneMatch(list -> list.contains(own.from().node()))) {
+      return "an operator: %s is not among the members, %s"
+          .formatted(own.from().node(), lists.getLast().members().keySet());
+    }
+    for (Report report : answers.values()) {
+      if (!best.founded() && !report.founded() && !report.members().equals(lists)) {
+        return "an operator: the configurations of %s and %s list different members"
+            .formatted(best.from().member(), report.from().member());
+      }
+    }
+    List<Origin> histories =
+        answers.values().stream().map(Report::from).filter(o -> o.incarnation() != null).toList();
+    if (histories.stream().map(Origin::incarnation).distinct().count() > 1) {
+      return "an operator: its peers hold unrelated histories, restored at "
+          + histories.stream().map(o -> o.member() + " " + o.incarnation()).collect(joining(", "));
+    }
+    if (best.last().seqno() == 0
+        && !isFounding()
+        && answers.values().stream().allMatch(r -> r.disk() != DiskState.INTACT)) {
+      // Not even an operator may go on from nothing: IDs would be used again, and revocations lost.
+      return "an operator: the disks of %s are empty or damaged. Put them back, restore a backup, or make a new cluster with 'tidemark init'"
+          .formatted(lost());
+    }
+    if (vouched || isFounding() || lists.stream().noneMatch(this::mayHaveLostACommit)) {
+      return null;
+    }
+    return ("an operator: the disks of %s are empty or damaged, so Committed writes may be lost."
+            + " Put them back, restore a backup, or accept the loss with 'tidemark recover'")
+        .formatted(lost());
+  }
+
+  private String lost() {
+    return required.stream().filter(this::isLost).map(NodeId::name).collect(joining(", "));
+  }
+
+  /** No leader has ever been elected, and no disk can have held anything that it now lacks. */
+  private boolean isFounding() {
+    return !best.founded()
+        && answers.values().stream().noneMatch(report -> report.disk() == DiskState.LOST);
+  }
+
+  private boolean mayHaveLostACommit(Membership list) {
+    return isMostlyLost(list.voters()) || isMostlyLost(list.votersAndStaging());
+  }
+
+  private boolean isMostlyLost(List<NodeId> nodes) {
+    return nodes.stream().filter(this::isLost).count() >= Membership.majorityOf(nodes.size());
+  }
+
+  private boolean isLost(NodeId node) {
+    Report report = answers.get(node);
+    return report == null
+        || report.disk() != DiskState.INTACT
+        || (own.disk() != DiskState.INTACT && mayHaveBeenReplaced(report));
+  }
+
+  /**
+   * Release 0.1.0 replaced a machine by revoking its certificate, of which a caller that has lost
+   * its disk knows nothing. Such a machine has entries, but has missed the first list of members.
+   */
+  private boolean mayHaveBeenReplaced(Report report) {
+    return best.founded() && !report.founded() && report.last().seqno() > 0;
+  }
+}

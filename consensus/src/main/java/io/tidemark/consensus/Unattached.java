@@ -1,0 +1,67 @@
+package io.tidemark.consensus;
+
+import io.tidemark.consensus.message.Message.Poll;
+
+/** Knows no leader, and waits for one or for its own turn to stand. */
+final class Unattached implements Role {
+  private final Timing timing;
+  private final HardState state;
+  private final ReplicatedLog log;
+  private final Roster roster;
+  private final Transitions next;
+  private long standAt;
+  private boolean gaveWay;
+
+  Unattached(
+      Settings settings,
+      HardState state,
+      ReplicatedLog log,
+      Roster roster,
+      Transitions next,
+      long standAt) {
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.roster = roster;
+    this.next = next;
+    this.standAt = standAt;
+  }
+
+  /**
+   * Gives the candidate that it has just backed time to win. It does so once only, or a member that
+   * keeps asking and can never win would keep this one from state.
+   */
+  void giveWay(long now) {
+    if (!gaveWay) {
+      gaveWay = true;
+      standAt = Math.max(standAt, now + timing.poll() / 2 + roster.turn(now));
+    }
+  }
+
+  @Override
+  public Role advance(long now) {
+    if (!state.confirmed()) {
+      return next.rollCall(now);
+    }
+    if (!state.mayVote(now) || roster.standsAside(now)) {
+      // Keep the turn: members whose promises end together must not all stand at that moment.
+      if (now >= standAt) {
+        standAt = now + timing.heartbeat() + roster.turn(now);
+      }
+      return this;
+    }
+    // A member whose disk is stalled would make a useless leader.
+    boolean able = state.allIsDurable() && log.membership().isVoter(state.origin().node());
+    return now >= standAt && able ? next.candidate(Poll.PRE_VOTE, false, now) : this;
+  }
+
+  @Override
+  public String name() {
+    return "waiting";
+  }
+
+  @Override
+  public String waitingFor(long now) {
+    return roster.obstacle(now);
+  }
+}

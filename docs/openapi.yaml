@@ -1,0 +1,709 @@
+openapi: 3.1.0
+info:
+  title: Tidemark
+  version: "1"
+  description: |
+    The HTTPS interface, which api.md explains. Any node takes any request. An unknown parameter or
+    field is an error. HTTP 200 on a write does not mean that it took effect: read `status` and
+    `declined`.
+servers:
+  - url: https://{node}
+    variables:
+      node: {default: "localhost:7400"}
+security:
+  - certificate: []
+
+paths:
+  /v1/kv/{table}/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Table"
+      - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Keys"
+    put:
+      operationId: put
+      summary: Sets a key. The first write creates the table.
+      parameters: &writing
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+      requestBody:
+        content:
+          application/octet-stream: {example: hello}
+      responses: &written
+        "200":
+          description: The write has an ID.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Write"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: get
+      summary: Reads a key. One that is absent gives 404, with `as_of`.
+      parameters: &reading
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: >
+            The value. With `Accept: application/octet-stream` it comes bare, and the other fields in
+            the headers `Tidemark-Version`, `Tidemark-As-Of` and `Tidemark-Committed`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [value, version, as_of, committed]
+                properties:
+                  value: {$ref: "#/components/schemas/Bytes"}
+                  version: {$ref: "#/components/schemas/TxId"}
+                  as_of: {$ref: "#/components/schemas/TxId"}
+                  committed: {$ref: "#/components/schemas/Committed"}
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete
+      summary: Deletes a key.
+      parameters: *writing
+      responses: *written
+
+  /v1/call/{procedure}:
+    post:
+      operationId: call
+      summary: Runs a procedure as a transaction.
+      parameters:
+        - {name: procedure, in: path, required: true, schema: {type: string}, example: ledger.transfer}
+        - $ref: "#/components/parameters/Numbers"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+      requestBody:
+        content:
+          application/json:
+            schema: {description: The procedure's arguments.}
+            example: {from: north/payroll, to: south/alice, amount: 12500, currency: EUR}
+      responses: *written
+
+  /v1/commit:
+    post:
+      operationId: commit
+      summary: A client transaction. It takes effect only if all that it read is still so.
+      parameters: *writing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Commit"}
+            example:
+              reads: [{table: notes, key: eA==}]
+              ranges: [{table: notes, from: eA==, to: eQ==}]
+              mutations:
+                - {table: notes, key: YQ==, put: bmV3}
+                - {table: notes, key: Yg==, delete: true}
+                - {table: notes, key: bg==, add: {delta: 5, min: 0, max: 100}}
+      responses: *written
+
+  /v1/request/{request_id}:
+    get:
+      operationId: lookUp
+      summary: What became of the caller's own request. 404 is "not yet", and 410 "too old to tell".
+      parameters:
+        - $ref: "#/components/parameters/Numbers"
+        - $ref: "#/components/parameters/RequestId"
+      responses: *written
+
+  /v1/request/{request_id}/cancel:
+    post:
+      operationId: cancel
+      summary: Makes sure that a request never runs, unless it has.
+      parameters:
+        - $ref: "#/components/parameters/Numbers"
+        - $ref: "#/components/parameters/RequestId"
+      responses: *written
+
+  /v1/tx/{txid}:
+    get:
+      operationId: transactionStatus
+      summary: The status of any transaction.
+      parameters:
+        - {name: txid, in: path, required: true, schema: {$ref: "#/components/schemas/TxId"}}
+        - name: wait
+          in: query
+          description: Holds the reply for up to 8 s while the status is Pending.
+          schema: {type: string, enum: [final]}
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [txid, status]
+                properties:
+                  txid: {$ref: "#/components/schemas/TxId"}
+                  status: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/get:
+    post:
+      operationId: getAll
+      summary: Reads several keys at one version.
+      parameters: *reading
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                keys:
+                  type: array
+                  items:
+                    type: object
+                    required: [table, key]
+                    properties:
+                      table: {type: string}
+                      key: {$ref: "#/components/schemas/Bytes"}
+            example: {keys: [{table: notes, key: Z3JlZXRpbmc=}, {table: notes, key: eA==}]}
+      responses:
+        "200":
+          description: One value for each key, in their order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [values, as_of, committed]
+                properties:
+                  values: {type: array, items: {$ref: "#/components/schemas/Value"}}
+                  as_of: {$ref: "#/components/schemas/TxId"}
+                  committed: {$ref: "#/components/schemas/Committed"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/{procedure}:
+    post:
+      operationId: query
+      summary: Runs a procedure that only reads, at one version and with no transaction.
+      parameters:
+        - {name: procedure, in: path, required: true, schema: {type: string}, example: sys.hot}
+        - $ref: "#/components/parameters/Numbers"
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+      requestBody:
+        content:
+          application/json:
+            schema: {description: The query's arguments.}
+            example: {}
+      responses:
+        "200":
+          description: What it answered.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, declined, as_of, committed]
+                properties:
+                  result: {description: "Its result, or the reason that it declined."}
+                  declined: {type: boolean}
+                  as_of: {$ref: "#/components/schemas/TxId"}
+                  committed: {$ref: "#/components/schemas/Committed"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/scan/{table}:
+    get:
+      operationId: scan
+      summary: Reads a page of a table in key order, or in reverse.
+      parameters:
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/Reverse"
+        - name: skip_archived
+          in: query
+          description: Leaves out rows that are only in the archive, in place of `TOO_OLD`.
+          schema: {type: boolean}
+          example: true
+        - name: appended_after
+          in: query
+          description: Of a record table, only the rows that later transactions appended.
+          schema: {$ref: "#/components/schemas/TxId"}
+        - name: appended_through
+          in: query
+          description: Of a record table, only the rows appended up to and including this transaction.
+          schema: {$ref: "#/components/schemas/TxId"}
+        - $ref: "#/components/parameters/Keys"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Next"
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+      responses: &page
+        "200":
+          description: A page. It may be short, or empty, and still have a `next`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Page"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/index/{table}/{index}:
+    get:
+      operationId: scanIndex
+      summary: Reads a page of the rows under a range of index keys, by index key and then by their own keys.
+      description: The ledger's own index takes no range.
+      parameters:
+        - {name: table, in: path, required: true, schema: {type: string}, example: l.ho}
+        - {name: index, in: path, required: true, schema: {type: string}, example: l.payee}
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/Reverse"
+        - $ref: "#/components/parameters/Keys"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Next"
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+      responses: *page
+
+  /v1/index/{table}/{index}/{key}:
+    get:
+      operationId: readIndex
+      summary: Reads a page of the rows under one index key.
+      parameters:
+        - {name: table, in: path, required: true, schema: {type: string}, example: l.ho}
+        - {name: index, in: path, required: true, schema: {type: string}, example: l.payee}
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Reverse"
+        - $ref: "#/components/parameters/Keys"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Next"
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+      responses: *page
+
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: The tables that the caller may read, by name, 1,000 to a page.
+      parameters:
+        - $ref: "#/components/parameters/At"
+        - {name: next, in: query, description: The `next` of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: A page. Without `at`, it includes all that was Committed before the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables, declared, as_of]
+                properties:
+                  tables: {type: array, items: {type: string}}
+                  declared:
+                    type: array
+                    description: Those of `tables` that are not plain tables.
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        layout: {type: string, enum: [SMALL, LARGE, APPEND, RECORD]}
+                        indexes: {type: array, items: {type: string}}
+                  next: {type: string}
+                  as_of: {$ref: "#/components/schemas/TxId"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/history/{table}/{key}:
+    get:
+      operationId: history
+      summary: A key's committed changes, newest first.
+      parameters:
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Keys"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: A page of changes. Continue with `at` set to `next`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, as_of]
+                properties:
+                  changes: {type: array, items: {$ref: "#/components/schemas/Value"}}
+                  next: {$ref: "#/components/schemas/TxId"}
+                  as_of: {$ref: "#/components/schemas/TxId"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/feed:
+    get:
+      operationId: feed
+      summary: Follows committed transactions in ID order.
+      parameters:
+        - name: after
+          in: query
+          description: The `through` of the last page. Without it, the feed starts now.
+          schema: {$ref: "#/components/schemas/TxId"}
+        - {name: tables, in: query, description: Separated by commas., schema: {type: string}, example: notes}
+      responses:
+        "200":
+          description: One page a line, without end. If it fails midway, the last line is an `Error`.
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/FeedPage"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/pins:
+    post:
+      operationId: pin
+      summary: Keeps a committed version readable on this node.
+      parameters:
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/Lease"
+      responses: &pinned
+        "200":
+          description: The pin.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pin_id]
+                properties:
+                  pin_id: {type: integer, format: int64}
+                  at: {$ref: "#/components/schemas/TxId"}
+                  lease_ms: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/pins/{pin_id}:
+    parameters:
+      - {name: pin_id, in: path, required: true, schema: {type: integer, format: int64}}
+    put:
+      operationId: renewPin
+      summary: Starts a pin's lease again.
+      parameters:
+        - $ref: "#/components/parameters/Lease"
+      responses: *pinned
+    delete:
+      operationId: releasePin
+      summary: Releases a pin.
+      responses: *pinned
+
+  /v1/status:
+    get:
+      operationId: nodeStatus
+      summary: What this node knows. It answers without a majority.
+      parameters:
+        - {name: traffic, in: query, description: Adds counts by identity and by procedure., schema: {type: boolean}, example: true}
+      responses:
+        "200":
+          description: "`NodeStatus` in admin.proto has every field."
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: true
+                required: [node, role, leader, term, writable]
+                properties:
+                  node: {type: string}
+                  role: {type: string}
+                  leader: {type: string, description: Empty when none is known.}
+                  term: {type: integer, format: int64}
+                  applied: {$ref: "#/components/schemas/TxId"}
+                  committed: {$ref: "#/components/schemas/TxId"}
+                  writable: {type: boolean}
+                  failures_survivable: {type: integer}
+                  limited_by: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/digest:
+    get:
+      operationId: digest
+      summary: Hashes the whole state at a version. For administrators and auditors.
+      parameters:
+        - $ref: "#/components/parameters/At"
+      responses:
+        "200":
+          description: The hash.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [at, digest, keys]
+                properties:
+                  at: {$ref: "#/components/schemas/TxId"}
+                  digest: {type: string, pattern: "^[0-9a-f]+$"}
+                  keys: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: Streams a backup. For administrators.
+      parameters:
+        - $ref: "#/components/parameters/At"
+      responses:
+        "200":
+          description: The backup file.
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/archive/sync:
+    post:
+      operationId: syncArchive
+      summary: Has the log archived at once. After `UNAVAILABLE`, ask again. For administrators.
+      parameters:
+        - name: through
+          in: query
+          description: Without it, all that was Committed before the request.
+          schema: {$ref: "#/components/schemas/TxId"}
+      responses:
+        "200":
+          description: How far the archive is known to reach.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [through]
+                properties:
+                  through: {$ref: "#/components/schemas/TxId"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/revoke:
+    post:
+      operationId: revoke
+      summary: Shuts out one certificate, or every certificate of an identity. For administrators.
+      parameters:
+        - {name: serial, in: query, description: In hexadecimal., schema: {type: string}}
+        - {name: name, in: query, schema: {type: string}, example: bank-999}
+      responses: &done
+        "200":
+          description: What was done, in words.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [message]
+                properties:
+                  message: {type: string}
+                  generation: {type: integer, description: Only of use after a change of members.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/recover:
+    post:
+      operationId: recover
+      summary: Vouches for this node's disk after a lost majority. For administrators.
+      parameters:
+        - {name: accept_risk, in: query, required: true, schema: {type: boolean, enum: [true]}}
+      responses: *done
+
+  /v1/transfer-leader:
+    post:
+      operationId: transferLeader
+      summary: Hands leadership over. For administrators.
+      parameters:
+        - {name: to, in: query, description: "Without it, the best placed follower.", schema: {type: string}}
+      responses: *done
+
+components:
+  securitySchemes:
+    certificate:
+      type: mutualTLS
+      description: A client certificate from the cluster's authority.
+
+  parameters:
+    Table: {name: table, in: path, required: true, schema: {type: string}, example: notes}
+    Key: {name: key, in: path, required: true, description: It may contain slashes., schema: {type: string}, example: greeting}
+    Prefix: {name: prefix, in: query, schema: {type: string}, example: g}
+    From: {name: from, in: query, description: The least key., schema: {type: string}, example: a}
+    To: {name: to, in: query, description: Every key is below this., schema: {type: string}, example: z}
+    Reverse: {name: reverse, in: query, description: From the greatest key down., schema: {type: boolean}, example: true}
+    RequestId: {name: request_id, in: path, required: true, schema: {type: string, maxLength: 128}}
+    Keys:
+      name: keys
+      in: query
+      description: How the keys in this URL are written.
+      schema: {type: string, enum: [text, base64], default: text}
+    Wait:
+      name: wait
+      in: query
+      description: Reply when the status is final, or as soon as the write has an ID.
+      schema: {type: string, enum: [committed, pending], default: committed}
+    Numbers:
+      name: numbers
+      in: query
+      description: Quotes the numbers in `result` and `short`.
+      schema: {type: string, enum: [strings]}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: The request ID. Sent twice under one ID, byte for byte, a write takes effect once.
+      schema: {type: string, minLength: 1, maxLength: 128}
+    FirstAttempt:
+      name: Tidemark-First-Attempt-Ms
+      in: header
+      description: When this ID was first sent, in milliseconds since 1970.
+      schema: {type: integer, format: int64}
+    View:
+      name: view
+      in: query
+      schema: {type: string, enum: [current, committed, linearizable], default: current}
+    At: {name: at, in: query, description: Exactly this version., schema: {$ref: "#/components/schemas/TxId"}}
+    After: {name: after, in: query, description: A version that includes this one., schema: {$ref: "#/components/schemas/TxId"}}
+    Limit: {name: limit, in: query, schema: {type: integer, maximum: 10000, default: 1000}, example: 1}
+    Next:
+      name: next
+      in: query
+      description: The `next` of the page before. Set `at` to its `as_of`.
+      schema: {$ref: "#/components/schemas/Bytes"}
+      example: YQA=
+    Lease: {name: lease_ms, in: query, schema: {type: integer, maximum: 600000, default: 60000}, example: 30000}
+
+  responses:
+    Error:
+      description: api.md says what to do about each error.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+
+  schemas:
+    TxId: {type: string, pattern: "^[0-9]+\\.[0-9]+$", description: "TERM.SEQNO"}
+    Bytes: {type: string, contentEncoding: base64}
+    Status: {type: string, enum: [Pending, Committed, Invalid]}
+    Committed: {type: boolean, description: False means "not known to be committed on this node yet".}
+    Write:
+      type: object
+      required: [status, result, declined, duplicate]
+      properties:
+        txid: {$ref: "#/components/schemas/TxId"}
+        status: {$ref: "#/components/schemas/Status"}
+        result: {description: "The procedure's result, or `{\"declined\": REASON}`, or null."}
+        declined: {type: boolean}
+        duplicate: {type: boolean, description: This is the outcome of an earlier attempt.}
+        cancelled: {type: boolean, description: The request never ran and never will.}
+        short:
+          type: array
+          description: The counters that made the procedure decline, and how much each lacked.
+          items:
+            type: object
+            properties:
+              key: {type: string}
+              amount: {type: integer, format: int64}
+    Commit:
+      type: object
+      properties:
+        reads:
+          type: array
+          items:
+            type: object
+            required: [table, key]
+            properties:
+              table: {type: string}
+              key: {$ref: "#/components/schemas/Bytes"}
+              version: {$ref: "#/components/schemas/TxId", description: Left out if the key was absent.}
+        ranges:
+          type: array
+          description: Each must hold no key but those in `reads`.
+          items:
+            type: object
+            required: [table]
+            properties:
+              table: {type: string}
+              from: {$ref: "#/components/schemas/Bytes"}
+              to: {$ref: "#/components/schemas/Bytes"}
+        mutations:
+          type: array
+          items:
+            type: object
+            description: It has one of `put`, `delete` and `add`.
+            required: [table, key]
+            properties:
+              table: {type: string}
+              key: {$ref: "#/components/schemas/Bytes"}
+              put: {$ref: "#/components/schemas/Bytes"}
+              delete: {type: boolean}
+              add:
+                type: object
+                properties:
+                  delta: {type: integer, format: int64}
+                  min: {type: integer, format: int64}
+                  max: {type: integer, format: int64}
+    Value:
+      type: object
+      required: [found, value]
+      properties:
+        found: {type: boolean}
+        value: {$ref: "#/components/schemas/Bytes"}
+        version: {$ref: "#/components/schemas/TxId"}
+    Page:
+      type: object
+      required: [rows, as_of, committed]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            required: [key, value, version]
+            properties:
+              key: {$ref: "#/components/schemas/Bytes"}
+              value: {$ref: "#/components/schemas/Bytes"}
+              version: {$ref: "#/components/schemas/TxId"}
+        next: {$ref: "#/components/schemas/Bytes"}
+        archived_through: {$ref: "#/components/schemas/TxId"}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    FeedPage:
+      type: object
+      required: [transactions, through]
+      properties:
+        through: {$ref: "#/components/schemas/TxId"}
+        transactions:
+          type: array
+          items:
+            type: object
+            required: [txid, changes]
+            properties:
+              txid: {$ref: "#/components/schemas/TxId"}
+              time_ms: {type: integer, format: int64}
+              procedure: {type: string}
+              caller: {type: string}
+              role: {type: string}
+              request_id: {type: string}
+              request_id_base64: {$ref: "#/components/schemas/Bytes"}
+              outcome: {$ref: "#/components/schemas/Write"}
+              changes:
+                type: array
+                items:
+                  type: object
+                  required: [table, key, value, deleted]
+                  properties:
+                    table: {type: string}
+                    key: {$ref: "#/components/schemas/Bytes"}
+                    value: {$ref: "#/components/schemas/Bytes"}
+                    deleted: {type: boolean}
+    Error:
+      type: object
+      required: [error, message, retryable]
+      properties:
+        error:
+          type: string
+          enum: [BAD_REQUEST, FORBIDDEN, NOT_FOUND, CONFLICT, ROLLED_BACK, TOO_OLD, LOST, TOO_LARGE,
+                 REQUEST_ID_REUSED, REQUEST_EXPIRED, PROCEDURE_FAILED, OVERLOADED, UNAVAILABLE, UNKNOWN]
+        message: {type: string}
+        retryable: {type: boolean}
+        retry_after_ms: {type: integer}
+        outcome:
+          type: string
+          enum: [refused, unknown]
+          description: On a write. Unless it is `refused`, send the write again under the same ID.
+        txid: {$ref: "#/components/schemas/TxId"}
+        oldest_available: {$ref: "#/components/schemas/TxId"}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+        last_known:
+          type: object
+          properties:
+            term: {type: integer, format: int64}
+            applied: {$ref: "#/components/schemas/TxId"}
+            committed: {$ref: "#/components/schemas/TxId"}

@@ -1,0 +1,140 @@
+"""A bank's gateway: pays exactly once through any failover, then reconciles its statement.
+
+It reads one payment a line from standard input, each with the bank's own unique `id`:
+
+    {"id": "inv-1", "to": "south/alice", "amount": 2500, "currency": "EUR"}
+
+After a crash, run it again on the same input. It needs only Python's standard library.
+"""
+
+import argparse
+import http.client
+import itertools
+import json
+import re
+import ssl
+import sys
+import time
+from collections import Counter
+from typing import Any
+from urllib.parse import quote, urlsplit
+
+Json = dict[str, Any]
+PATIENCE_SECONDS = 120
+
+
+class Gateway:
+    def __init__(self, urls: list[str], tls: ssl.SSLContext) -> None:
+        self._nodes = itertools.cycle(
+            http.client.HTTPSConnection(urlsplit(url).netloc, timeout=15, context=tls)
+            for url in urls
+        )
+        self._node = next(self._nodes)
+
+    def pay(self, request_id: str, transfer: Json) -> Json:
+        """Returns the Committed outcome, which may be a decline."""
+        reply = self._post("call/ledger.transfer", transfer, {"Idempotency-Key": request_id})
+        if "error" in reply and reply["error"] != "REQUEST_ID_REUSED":
+            # A refusal speaks only for its own attempt. An earlier one may have paid, or yet may.
+            print(f"{request_id}: {reply['message']}", file=sys.stderr)
+            reply = self._post(f"request/{quote(request_id, safe='')}/cancel", None, {})
+        return require(reply)
+
+    def statement(self, account: str, since: str | None) -> Json:
+        """The last page, with the entries of all the pages."""
+        entries: list[Json] = []
+        query: Json = {"account": account, "since": since, "limit": 5000}
+        while True:
+            reply = require(self._post("query/ledger.statement?view=linearizable", query, {}))
+            page = reply["result"]
+            if reply["declined"]:
+                sys.exit(f"{account}: {page['declined']}")
+            entries += page["entries"]
+            if not page["more"]:
+                return page | {"entries": entries}
+            query["cursor"] = page["next"]
+
+    def _post(self, path: str, body: Json | None, headers: dict[str, str]) -> Json:
+        """Sends the same bytes to one node after another, until the answer is final."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while time.monotonic() < deadline:
+            try:
+                self._node.request("POST", f"/v1/{path}", body and json.dumps(body), headers)
+                reply = json.loads(self._node.getresponse().read())
+            except ssl.SSLCertVerificationError as error:
+                sys.exit(f"{self._node.host}: {error}")
+            except (OSError, http.client.HTTPException) as error:
+                reply = {"error": "UNKNOWN", "message": str(error)}
+            # HTTP 200 is not enough: an Invalid transaction has moved no money.
+            unsettled = reply.get("error") == "UNKNOWN" or reply.get("status") == "Invalid"
+            if not unsettled and not reply.get("retryable"):
+                return reply
+            self._node.close()
+            self._node = next(self._nodes)
+            time.sleep(reply.get("retry_after_ms", 100) / 1000)
+        sys.exit(f"no final answer, so run this again on the same input. The last was {reply}")
+
+
+def require(reply: Json) -> Json:
+    if "error" in reply:
+        sys.exit(f"{reply['error']}: {reply['message']}")
+    return reply
+
+
+def parse(line: str) -> tuple[str, Json]:
+    """Only ASCII is the same in a header, where an ID pays, and in a URL, where it cancels."""
+    transfer = json.loads(line)
+    request_id = transfer.pop("id", None) if isinstance(transfer, dict) else None
+    if not isinstance(request_id, str) or not re.fullmatch(r"[!-~]([ -~]*[!-~])?", request_id):
+        raise ValueError('its "id" must be a string of printable ASCII, with no space at an end')
+    return request_id, transfer
+
+
+def differences(statement: Json, sent: dict[str, int]) -> list[str]:
+    """`sent` has what each request should have taken from the account, which is 0 if declined."""
+    entries = statement["entries"]
+    taken: Counter[str] = Counter()
+    for entry in entries:
+        if entry["amount"] < 0:
+            taken[entry.get("request_id")] -= entry["amount"]
+    found = [f"{r} took {taken[r]}, not {due}" for r, due in sent.items() if taken[r] != due]
+    [opening], [closing] = statement["opening"].values(), statement["closing"].values()
+    if opening + sum(entry["amount"] for entry in entries) != closing:
+        found.append(f"the entries do not lead from {opening} to {closing}")
+    return found
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("account", help="the paying account, such as north/ops")
+    parser.add_argument("--url", required=True, help="the nodes' URLs, with commas between")
+    parser.add_argument("--since", help="reconcile from this time, such as 2030-01-31T08:00:00Z")
+    for name in ("--ca", "--cert", "--key"):
+        parser.add_argument(name, required=True, help="a PEM file")
+    arguments = parser.parse_args()
+    tls = ssl.create_default_context(cafile=arguments.ca)
+    tls.load_cert_chain(arguments.cert, arguments.key)
+    gateway = Gateway(arguments.url.split(","), tls)
+
+    sent: dict[str, int] = {}
+    for number, line in enumerate(sys.stdin, 1):
+        if not line.strip():
+            continue
+        try:
+            request_id, transfer = parse(line)
+        except ValueError as error:
+            sys.exit(f"line {number} was not sent: {error}")
+        transfer["from"] = arguments.account
+        outcome = gateway.pay(request_id, transfer)
+        sent[request_id] = 0 if outcome["declined"] else transfer["amount"]
+        verdict = outcome["result"]["declined"] if outcome["declined"] else "paid"
+        print(request_id, outcome["txid"], verdict, flush=True)
+
+    statement = gateway.statement(arguments.account, arguments.since)
+    if found := differences(statement, sent):
+        sys.exit("\n".join(found))
+    print(f"reconciled {len(statement['entries'])} entries; closing balance {statement['closing']}")
+
+
+if __name__ == "__main__":
+    main()

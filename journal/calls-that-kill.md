@@ -1,0 +1,45 @@
+# Calls that kill a node
+
+**Decided:** running out of memory fails the procedure that asked. A call that allocates much is named to the peers while it runs, and refused everywhere if it never ends.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+## The problem
+
+One call that allocated a huge array stopped its node. The client resent it, as it should, and every
+node was down within 12 s.
+
+## Two cases
+
+*One large allocation* harms nobody: the JVM refuses it, and the heap is as it was. It killed the
+node only through `-XX:+ExitOnOutOfMemoryError`. That option is gone, and the node's own threads halt
+it if they meet the error. The cost is that a library thread which swallows the error no longer stops
+the process by itself.
+
+*Filling the heap bit by bit* starves every thread, and Java cannot stop the one at fault. So the first
+node may die, and the aim is that it is the only one. These were weighed, and only the last was built.
+
+| Idea | Verdict |
+| --- | --- |
+| Record every call before it runs | A sync and a broadcast for each call, to catch one in billions |
+| Have the client mark a resend after a broken connection | Old clients and `curl` do not, and every innocent call in flight would be marked |
+| Rewrite the application's bytecode, to check memory in every loop | It would kill no node at all. But it misses what the JDK allocates for the procedure, and it slows every procedure |
+| Watch each running call's allocations from another thread, and name it early | A map look-up and two stores for each run |
+
+The threshold is a sixteenth of the heap, counted as allocated and not as kept, so honest calls pass it
+too. Their names are withdrawn when they end. The first design refused a named call at once, which
+would have failed an honest one whose follower had just finished it and passed it to the leader. So a
+node waits up to a second for the withdrawal.
+
+## Calls that just exit
+
+`System.exit` in a procedure, or in a library that it uses, takes no memory and leaves no time to tell anyone.
+
+| Idea | Verdict |
+| --- | --- |
+| Name the running calls in a shutdown hook | `Runtime.halt` runs no hook, and one node still dies |
+| Keep the running calls in a mapped file, and suspect them after a crash | After any `kill -9`, innocent payments would be refused for a day |
+| Refuse a jar that mentions those methods | Any library with a `main` does |
+| Rewrite the three calls as the class is loaded, so that they throw | Kept. No node dies, and other classes are loaded untouched |
+
+Reflection, a method reference and a crash in native code get past it. Jars are trusted.

@@ -1,0 +1,30 @@
+# The product without its testing tools
+
+**Decided:** the command is compiled without the lab, which adds its verbs as services. Tools and tests on real nodes live under `testing/`.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+`tidemark start` called a class of the lab, and `init`, `cert` and every client command read the lab's
+`ClusterFile`. So nothing could be run or operated without the benchmarks, PostgreSQL's driver and a plotting library.
+
+| Option | Outcome |
+| --- | --- |
+| The lab depends on the command, and a new module packs both | The release would have moved from `cli/target`, which the manual names, and users' tests would have got the command's logging library |
+| A small `admin` module below both, with the lab as a run-time dependency of the command | Chosen. The compiler keeps the command away from the lab, and `Verb` is the only thing that they share |
+
+The example that users copy imports `io.tidemark.lab.cluster.ClusterFile`. The product's class is therefore
+`Inventory`, and the lab's extends it. For the same reason `verify/` stays where `python3 -m verify` finds it.
+
+The engine and the replica are packages that `ArchitectureTest` keeps apart, not modules. `tidemark-store`
+is a published name, and must go on bringing the embedded store with its engine.
+
+## The size of the release
+
+| Step | MB |
+| --- | --- |
+| Only Linux's native libraries of RocksDB and Netty, and no Byte Buddy | 68 |
+| Byte Buddy back, less its second copy of each class; the S3 SDK and Tink added | 83 |
+| Armeria less its web pages and post-quantum tables | 79 |
+
+Leaving out Byte Buddy was a wrong guess. No source imports it and nodes serve only protobuf, but Armeria
+builds a JSON marshaller regardless, so no node could start. The tests that run from a class path did not notice.

@@ -1,0 +1,102 @@
+# Routes, and one rule for lateness
+
+**Decided:** the leader plans each message's route in the consensus core, and sends one copy, to each neighbour in turn. What is overdue goes again by another path. The transport only moves frames.
+**Still holds:** yes, but for congestion control and the rules for starting over.
+**Superseded by:** [long links](long-links.md), on those two.
+
+## The problem
+
+The leader's packets limited capacity: three copies of each entry, about 900 bytes a transaction, and up
+to 1,250 with repairs. Relays lived in the transport, which read acknowledgements, kept a second table
+of progress and guessed from sequence numbers which messages were repairs. There were eight answers to a
+late packet and three estimates of a round trip, and the simulator ran none of the transport's.
+
+## Who gets a copy
+
+Seven machines, the reference links, an MTU of 8,500, `8fba2c2`. Single runs, all on one set of machines.
+Waits are the excess p50 / p99 in ms.
+
+| | Leader's bytes a transaction | 90,000/s | Offered 140,000/s | 1% loss, 40,000/s |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 1,020 to 1,250 | 19 to 22 / 50 to 95 | | 56 / 172 |
+| Three copies, planned in the core (`-Dtidemark.hubs=false`) | 874 | 21.1 / 56 | 127,000/s; 936 / 16,000 | 32 / 116 |
+| **One copy, to a hub** | **301** | 25.7 / 64 | **138,000/s; 145 / 4,047** | 34 / 114 |
+| The same, with BBR left alone | | 25.9 / 74 | | **32 / 89** |
+
+The hub costs one hop inside the region. That is 4.5 ms on these machines, whose tunnels are slow, and
+0.5 ms in the simulator. Three copies stay behind the switch for that reason. Since `f2011f0` a hub also
+sends the far copies first, and before it unpacks its own.
+
+Hubs take turns because a fixed one would send three copies, and a follower is about as busy as the
+leader. Not built:
+
+- **Three copies while the rate is low.** Entries commit in order, so only sending all of them directly
+  saves the hop. The hubs' long streams would then be cold when a burst came.
+- **One copy to the deciding region,** which relays back. Its way is as long, and one lost packet stalls it.
+- **A chain,** in which each neighbour serves one far follower. One slow neighbour would take two voters out.
+
+On long links (80, 90 and 130 ms, 0.02% loss) the same commit had an excess of 19 / 89 ms at 40,000/s and
+loaded 52 MB/s with BBR, and 17 / 121 ms and 50 MB/s with the rule that chose Reno. 0.1.0 had 15 / 84 ms
+and 54 MB/s on the same machines, so **nothing was gained there**, against targets of 40 ms and 80 MB/s. For `bench kv` the leader sent 2,752 bytes
+a transaction, from 12,054.
+
+The limit on that load was not found. By arithmetic it is neither credit (9 MB for each node, returned within
+5 ms) nor the window (16 MiB in 85 ms), and three nodes behind the link emulator, on a busy machine, loaded
+86 MB/s.
+
+**Congestion control** is now the system's. Choosing Reno on short links had been fitted to an MTU of
+60,000, and the last row shows no gain at 8,500. The rule was last in `8d3ade3`.
+
+## What took the place of what
+
+| Before | Now |
+| --- | --- |
+| Gap repair; the tail probe; the transport's suspects; its watch on the near relay | `Paths`: an overdue message goes again, and a `Detour` avoids the hop |
+| Starting over after 1, 2, 4 and 8 s | Kept, for a connection that broke with a window's worth on it |
+| Two copies to the deciding region | Kept, in `Routes` |
+| Four streams for acknowledgements | All control messages take four streams |
+| Conversations, with IDs and reports of loss | Plain frames, since proposers resend by themselves. Sending twice on a lossy link is kept: a resend comes no sooner than TCP's own repair |
+| Round trips in `Contact`, `Connection` and `Congestion` | `Contact` alone. A proposer times its own proposals, with the same class |
+
+## What each part gains
+
+`RelayTest`, in simulated time: seven nodes, an entry every 2 ms for 4 s (12 s under loss), one seed. Times
+are in ms until a majority holds an entry, and the floor is 10. Each part was taken out by itself.
+
+| Part | Case | With it: median / p99 | Without |
+| --- | --- | --- | --- |
+| The second copy to the deciding region | 0.2% of messages stall their stream | 10.8 / 12.7 | 11.0 / 26.6 |
+| | 10% do | 12.8 / 34.6 | 23.1 / 35.7 |
+| Sending again | A hub pauses | 11.1 / 15.6; longest 54 | 11.4 / 1,048 |
+| | Both hubs die | 32 / 81 | 32 / 1,150 |
+| The detour | A hub pauses | 11.1 / 15.6 | 11.1 / 100 |
+| | The hubs are cut from the deciding region | 10.4 / 103 | Not all arrived in 16 s |
+| Giving up a hop that is slow but moving | A slow link to one hub | 10.9 / 428 | 163 / 1,622 |
+| New entries wait for the majority's window | The window is full | 1.06 copies | 1.46 copies |
+| The budget for repeats, before the next part | The leader's links carry three quarters of the load | 9.5 copies | 20.8 copies |
+| Putting up with the leader's own full link | The same | 1.06 copies; p99 2,462 | 9.3 copies; p99 6,659 |
+
+The simulator's streams stall but have no congestion window, and it limits each link rather than a
+machine's whole traffic. The old rules were in the transport, so they could not be run here for comparison.
+
+## Wrong turns
+
+- **A margin of 12 ms** passed over a paused hub in 26 ms rather than 54. But a sudden jitter of 15 ms then
+  caused repeats, until the next heartbeat had measured it, and the paused hub cost 1.27 copies an entry
+  rather than 1.00. The margin is 40 ms.
+- **A fixed budget of 8 MiB for repeats** let a slow link collapse, at 22 copies an entry. Repeats queued
+  ahead of what was needed, so the follower seemed stuck, and that caused more.
+- **Counting a repeat's arrival as progress** kept a follower that had lost many small messages from ever starting over.
+  Repeats are rationed, so in the simulator it gained about 200 versions a second while 3,000 were written.
+  Now one that holds later entries, and has moved only by repeats for a second, starts over from the end of its log.
+- **Dropping a hub that is half as quick as the other** cut the cost of one slow link from 457 ms to 57. When
+  both links were nearly full it put the whole load on one, and the p99 went from 0.2 s to 3.5. A really
+  slow link also delays heartbeats, and a neighbour that answers 4 ms slower than the quickest is no hub.
+- **Blaming a follower for its relay's queue** put everyone downstream on the leader's own copies.
+- **Calling the leader congested once no majority was on time** came too late to help: 9.5 copies against 9.3.
+- **Passing over a long stream whose TCP window is full** (`97534bc8`, reverted). The guess was that the p99 of
+  one round trip in `bench far` comes from BBR, which cuts each stream to four packets for 200 ms every ten
+  seconds. On separate machines it was far worse: 346 / 1,136 ms and 39 MB/s, against 19 / 89 and 52, in one
+  run each. **That verdict is unsound.** The same machines then gave 339 / 6,877 without the change, and
+  73 / 358 for release 0.1.0, so [they had degraded](timing-the-rebuild.md#long-links). The guess itself is still untested: watch
+  `ss -ti` during a run before trying again.

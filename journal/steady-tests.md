@@ -1,0 +1,62 @@
+# Tests that do not fail by chance
+
+**Decided:** test clusters get a lease of 2 s unless the test is about a real node's timing; a run that missed its point plays on, and is never retried; both judges of real histories stay.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+## The problem
+
+One failing test keeps a whole release out. Checks failed on code that had passed before, most often
+on a busy machine. Every test on real nodes was then read for what it assumed.
+
+## What failed, and why
+
+| Test | First guess | Cause |
+| --- | --- | --- |
+| `TransfersTest`, four times | A neighbour answered after the deadline of 1 s. A retry was added | A fault in the product. One failure took 0.56 s, so no deadline had passed. The accepting side of a link may send right after its greeting, and the dialling side took that frame for a second greeting and closed the link. A test that calls as soon as it can failed at once |
+| `DrillsIT.rollback`: 1,486 versions undone of 1,500 | A margin of 5% is too small | The drill measured the leader's Pending count, which includes what the survivors hold and have not acknowledged |
+| The same, on a loaded machine | | With about four runnable threads for each core, five nodes went through 14 terms in 26 s with no fault injected |
+| `FrozenFormatsIT`, twice | Two runs share a witness | By reading, they do: the frozen cluster's ID names it. It was not reproduced |
+| `ProceduresIT` | | The call ran out of time just before it ended its node, and the test looked at once |
+| `MembersIT` | | `member remove` asks for the status once before and once after, and took no answer for "survives 0" |
+| `OutsideCheckIT` | | Its demo and another started together, and both found port 7400 free |
+| `PeriodsTest`, at one commit only | | 3 seeds of 8,000 gave expiry too little time: 100 steps of random length, some 3 s, while summaries queued on a slow network. Any change to the protocol deals its 100 seeds anew, so about one commit in 27 would fail. It now steps on until expiry has passed the mark, at most 400 times, and 8,000 seeds pass |
+
+## The lease
+
+Most tests on real nodes assume that the leader stays, and a few must write to a cut-off leader before its
+lease ends. With 400 ms, both are bets on the scheduler.
+
+| Option | Verdict |
+| --- | --- |
+| Rerun a failed test | It would have hidden the fault in the handshake |
+| Make every assertion tolerate an election | The tests of plain HTTPS would each need a client's retries, and would no longer show what one node answers |
+| A setting in `node.toml` | Nodes with different leases can have two leaders. That needs agreement in the log, for no user's gain |
+| A system property that a local cluster gives to all its nodes | Kept. Every interval of the protocol is a multiple of the lease, so the logic is the same |
+
+Side by side on a loaded machine, the classes took about as long as before. The drills, the outside check
+and `ReplacedMachineIT` keep the real lease, and the simulator has it too.
+
+To test the tests, a script froze random JVMs under Maven for up to 0.9 s, every 3 s on average, and for up
+to 0.7 s every 5 s under the drills and the outside check. Those classes on real nodes passed, in one run each.
+
+## Playing on is not retrying
+
+A drill or an outside check must show that it reached its case: so many versions undone, each promise
+exercised. Whether it does is partly luck. Both now play another round if they fell short, at most three in all.
+Every round is judged, and a violation in any of them fails the run.
+
+## Two judges
+
+The drills have a checker in Java, and `verify/` is a second one in Python. Removing either was weighed.
+`verify/` was written from the manual alone and covers more promises, so it cannot go. The drills could call it, but
+`tidemark drill` ships in the release and runs on a bare Java runtime. Its probes also use unary gRPC, which
+`verify/` does not, and its record has the load's own commits. So both stay. New promises go into `verify/` only.
+
+## Left as it is
+
+- **A feed of a mistyped plain table is empty, not refused.** A reader may start before the first write, and a
+  table that was emptied looks the same, so a refusal would end a healthy feed at its next failover. Refusing
+  near misses of declared names was rejected too: `cold` is one edit from `gold`. Only an application's prefix proves a mistake.
+- **A replica that is cut off while it copies the state keeps its peers' logs for ten minutes,** past `log_disk`
+  but never past half the free disk. A shorter hold would turn a restart into a second copy of everything.

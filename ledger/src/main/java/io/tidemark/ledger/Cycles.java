@@ -1,0 +1,111 @@
+package io.tidemark.ledger;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Transaction;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts the positions into cycles. A payment belongs to the first cycle whose closing ID follows its
+ * own, so payments know nothing of cycles: a close notes where the positions stand.
+ */
+public final class Cycles {
+  private static final Bytes LAST = Bytes.utf8("last");
+
+  private Cycles() {}
+
+  /**
+   * Names a closed cycle.
+   *
+   * @param bank leaves the other banks out
+   */
+  public record Query(String cycle, @Nullable String bank) {
+    public Query {
+      Require.cycle(cycle);
+      if (bank != null) {
+        Require.name("bank", bank);
+      }
+    }
+  }
+
+  /**
+   * A closed cycle.
+   *
+   * @param previousTxid the close before this one, if there was one
+   * @param positions what each bank gained by the cycle's payments, by bank and then by currency. A
+   *     member sees only the banks that it may read
+   */
+  public record Closed(
+      String cycle,
+      TxId txid,
+      @Nullable TxId previousTxid,
+      long closedAtMs,
+      Map<String, Map<String, Long>> positions) {}
+
+  static void close(Transaction tx, Close close) {
+    Access.requireRunsNetwork(tx, "close a cycle");
+    Bytes key = Bytes.utf8(close.cycle());
+    if (tx.get(Tables.CYCLES, key) != null) {
+      throw Declines.CYCLE_CLOSED;
+    }
+    Map<String, Long> gains = new TreeMap<>();
+    for (Row position : tx.scan(Tables.POSITIONS, KeyRange.ALL, Integer.MAX_VALUE)) {
+      Bytes before = tx.get(Tables.CLOSED_POSITIONS, position.key());
+      long gain = Math.subtractExact(position.value().asLong(), Tables.counter(before));
+      gains.put(position.key().asUtf8(), gain);
+      if (gain != 0) {
+        tx.put(Tables.CLOSED_POSITIONS, position.key(), position.value());
+      }
+    }
+    Bytes last = tx.get(Tables.LAST_CYCLE, LAST);
+    String previous = last == null ? null : new Decoder(last).rest();
+    tx.put(Tables.CYCLES, key, new Cycle(tx.now().toEpochMilli(), previous, gains).encode());
+    tx.put(Tables.LAST_CYCLE, LAST, new Encoder().finish(close.cycle()));
+  }
+
+  static Closed closed(Transaction tx, Query query) {
+    if (query.bank() != null && !readsPositions(tx, query.bank())) {
+      throw Access.forbidden(tx, "read the positions of " + query.bank());
+    }
+    Row found = find(tx, query.cycle());
+    Cycle cycle = Cycle.decode(found.value());
+    Map<String, Map<String, Long>> positions = new TreeMap<>();
+    cycle
+        .gains()
+        .forEach(
+            (position, gain) ->
+                positions
+                    .computeIfAbsent(Keys.bankOf(position), absent -> new TreeMap<>())
+                    .put(Keys.localPart(position), gain));
+    positions
+        .keySet()
+        .removeIf(
+            bank -> query.bank() == null ? !readsPositions(tx, bank) : !bank.equals(query.bank()));
+    return new Closed(
+        query.cycle(), found.version(), previousClose(tx, found), cycle.closedAtMs(), positions);
+  }
+
+  static @Nullable TxId previousClose(Transaction tx, Row close) {
+    String previous = Cycle.decode(close.value()).previous();
+    return previous == null ? null : find(tx, previous).version();
+  }
+
+  static Row find(Transaction tx, String cycle) {
+    Bytes key = Bytes.utf8(cycle);
+    // A scan, because only a row tells which transaction wrote it.
+    List<Row> found = tx.scan(Tables.CYCLES, new KeyRange(key, key.successor()), 1);
+    if (found.isEmpty()) {
+      throw Declines.NO_SUCH_CYCLE;
+    }
+    return found.get(0);
+  }
+
+  private static boolean readsPositions(Transaction tx, String bank) {
+    return tx.caller().readsEverything() || Access.readsPosition(tx.caller(), Keys.bank(bank), tx);
+  }
+}

@@ -1,0 +1,143 @@
+package io.tidemark.ledger;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Retired;
+import io.tidemark.api.procedure.Table;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's rows in a record table, in commit order. A cursor is the part of a key after the
+ * owner: the place from which to go on. Whatever commits later sorts after it, so none is missed.
+ */
+record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> decoder) {
+  /** How far the times of neighbouring records may be out of order, as far as a search goes. */
+  private static final long DISORDER_MS = 5_000;
+
+  /** A search looks at no more than this many pages of records that are a little too old. */
+  private static final int SKIPPED_PAGES = 40;
+
+  private static final long SEQNO_LIMIT = 1L << 48;
+
+  /**
+   * Some of the records.
+   *
+   * @param next the cursor after them
+   */
+  record Page<T>(List<T> records, Bytes next, boolean more) {}
+
+  /** The page at the cursor, or else at the first record from that time, or else the first. */
+  Page<T> page(@Nullable Bytes cursor, @Nullable Long sinceMs) {
+    Bytes from = owner;
+    if (cursor != null) {
+      from = owner.concat(cursor);
+      if (cursor.length() == RecordKey.STAMP_BYTES + Long.BYTES
+          && cursor.byteAt(0) == RecordKey.MARK) {
+        Bytes key = from.slice(0, from.length() - Long.BYTES);
+        long term = from.slice(key.length(), from.length()).asLong();
+        requireSeen(reader, table, key, new TxId(term, RecordKey.seqno(key)));
+      }
+    } else if (sinceMs != null && sinceMs > 0) {
+      from = firstKeySince(sinceMs);
+    }
+    List<Row> rows = scan(from, Queries.PAGE_ROWS + 1);
+    List<T> records = Queries.page(rows, decoder);
+    Bytes next = records.isEmpty() ? from : after(rows.get(records.size() - 1));
+    return new Page<>(
+        records, next.slice(owner.length(), next.length()), records.size() < rows.size());
+  }
+
+  /**
+   * Refuses a cursor whose last row this version lacks. Going on from it would miss the rows that
+   * took the place of a transaction that was rolled back.
+   */
+  static void requireSeen(Reader reader, Table table, Bytes key, TxId txid) {
+    if (txid.seqno() > reader.retired().through().seqno()
+        && reader.scan(table, new KeyRange(key, key.successor()), 1).stream()
+            .noneMatch(row -> row.version().equals(txid))) {
+      throw TidemarkException.unavailable(
+          "the cursor follows %s, which is not here yet or is Invalid; ask with after=%s to learn which"
+              .formatted(txid, txid));
+    }
+  }
+
+  /**
+   * Where a search for this time begins: after the retired rows, if they are all older. If not, it
+   * is zero, and the scan says that it reaches into the archive.
+   */
+  static long firstSeqnoKept(Reader reader, long atMs) {
+    Retired retired = reader.retired();
+    return atMs > retired.sealedAt().toEpochMilli() + DISORDER_MS ? retired.through().seqno() : 0;
+  }
+
+  /**
+   * The owner's last record that is surely older than this time, or {@code low} if that is later.
+   */
+  static long seqnoBefore(Reader reader, Table table, Bytes owner, long low, long atMs) {
+    return new Listing<>(reader, table, owner, row -> row).bisect(low, atMs - DISORDER_MS);
+  }
+
+  /** The term sorts after the key as any suffix would, and says which transaction wrote it. */
+  private static Bytes after(Row row) {
+    return RecordKey.isStamped(row.key()) && row.version().seqno() == RecordKey.seqno(row.key())
+        ? row.key().concat(Bytes.ofLong(row.version().term()))
+        : row.key().successor();
+  }
+
+  private Bytes firstKeySince(long sinceMs) {
+    long keptAfter = firstSeqnoKept(reader, sinceMs);
+    Bytes byTime =
+        keptAfter > 0
+            ? RecordKey.after(owner, keptAfter).from()
+            : Origin.firstKeyAt(owner, sinceMs);
+    List<Row> first = scan(byTime, 1);
+    if (first.isEmpty() || first.get(0).key().byteAt(owner.length()) != RecordKey.MARK) {
+      return byTime;
+    }
+    Bytes from = RecordKey.after(owner, bisect(keptAfter, sinceMs - DISORDER_MS)).from();
+    for (int pages = 0; pages < SKIPPED_PAGES; pages++) {
+      List<Row> rows = scan(from, Queries.PAGE_ROWS);
+      for (Row row : rows) {
+        if (atMs(row) >= sinceMs) {
+          return row.key();
+        }
+        from = row.key().successor();
+      }
+      if (rows.size() < Queries.PAGE_ROWS) {
+        return from;
+      }
+    }
+    return RecordKey.after(owner, bisect(keptAfter, sinceMs)).from();
+  }
+
+  /** The sequence number of a record older than this time, whose next record is not older. */
+  private long bisect(long keptAfter, long atMs) {
+    long low = keptAfter;
+    long high = SEQNO_LIMIT;
+    // The first probe is at the low end, which settles it if no later record is older.
+    for (long middle = low; low < high; middle = (low + high) >>> 1) {
+      List<Row> next = scan(RecordKey.after(owner, middle).from(), 1);
+      if (next.isEmpty() || atMs(next.get(0)) >= atMs) {
+        high = middle;
+      } else {
+        low = RecordKey.seqno(next.get(0).key());
+      }
+    }
+    return low;
+  }
+
+  private long atMs(Row row) {
+    return Origin.decode(row.key(), owner.length(), Origin.decoder(row.value())).atMs();
+  }
+
+  private List<Row> scan(Bytes from, int limit) {
+    return reader.scan(table, new KeyRange(from, KeyRange.prefix(owner).to()), limit);
+  }
+}

@@ -1,0 +1,312 @@
+package io.tidemark.ledger;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statement of an account or a bank over a span, a page at a time. No balance is stored with an
+ * entry, since a payment reads none. So the pages go on past the span to the present, adding up
+ * what they pass, and the last one counts back from the present balance.
+ */
+public final class Statements {
+  /** A page looks at no more entries than this, however few of them are asked for. */
+  private static final int MOST_SEEN = 20_000;
+
+  /** Nor does it read more than this, which with long messages comes first. */
+  private static final int MOST_READ_BYTES = 12 << 20;
+
+  /** The room in a result for the cursor and the balances. */
+  private static final int SPARE_BYTES = 12 << 10;
+
+  /** A page's entries, unless the query says otherwise. They then fit in the result of a call. */
+  private static final int DEFAULT_LIMIT = 100;
+
+  public static final int MAX_LIMIT = 10_000;
+
+  private Statements() {}
+
+  /**
+   * Asks for the statement of either an {@code account} or a {@code bank}. Its span is a closed
+   * {@code cycle}, or lies between two times, either of which may be left open.
+   *
+   * @param since starts with the first entry that arrived at or after this time
+   * @param until ends before the first such entry, so that adjacent spans neither miss nor share
+   *     any
+   * @param cursor the {@code next} of the page before
+   * @param limit the most entries in a page. With one, a page may be too large for a call
+   */
+  public record Query(
+      @Nullable String account,
+      @Nullable String bank,
+      @Nullable String cycle,
+      @Nullable Instant since,
+      @Nullable Instant until,
+      @Nullable Bytes cursor,
+      @Nullable Integer limit) {
+    public Query {
+      if (limit != null) {
+        Require.atLeast("limit", limit, 1);
+        Limits.require("limit", limit, MAX_LIMIT);
+      }
+      if ((account == null) == (bank == null)) {
+        throw TidemarkException.badRequest("give either account or bank");
+      }
+      if (account != null) {
+        Require.owned("account", account);
+      } else {
+        Require.name("bank", bank);
+      }
+      if (cycle != null) {
+        Require.cycle(cycle);
+        if (since != null || until != null) {
+          throw TidemarkException.badRequest("give a cycle or times, not both");
+        }
+      }
+      if (since != null && until != null && until.isBefore(since)) {
+        throw TidemarkException.badRequest("until is before since");
+      }
+    }
+
+    /** The same question, for the page at this cursor. */
+    public Query at(@Nullable Bytes next) {
+      return new Query(account, bank, cycle, since, until, next, limit);
+    }
+
+    /** The bank, or the account's. */
+    public String owner() {
+      return bank != null ? bank : Keys.bankOf(Objects.requireNonNull(account));
+    }
+  }
+
+  /**
+   * Some entries, in commit order. There may be none although more pages follow.
+   *
+   * @param next also on the last page, from where a later query gets what has happened since
+   * @param opening on the last page: the balance before the span, by currency
+   * @param closing on the last page: the balance after it
+   */
+  public record Page(
+      List<Entry> entries,
+      Bytes next,
+      boolean more,
+      @Nullable Map<String, Long> opening,
+      @Nullable Map<String, Long> closing) {}
+
+  private enum Part {
+    BEFORE,
+    WITHIN,
+    AFTER
+  }
+
+  /**
+   * What a cursor holds. Its reader could forge it only to mislead itself.
+   *
+   * @param question tells a cursor of another statement
+   * @param endSeqno the cycle's closing ID, if the span is a cycle
+   * @param within the sums of the span's entries so far, by currency
+   * @param after the same for those after the span
+   */
+  private record Place(
+      int question,
+      BankRecords.Position position,
+      Part part,
+      long endSeqno,
+      Map<String, Long> within,
+      Map<String, Long> after) {
+    Place {
+      Require.present("position", position);
+      Require.present("part", part);
+      within = new TreeMap<>(Require.present("within", within));
+      after = new TreeMap<>(Require.present("after", after));
+    }
+  }
+
+  /**
+   * Makes the part of a statement that lies in the archive, which a query cannot read, from rows
+   * that a client has fetched. The query then goes on from there.
+   */
+  public static final class Archived {
+    private final Query query;
+    private final long endSeqno;
+    private final Map<String, Long> within = new TreeMap<>();
+    private final Map<String, Long> after = new TreeMap<>();
+    private Part part = Part.BEFORE;
+
+    /** {@code cycle} is the one that the query names, if any. */
+    public Archived(Query query, Cycles.@Nullable Closed cycle) {
+      this.query = query;
+      endSeqno = cycle == null ? Long.MAX_VALUE : cycle.txid().seqno();
+    }
+
+    /**
+     * Takes the next row, and returns those of its entries that the statement lists. Rows come in
+     * the statement's order, from the cycle's start or else the very first. They may be any bank's.
+     */
+    public List<Entry> add(Table table, Row row) {
+      List<Entry> listed = new ArrayList<>();
+      for (Entry entry : Entry.in(table, row)) {
+        if (Keys.bankOf(entry.account()).equals(query.owner())) {
+          part = partOf(entry, part, query, endSeqno);
+          if (part != Part.BEFORE && isAskedFor(entry, query)) {
+            (part == Part.WITHIN ? within : after)
+                .merge(entry.currency(), entry.amount(), Long::sum);
+            if (part == Part.WITHIN) {
+              listed.add(entry);
+            }
+          }
+        }
+      }
+      return listed;
+    }
+
+    /** The query for the rest, once all rows up to and with this transaction have been added. */
+    public Query rest(TxId through) {
+      var position = BankRecords.Position.after(through.seqno());
+      return query.at(
+          Json.write(new Place(question(query), position, part, endSeqno, within, after)));
+    }
+  }
+
+  static Page page(Transaction tx, Query query) {
+    Map<String, Long> balances = balances(tx, query);
+    var records = new BankRecords(tx, query.owner());
+    Place place = query.cursor() == null ? start(tx, query, records) : resume(query);
+    records.seek(place.position);
+    Part part = place.part;
+    List<Entry> entries = new ArrayList<>();
+    int limit = Objects.requireNonNullElse(query.limit(), DEFAULT_LIMIT);
+    int room =
+        (query.limit() == null ? Limits.RESULT_BYTES : Limits.QUERY_RESULT_BYTES) - SPARE_BYTES;
+    for (int seen = 0; records.hasNext() && seen < MOST_SEEN; seen++) {
+      if (seen > 0 && records.bytesRead() > MOST_READ_BYTES) {
+        break;
+      }
+      Entry entry = records.peek();
+      // Any of the bank's entries can end a part, so its accounts' statements add up to its own.
+      part = partOf(entry, part, query, place.endSeqno);
+      if (part == Part.WITHIN && isAskedFor(entry, query)) {
+        room -= Json.write(entry).length() + 1;
+        if (entries.size() == limit || (room < 0 && !entries.isEmpty())) {
+          break;
+        }
+        entries.add(entry);
+        place.within.merge(entry.currency(), entry.amount(), Long::sum);
+      } else if (part == Part.AFTER && isAskedFor(entry, query)) {
+        place.after.merge(entry.currency(), entry.amount(), Long::sum);
+      }
+      records.advance();
+    }
+    Bytes next =
+        Json.write(
+            new Place(
+                place.question,
+                records.position(),
+                part,
+                place.endSeqno,
+                place.within,
+                place.after));
+    if (records.hasNext()) {
+      return new Page(entries, next, true, null, null);
+    }
+    Map<String, Long> closing = less(balances, place.after);
+    return new Page(entries, next, false, less(closing, place.within), closing);
+  }
+
+  /** The present balances by currency, if the caller may know them. */
+  private static Map<String, Long> balances(Transaction tx, Query query) {
+    // A cursor shows where the bank's other entries lie, so a grant on one account is not enough.
+    Bytes bank = Queries.readable(tx, Tables.AVAILABLE.readRule(), Keys.bank(query.owner()));
+    if (query.account() != null) {
+      var account = Queries.account(tx, new Queries.OfAccount(query.account()));
+      return Map.of(account.currency(), account.balance());
+    }
+    Map<String, Long> balances = new TreeMap<>();
+    for (var table : List.of(Tables.FUNDED, Tables.POSITIONS)) {
+      for (Row row : tx.scan(table, KeyRange.prefix(bank), Integer.MAX_VALUE)) {
+        balances.merge(Keys.currencyOf(row.key()), row.value().asLong(), Long::sum);
+      }
+    }
+    if (balances.isEmpty()) {
+      throw Declines.NO_SUCH_ACCOUNT;
+    }
+    return balances;
+  }
+
+  private static Place start(Transaction tx, Query query, BankRecords records) {
+    var position = BankRecords.Position.START;
+    long endSeqno = Long.MAX_VALUE;
+    if (query.cycle() != null) {
+      Row close = Cycles.find(tx, query.cycle());
+      TxId previous = Cycles.previousClose(tx, close);
+      position = previous == null ? position : BankRecords.Position.after(previous.seqno());
+      endSeqno = close.version().seqno();
+    } else if (query.since() != null) {
+      position = records.before(millis(query.since()));
+    }
+    return new Place(question(query), position, Part.BEFORE, endSeqno, Map.of(), Map.of());
+  }
+
+  private static Place resume(Query query) {
+    try {
+      Place place = Json.read(Objects.requireNonNull(query.cursor()), Place.class);
+      if (place.question == question(query)) {
+        return place;
+      }
+    } catch (TidemarkException malformed) {
+      // The next message says more to the caller than one about the cursor's insides.
+    }
+    throw TidemarkException.badRequest(
+        "the cursor is not from this statement; repeat the first page's other arguments");
+  }
+
+  private static int question(Query query) {
+    var asked =
+        new Query(
+            query.account(), query.bank(), query.cycle(), query.since(), query.until(), null, null);
+    return Json.write(asked).asUtf8().hashCode();
+  }
+
+  private static boolean isAskedFor(Entry entry, Query query) {
+    return query.account() == null
+        ? Keys.bankOf(entry.account()).equals(query.bank())
+        : entry.account().equals(query.account());
+  }
+
+  private static Part partOf(Entry entry, Part soFar, Query query, long endSeqno) {
+    if (soFar == Part.AFTER
+        || entry.txid().seqno() > endSeqno
+        || (query.until() != null && entry.atMs() >= millis(query.until()))) {
+      return Part.AFTER;
+    }
+    boolean early = query.since() != null && entry.atMs() < millis(query.since());
+    return soFar == Part.BEFORE && early ? Part.BEFORE : Part.WITHIN;
+  }
+
+  private static long millis(Instant time) {
+    try {
+      return Math.max(0, time.toEpochMilli());
+    } catch (ArithmeticException e) {
+      throw TidemarkException.badRequest("the time " + time + " is out of range");
+    }
+  }
+
+  private static Map<String, Long> less(Map<String, Long> balances, Map<String, Long> sums) {
+    Map<String, Long> result = new TreeMap<>(balances);
+    sums.forEach((currency, sum) -> result.merge(currency, -sum, Long::sum));
+    return result;
+  }
+}

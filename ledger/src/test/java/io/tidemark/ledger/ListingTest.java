@@ -1,0 +1,121 @@
+package io.tidemark.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Json;
+import io.tidemark.ledger.Netting.Leg;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** How a bank finds its payments and nettings. */
+class ListingTest extends LedgerFixture {
+
+  @Test
+  void pollingFindsAPaymentThatArrivedEarlierButCommittedLater() {
+    Bytes cursor = follow(null).next();
+    transfer(A, "a/1", "b/1", 1);
+    Queries.Payments first = follow(cursor);
+    store.now = store.now.minusSeconds(300);
+    transfer(A, "a/1", "b/1", 2);
+    Queries.Payments second = follow(first.next());
+
+    assertThat(first.payments()).extracting(Payment::amount).containsExactly(1L);
+    assertThat(second.payments()).extracting(Payment::amount).containsExactly(2L);
+    assertThat(follow(second.next()))
+        .isEqualTo(new Queries.Payments(List.of(), second.next(), false));
+  }
+
+  @Test
+  void aTimeFindsItsFirstPaymentThoughTimesAreALittleOutOfOrder() {
+    long start = store.now.toEpochMilli();
+    long[] times = LongStream.range(0, 60).map(i -> start + 1000 * (i ^ 1)).toArray();
+    for (long time : times) {
+      store.now = Instant.ofEpochMilli(time);
+      transfer(A, "a/1", "b/1", 1);
+    }
+    for (long since = start - 500; since < start + 61_000; since += 500) {
+      long wanted = since;
+      assertThat(since(since).stream().map(payment -> payment.origin().atMs()))
+          .containsExactlyElementsOf(
+              LongStream.of(times).dropWhile(time -> time < wanted).boxed().toList());
+    }
+  }
+
+  @Test
+  void rowsOfTheFirstFormatComeFirstAndAreFoundByTime() {
+    long old = store.now.toEpochMilli() - 1000;
+    Bytes key = Origin.firstKeyAt(Keys.payments("a", "b"), old).concat(Bytes.utf8("/old-id"));
+    Bytes value = new Encoder().name("1").name("1").number(7).name("EUR").name("").finish("rent");
+    transfer(A, "a/1", "b/1", 1);
+    store.rows(Tables.PAYMENTS).put(key, value);
+
+    assertThat(since(old).getFirst())
+        .isEqualTo(
+            new Payment(
+                new Origin(old, "a", "old-id", null), "a/1", "b/1", 7, "EUR", null, "rent", null));
+    assertThat(since(old)).hasSize(2);
+    assertThat(since(old + 1)).extracting(Payment::amount).containsExactly(1L);
+    store.rows(Tables.PAYMENTS).remove(key);
+  }
+
+  @Test
+  void aListingThatIsNotFollowedHasNoFieldThatStrictReadersWouldRefuse() {
+    transfer(A, "a/1", "b/1", 1);
+    Object page = store.call(B, Ledger.PAYMENTS, new Queries.Between("a", "b", null, null));
+    assertThat(Json.write(page).asUtf8()).doesNotContain("next", "more", "txid", "base64");
+  }
+
+  @Test
+  void aRequestIdThatIsNotTextIsListedExactly() {
+    store.requestIdPrefix = Bytes.wrap(new byte[] {(byte) 0xff, 0, (byte) 0xc3});
+    transfer(A, "a/1", "b/1", 1);
+    Origin origin = follow(null).payments().getFirst().origin();
+    assertThat(origin.requestId()).isNull();
+    assertThat(origin.requestIdBase64().array()).startsWith(store.requestIdPrefix.array());
+  }
+
+  @Test
+  void thePayeeOfAMembersNettingSeesItsLegAndTheMessage() {
+    var legs = List.of(new Leg("a/1", -3), new Leg("b/1", 2), new Leg("c/1", 1));
+    store.call(A, Ledger.NET, new Netting("EUR", legs, "wages"));
+
+    var query = new Queries.OfParty("b", null, null);
+    var share = ((Queries.Nettings) store.call(B, Ledger.NETTINGS, query)).nettings().getFirst();
+    assertThat(share.legs()).containsExactly(new Leg("b/1", 2));
+    assertThat(share.message()).isEqualTo("wages");
+    assertThat(share.origin().sender()).isEqualTo("a");
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.NETTINGS, query);
+  }
+
+  @Test
+  void aNettingWithThousandsOfLegsDoesNotBlockThePayeesListing() {
+    List<Leg> legs = new ArrayList<>(Collections.nCopies(4000, new Leg("b/1", 1)));
+    legs.add(new Leg("b/1", -4000));
+    store.call(B, Ledger.NET, new Netting("EUR", legs, "\1".repeat(Require.TEXT_BYTES)));
+
+    List<Leg> listed = new ArrayList<>();
+    var page = new Queries.Nettings(List.of(), Bytes.EMPTY, true);
+    while (page.more()) {
+      var query = new Queries.OfParty("b", null, page.next());
+      page = (Queries.Nettings) store.call(B, Ledger.NETTINGS, query);
+      page.nettings().forEach(share -> listed.addAll(share.legs()));
+    }
+    assertThat(listed).isEqualTo(legs);
+  }
+
+  private Queries.Payments follow(Bytes cursor) {
+    return (Queries.Payments)
+        store.call(B, Ledger.PAYMENTS, new Queries.Between("a", "b", null, cursor, true));
+  }
+
+  private List<Payment> since(long atMs) {
+    var query = new Queries.Between("a", "b", atMs, null);
+    return ((Queries.Payments) store.call(B, Ledger.PAYMENTS, query)).payments();
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.log;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Every {@code MEMBERS} entry of a log, trimmed ones included, oldest first. It is empty before a
+ * cluster's first leader, after a restore, and in a log of release 0.1.0.
+ */
+public record MemberHistory(List<Step> steps) {
+  public static final MemberHistory EMPTY = new MemberHistory(List.of());
+
+  /** The entry at {@code seqno} made these the members. */
+  public record Step(long seqno, Membership membership) {}
+
+  public MemberHistory {
+    steps = List.copyOf(steps);
+  }
+
+  public Optional<Membership> latest() {
+    return steps.isEmpty() ? Optional.empty() : Optional.of(steps.getLast().membership());
+  }
+
+  /** The sequence number of the latest entry, or 0. */
+  public long changedAt() {
+    return steps.isEmpty() ? 0 : steps.getLast().seqno();
+  }
+
+  /** A generation above the founders', which no machine of this name has had. */
+  public NodeId successorTo(String name) {
+    int highest =
+        steps.stream()
+            .flatMap(step -> step.membership().named(name).stream())
+            .mapToInt(NodeId::generation)
+            .max()
+            .orElse(0);
+    return new NodeId(name, highest + 1);
+  }
+
+  MemberHistory with(long seqno, Membership membership) {
+    return new MemberHistory(
+        Stream.concat(steps.stream(), Stream.of(new Step(seqno, membership))).toList());
+  }
+
+  /** This history without the entries after {@code seqno}. */
+  public MemberHistory truncateAfter(long seqno) {
+    return changedAt() <= seqno
+        ? this
+        : new MemberHistory(steps.stream().filter(step -> step.seqno() <= seqno).toList());
+  }
+
+  byte[] encode() {
+    var out = new ByteArrayOutputStream();
+    out.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(steps.size()).array());
+    for (Step step : steps) {
+      out.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(step.seqno()).array());
+      out.writeBytes(step.membership().encode());
+    }
+    return out.toByteArray();
+  }
+
+  static MemberHistory decode(ByteBuffer in) {
+    var steps = new ArrayList<Step>();
+    for (int left = in.getInt(); left > 0; left--) {
+      steps.add(new Step(in.getLong(), Membership.decode(in)));
+    }
+    return new MemberHistory(steps);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tidemark.server.app;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.period.Forgetting;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+
+/**
+ * The applications that come with the program, such as the ledger. They have no versions.
+ *
+ * @param code a fingerprint of them and of the store, equal on nodes that run the same
+ */
+public record BuiltIn(List<Application> applications, long code) {
+  public static BuiltIn load() throws IOException {
+    List<Application> found =
+        ServiceLoader.load(Application.class, BuiltIn.class.getClassLoader()).stream()
+            .map(ServiceLoader.Provider::get)
+            .toList();
+    return new BuiltIn(
+        Stream.concat(found.stream(), Stream.of(new Forgetting())).toList(), fingerprint(found));
+  }
+
+  /**
+   * Of the entries' checksums, which two builds of one source share although their dates differ.
+   */
+  private static long fingerprint(List<Application> applications) throws IOException {
+    List<Path> code = new ArrayList<>(List.of(homeOf(Catalog.class)));
+    applications.forEach(application -> code.add(homeOf(application.getClass())));
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    for (Path jar : Iterables.filter(code, Files::isRegularFile)) {
+      try (var entries = new ZipFile(jar.toFile())) {
+        entries.stream()
+            .filter(entry -> !entry.getName().startsWith("META-INF/"))
+            .mapToLong(ZipEntry::getCrc)
+            .sorted()
+            .forEach(hasher::putLong);
+      }
+    }
+    return hasher.hash().asLong();
+  }
+
+  private static Path homeOf(Class<?> type) {
+    return Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
+  }
+}

@@ -1,0 +1,200 @@
+package io.tidemark.server.app;
+
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxStatus;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.server.replica.Write;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import io.tidemark.store.app.Census;
+import io.tidemark.store.app.DeployedCatalogs;
+import io.tidemark.store.app.Deployment;
+import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.Upgrades;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+
+/**
+ * Has a node, while it leads, take the steps that {@link Upgrades} finds due, one at a time. If it
+ * lacks a version that is needed, it hands over to a voter that has it. It has no thread and is
+ * told the time, so the simulator runs it too.
+ */
+public final class Deployer {
+  /** How often a node tells the others what it holds, and calls {@link #check}. */
+  public static final Duration INTERVAL = Duration.ofMillis(100);
+
+  /** A voter that has said nothing for this long counts as down. */
+  private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long HANDOVER_GAP_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Heard(Holdings holdings, long nanos) {}
+
+  private final String self;
+  private final Store store;
+  private final DeployedCatalogs catalogs;
+  private final Upgrades upgrades;
+  private final ReplicaService replica;
+  private final Runnable onStepDone;
+  private final long startNanos;
+  private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+  private volatile boolean inFlight;
+  private long nextHandoverNanos;
+
+  /** {@code onStepDone} is called on any thread, and should bring the next check forward. */
+  public Deployer(
+      String self,
+      Store store,
+      DeployedCatalogs catalogs,
+      ReplicaService replica,
+      Runnable onStepDone,
+      long nowNanos) {
+    this.self = self;
+    this.store = store;
+    this.catalogs = catalogs;
+    this.upgrades = new Upgrades(catalogs, false);
+    this.replica = replica;
+    this.onStepDone = onStepDone;
+    this.startNanos = nowNanos;
+    this.nextHandoverNanos = nowNanos;
+  }
+
+  /** Takes what a peer says that it holds. Any thread. */
+  public void hear(String peer, Holdings holdings, long nowNanos) {
+    heard.put(peer, new Heard(holdings, nowNanos));
+  }
+
+  public Census census(List<String> voters, long nowNanos) {
+    List<Holdings> fresh = List.copyOf(fresh(voters, nowNanos).values());
+    boolean isComplete = fresh.size() == voters.size();
+    boolean hasWaited = nowNanos - startNanos > SILENCE_NANOS;
+    return new Census(
+        fresh, isComplete, isComplete || (hasWaited && 2 * fresh.size() > voters.size()));
+  }
+
+  /** Call it from one thread, which may wait for the disk. */
+  public void check(List<String> voters, long nowNanos) {
+    Standing standing = replica.standing();
+    // Only a leader in office is sure to have applied every earlier step.
+    if (inFlight || !standing.leading() || standing.committed().term() != standing.term()) {
+      return;
+    }
+    Census census = census(voters, nowNanos);
+    if (census.applications().isEmpty() && catalogs.isBare()) {
+      return;
+    }
+    Operation step;
+    try (Snapshot head = store.snapshot()) {
+      step = upgrades.nextStep(head, census);
+    }
+    if (step != null) {
+      inFlight = true;
+      replica.submit(List.of(new Step(Request.of(new Principal(self, Role.NODE), step))));
+    } else if (nowNanos - nextHandoverNanos >= 0) {
+      handOverIfLacking(fresh(voters, nowNanos), nowNanos);
+    }
+  }
+
+  private SortedMap<String, Holdings> fresh(List<String> voters, long nowNanos) {
+    SortedMap<String, Holdings> fresh = new TreeMap<>();
+    for (String voter : voters) {
+      Heard last = heard.get(voter);
+      if (voter.equals(self)) {
+        fresh.put(voter, catalogs.library().holdings());
+      } else if (last != null && nowNanos - last.nanos() <= SILENCE_NANOS) {
+        fresh.put(voter, last.holdings());
+      }
+    }
+    return fresh;
+  }
+
+  /** Only to a voter that lacks less, so leadership cannot go round in circles. */
+  private void handOverIfLacking(SortedMap<String, Holdings> voters, long nowNanos) {
+    int own = countLacking((name, version) -> catalogs.library().find(name, version) != null);
+    List<String> better = new ArrayList<>();
+    voters.forEach(
+        (voter, holdings) -> {
+          if (!voter.equals(self) && countLacking(holdings::holds) < own) {
+            better.add(voter);
+          }
+        });
+    if (!better.isEmpty()) {
+      // One that is not fit to lead refuses, and the next try goes to another.
+      String to = better.get(Math.floorMod(nowNanos / HANDOVER_GAP_NANOS, better.size()));
+      nextHandoverNanos = nowNanos + HANDOVER_GAP_NANOS;
+      var _ = replica.transferLeadership(to);
+    }
+  }
+
+  private int countLacking(BiPredicate<String, String> holds) {
+    int count = 0;
+    for (Map.Entry<String, Deployment> each : catalogs.deployments().entrySet()) {
+      String active = each.getValue().active();
+      Deployment.Upgrade next = each.getValue().next();
+      count += active.equals(Deployment.NONE) || holds.test(each.getKey(), active) ? 0 : 1;
+      count += next == null || holds.test(each.getKey(), next.version()) ? 0 : 1;
+    }
+    return count;
+  }
+
+  /** The next step may follow as soon as this one has its ID, as both are undone together. */
+  private final class Step implements Write {
+    private final Request request;
+    private boolean isOver;
+
+    Step(Request request) {
+      this.request = request;
+    }
+
+    @Override
+    public Request request() {
+      return request;
+    }
+
+    @Override
+    public Wait waitsFor() {
+      return Wait.PENDING;
+    }
+
+    @Override
+    public boolean leaderOnly() {
+      return true;
+    }
+
+    @Override
+    public void pending(Outcome.Applied outcome) {
+      end();
+      onStepDone.run();
+    }
+
+    @Override
+    public void settled(Outcome.Applied outcome, TxStatus status) {
+      end();
+      onStepDone.run();
+    }
+
+    @Override
+    public void refused(TidemarkException reason) {
+      end();
+    }
+
+    private synchronized void end() {
+      if (!isOver) {
+        isOver = true;
+        inFlight = false;
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.server.app;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.ReadRule;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.IndexSpace;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.txn.StoredTransaction;
+import io.tidemark.store.watch.HotKeys;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The query for the keys that were most fought over while this node led, in the last minute. */
+public record HotKeysQuery(HotKeys hotKeys) implements Application {
+  public static final String PROCEDURE = "sys.hot";
+
+  private static final int MOST = 20;
+
+  /** The query takes no arguments. */
+  public record Nothing() {}
+
+  /**
+   * One key, or the start of a range.
+   *
+   * @param index set if the key is one of this index
+   * @param key null for an operator who may not read it
+   * @param losses the races that were lost on it
+   * @param procedures those that lost them. A client's own transaction counts as {@code commit}
+   */
+  public record HotKey(
+      String table,
+      @Nullable String index,
+      @Nullable Bytes key,
+      long losses,
+      List<String> procedures) {}
+
+  /** Worst first. A member is told only of keys that it may read. */
+  public record Answer(List<HotKey> keys) {}
+
+  @Override
+  public String name() {
+    return PROCEDURE;
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of();
+  }
+
+  @Override
+  public List<Procedure<?>> procedures() {
+    return List.of(
+        Procedure.query(PROCEDURE, Nothing.class, (tx, _) -> answer((StoredTransaction) tx)));
+  }
+
+  private Answer answer(StoredTransaction tx) {
+    return new Answer(
+        hotKeys.lastMinute().stream()
+            .map(fight -> describe(fight, tx))
+            .filter(Objects::nonNull)
+            .limit(MOST)
+            .toList());
+  }
+
+  private static @Nullable HotKey describe(HotKeys.Fight fight, StoredTransaction tx) {
+    byte[] stored = fight.key().bytes();
+    Space space = Space.ofKey(stored);
+    String table = IndexSpace.tableOf(space);
+    String index = IndexSpace.isIndex(space) ? IndexSpace.indexOf(space) : null;
+    Bytes key = index == null ? Space.userKey(stored) : IndexSpace.decode(stored).indexKey();
+    Principal caller = tx.caller();
+    boolean mayRead =
+        caller.readsEverything() || ruleOf(table, index, tx.catalog()).allows(caller, key, tx);
+    return mayRead || caller.role() == Role.OPERATOR
+        ? new HotKey(table, index, mayRead ? key : null, fight.losses(), fight.losers())
+        : null;
+  }
+
+  private static ReadRule ruleOf(String table, @Nullable String index, Catalog catalog) {
+    try {
+      return index == null
+          ? catalog.table(table).readRule()
+          : catalog.index(table, index).readRule();
+    } catch (TidemarkException goneSince) {
+      return (_, _, _) -> false;
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package io.tidemark.server.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Sweep;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.app.Activation;
+import io.tidemark.store.app.ApplicationVersion;
+import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.Library;
+import java.io.IOException;
+import java.net.URL;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The jars that a node has been started with, copied into a folder of its own as {@code HASH.jar}.
+ * Code is loaded only from there, so the listed files may be replaced while the node runs, and an
+ * earlier version can become active again.
+ *
+ * <p>A version is named by its jar's SHA-256. If the jar needs others, which are the listed
+ * libraries and any application's jar whose classes it uses, the name is the hash of all their
+ * hashes. {@code VERSION.json} says which those are.
+ */
+public final class JarLibrary implements Library {
+  private static final Logger LOG = LoggerFactory.getLogger(JarLibrary.class);
+
+  /**
+   * A node holds the versions that it was last started with, so many that a frame can name them.
+   */
+  private static final int MOST_VERSIONS = 256;
+
+  /** A version's jars, its own first, and the applications in that one. */
+  record Manifest(List<String> jars, List<String> providers, List<String> applications) {}
+
+  /** What an application declared when it was loaded, so that it is asked only once. */
+  private record Declared(
+      String name, List<Table> tables, List<Procedure<?>> procedures, List<Sweep> sweeps)
+      implements Application {}
+
+  private final Path folder;
+  private final BuiltIn builtIn;
+  private final Map<String, Manifest> manifests = new TreeMap<>();
+  private final Map<String, String> listed = new TreeMap<>();
+  private final Map<String, List<Application>> loaded = new ConcurrentHashMap<>();
+  private final Holdings holdings;
+
+  /** Copies and loads the listed jars, and takes stock of the earlier ones. */
+  public JarLibrary(Path folder, List<Path> jars, BuiltIn builtIn) throws IOException {
+    this.folder = folder;
+    this.builtIn = builtIn;
+    if (Files.isDirectory(folder)) {
+      readManifests();
+    }
+    addListed(copy(jars));
+    Map<String, List<String>> held = new HashMap<>();
+    manifests.forEach(
+        (version, manifest) ->
+            manifest
+                .applications()
+                .forEach(name -> held.computeIfAbsent(name, _ -> new ArrayList<>()).add(version)));
+    holdings = new Holdings(listed, held);
+  }
+
+  /** Refuses a list that cannot be right, before the node has made anything on its disk. */
+  public static void check(List<Path> jars) throws IOException {
+    boolean onlyLibraries = !jars.isEmpty();
+    for (Path jar : jars) {
+      onlyLibraries &= Jar.read(jar, jar).isLibrary();
+    }
+    if (onlyLibraries) {
+      throw new IOException("none of " + jars + " names an application's class in " + Jar.SERVICES);
+    }
+  }
+
+  public BuiltIn builtIn() {
+    return builtIn;
+  }
+
+  @Override
+  public Holdings holdings() {
+    return holdings;
+  }
+
+  @Override
+  public @Nullable ApplicationVersion find(String application, String version) {
+    if (!holdings.holds(application, version)) {
+      return null;
+    }
+    return loaded.computeIfAbsent(version, this::loadEarlier).stream()
+        .filter(each -> each.name().equals(application))
+        .findAny()
+        .map(each -> new ApplicationVersion(List.of(each)))
+        .orElse(null);
+  }
+
+  private void readManifests() throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.json")) {
+      for (Path file : newest(files)) {
+        try {
+          var manifest = Json.readStored(Bytes.wrap(Files.readAllBytes(file)), Manifest.class);
+          if (manifest.jars().stream().allMatch(hash -> Files.exists(jar(hash)))) {
+            manifests.put(MoreFiles.getNameWithoutExtension(file), manifest);
+          }
+        } catch (TidemarkException damaged) {
+          LOG.warn("Passing over {}: {}", file, damaged.getMessage());
+        }
+      }
+    }
+  }
+
+  private static List<Path> newest(Iterable<Path> files) {
+    return Streams.stream(files)
+        .sorted(Comparator.comparingLong(file -> -file.toFile().lastModified()))
+        .limit(MOST_VERSIONS)
+        .toList();
+  }
+
+  /** The jars by their hashes, in the order listed. */
+  private Map<String, Jar> copy(List<Path> jars) throws IOException {
+    Map<String, Jar> copies = new LinkedHashMap<>();
+    for (Path original : jars) {
+      byte[] bytes = Files.readAllBytes(original);
+      String hash = Hashing.sha256().hashBytes(bytes).toString();
+      store(jar(hash), bytes);
+      Jar jar = Jar.read(jar(hash), original);
+      if (jar.isLibrary()) {
+        LOG.info("{} names no application in {}, so it is a library", original, Jar.SERVICES);
+      }
+      copies.put(hash, jar);
+    }
+    return copies;
+  }
+
+  private void addListed(Map<String, Jar> jars) throws IOException {
+    List<Application> all = new ArrayList<>(builtIn.applications());
+    all.add(new Activation());
+    for (Map.Entry<String, Jar> each : jars.entrySet()) {
+      if (each.getValue().isLibrary()) {
+        continue;
+      }
+      List<String> needed = neededBy(each.getKey(), jars);
+      String version =
+          needed.size() == 1
+              ? each.getKey()
+              : Hashing.sha256().hashString(String.join(" ", needed), UTF_8).toString();
+      List<Application> applications = loadListed(needed, each.getValue().providers());
+      List<String> names = applications.stream().map(Application::name).toList();
+      var manifest = new Manifest(needed, each.getValue().providers(), names);
+      store(folder.resolve(version + ".json"), Json.write(manifest).array());
+      manifests.put(version, manifest);
+      loaded.put(version, applications);
+      names.forEach(name -> listed.put(name, version));
+      all.addAll(applications);
+      LOG.info("Loaded {}, version {}", names, version);
+    }
+    var _ = Catalog.of(all); // Refuses names that clash.
+  }
+
+  /** The jar, and then those that it needs, in the order listed. */
+  private static List<String> neededBy(String own, Map<String, Jar> jars) {
+    List<String> found = new ArrayList<>(List.of(own));
+    for (int i = 0; i < found.size(); i++) {
+      Jar user = jars.get(found.get(i));
+      jars.forEach(
+          (hash, other) -> {
+            if (!found.contains(hash) && user != null && (other.isLibrary() || user.uses(other))) {
+              found.add(hash);
+            }
+          });
+    }
+    return found;
+  }
+
+  private List<Application> loadListed(List<String> jars, List<String> providers)
+      throws IOException {
+    try {
+      return load(jars, providers);
+    } catch (RuntimeException | LinkageError | ServiceConfigurationError e) {
+      throw new IOException(
+          "application %s cannot be loaded: %s"
+              .formatted(String.join(", ", providers), Throwables.getRootCause(e)),
+          e);
+    }
+  }
+
+  private List<Application> loadEarlier(String version) {
+    Manifest manifest =
+        manifests.getOrDefault(version, new Manifest(List.of(), List.of(), List.of()));
+    try {
+      for (String hash : manifest.jars()) {
+        if (!MoreFiles.asByteSource(jar(hash)).hash(Hashing.sha256()).toString().equals(hash)) {
+          throw new IOException(jar(hash) + " is damaged");
+        }
+      }
+      return load(manifest.jars(), manifest.providers());
+    } catch (IOException | RuntimeException | LinkageError | ServiceConfigurationError e) {
+      LOG.error("Version {} of {} cannot be loaded", version, manifest.applications(), e);
+      return List.of();
+    }
+  }
+
+  private List<Application> load(List<String> jars, List<String> providers) throws IOException {
+    URL[] urls = new URL[jars.size()];
+    for (int i = 0; i < urls.length; i++) {
+      urls[i] = jar(jars.get(i)).toUri().toURL();
+    }
+    var loader = new ApplicationLoader(urls);
+    return ServiceLoader.load(Application.class, loader).stream()
+        .filter(provider -> providers.contains(provider.type().getName()))
+        .filter(provider -> builtIn.applications().stream().noneMatch(provider.type()::isInstance))
+        .map(ServiceLoader.Provider::get)
+        .<Application>map(
+            each ->
+                new Declared(
+                    each.name(),
+                    List.copyOf(each.tables()),
+                    List.copyOf(each.procedures()),
+                    List.copyOf(each.sweeps())))
+        .toList();
+  }
+
+  private void store(Path file, byte[] bytes) throws IOException {
+    Files.createDirectories(folder);
+    Path draft = folder.resolve("new");
+    Files.deleteIfExists(draft);
+    Files.write(draft, bytes, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Path jar(String hash) {
+    return folder.resolve(hash + ".jar");
+  }
+}

@@ -1,0 +1,225 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One cluster's objects, encrypted, as one of its incarnations sees them. Thread-safe.
+ *
+ * <pre>
+ * CLUSTER/INCARNATION/log/BILLIONS/MILLIONS/LAST-FIRST   a {@link LogChunk}
+ * CLUSTER/INCARNATION/checked/last                       the {@link Receipt}
+ * CLUSTER/INCARNATION/pieces/NODE/HASH                   a part of a file of the state
+ * CLUSTER/INCARNATION/state/SEQNO-TERM-NODE              a {@link StateCopy}, which lists pieces
+ * CLUSTER/revoked/HASH                                   a revocation, of any incarnation
+ * </pre>
+ *
+ * Chunks sort by their last sequence number, so one listing finds the chunk that holds any other.
+ */
+public record Archive(ObjectStore store, ArchiveKey key, String cluster, long incarnation) {
+  private static final int PAGE = 1000;
+  private static final int FEW = 16;
+  private static final long LAST_SEQNO = 999_999_999_999_999_999L;
+  private static final Pattern CHUNK = Pattern.compile(".*/([0-9]{18})-([0-9]{18})");
+  private static final Pattern INCARNATION = Pattern.compile("([0-9]{15})/.*");
+
+  /** The sequence numbers that a chunk's name claims, both included. */
+  record Span(long first, long last) {}
+
+  /** Contacts nothing yet. Close its {@link #store} afterwards. */
+  public static Archive open(URI url, Path keyFile, NodeConfig node) throws IOException {
+    return new Archive(
+        ObjectStore.open(url), ArchiveKey.read(keyFile), node.cluster(), node.incarnation());
+  }
+
+  /** The same archive, at the objects of another incarnation. */
+  Archive in(long other) {
+    return new Archive(store, key, cluster, other);
+  }
+
+  /** The incarnations that have written here, oldest first. */
+  List<Long> incarnations() throws IOException {
+    List<Long> found = new ArrayList<>();
+    String root = cluster + "/";
+    for (List<String> next = store.list(root, "", 1); !next.isEmpty(); ) {
+      String name = next.getFirst().substring(root.length());
+      var matcher = INCARNATION.matcher(name);
+      if (matcher.matches()) {
+        found.add(Long.parseLong(matcher.group(1)));
+      }
+      next = store.list(root, root + name.replaceFirst("/.*", "/~"), 1);
+    }
+    return found;
+  }
+
+  String folder(String kind) {
+    return String.format(Locale.ROOT, "%s/%015d/%s/", cluster, incarnation, kind);
+  }
+
+  void put(String name, byte[] plain) throws IOException {
+    store.put(name, key.seal(name, plain));
+  }
+
+  byte[] get(String name) throws IOException {
+    return key.open(name, store.get(name));
+  }
+
+  List<String> listAll(String folder) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (List<String> page = store.list(folder, "", PAGE); ; ) {
+      names.addAll(page);
+      if (page.size() < PAGE) {
+        return names;
+      }
+      page = store.list(folder, page.getLast(), PAGE);
+    }
+  }
+
+  String nameOf(Span span) {
+    return endingAt(span.last()) + String.format(Locale.ROOT, "-%018d", span.first());
+  }
+
+  void put(LogChunk chunk) throws IOException {
+    put(nameOf(new Span(chunk.firstSeqno(), chunk.end().seqno())), chunk.encode());
+  }
+
+  LogChunk get(Span span) throws IOException {
+    return LogChunk.decode(get(nameOf(span)));
+  }
+
+  /** The first few chunks that end at or after a sequence number; among them, all that hold it. */
+  List<Span> chunksFrom(long seqno) throws IOException {
+    List<Span> few = chunksFrom(seqno, FEW);
+    return few.size() < FEW || few.stream().anyMatch(span -> span.first() <= seqno)
+        ? few
+        : chunksFrom(seqno, PAGE);
+  }
+
+  /** How far the chunks' names go on after a sequence number without a hole. */
+  long reachAfter(long seqno) throws IOException {
+    for (long reached = seqno; ; ) {
+      long before = reached;
+      for (Span span : chunksFrom(reached + 1, PAGE)) {
+        reached = span.first() <= reached + 1 ? span.last() : reached;
+      }
+      if (reached == before) {
+        return reached;
+      }
+    }
+  }
+
+  /**
+   * The last chunk by name. It doubles and then halves the range, as listing years of chunks would
+   * take minutes.
+   */
+  Optional<Span> lastSpan() throws IOException {
+    return lastSpanBefore(LAST_SEQNO);
+  }
+
+  /** The last chunk that is whole. The name of a damaged one proves nothing. */
+  Optional<LogChunk> lastChunk() throws IOException {
+    for (Optional<Span> span = lastSpan();
+        span.isPresent();
+        span = lastSpanBefore(span.get().last())) {
+      try {
+        return Optional.of(get(span.get()));
+      } catch (DamagedObjectException _) {
+        // Try the one before.
+      }
+    }
+    return Optional.empty();
+  }
+
+  Optional<Span> lastSpanBefore(long limit) throws IOException {
+    Optional<Span> last = Optional.empty();
+    long noneFrom = limit;
+    for (long from = 0; from < noneFrom; ) {
+      List<Span> page =
+          chunksFrom(from, PAGE).stream().filter(span -> span.last() < limit).toList();
+      if (page.isEmpty()) {
+        noneFrom = from;
+      } else {
+        last = Optional.of(page.getLast());
+        noneFrom = page.size() < PAGE / 2 ? 0 : noneFrom;
+      }
+      long known = last.map(Span::last).orElse(noneFrom) + 1;
+      from = known + Math.max(0, Math.min(known, (noneFrom - known) / 2));
+    }
+    return last;
+  }
+
+  /** Deletes the chunks that end at or before a sequence number. */
+  void deleteChunksThrough(long seqno) throws IOException {
+    for (boolean more = true; more; ) {
+      List<Span> old = chunksFrom(0, PAGE).stream().filter(span -> span.last() <= seqno).toList();
+      for (Span span : old) {
+        store.delete(nameOf(span));
+      }
+      more = old.size() == PAGE;
+    }
+  }
+
+  /** Saves a row of the table of revocations, apart from the log so that every restore finds it. */
+  void putRevocation(Bytes rowKey, Bytes value) throws IOException {
+    var row = new ByteWriter(64).putSized(rowKey.array(), 0, rowKey.length());
+    put(revocationName(rowKey), row.put(value.array(), 0, value.length()).toArray());
+  }
+
+  String revocationName(Bytes rowKey) {
+    return revocationFolder() + key.nameOf(rowKey.array());
+  }
+
+  String revocationFolder() {
+    return cluster + "/revoked/";
+  }
+
+  /** The revocations of all incarnations, by their keys. */
+  public Map<Bytes, Bytes> revocations() throws IOException {
+    Map<Bytes, Bytes> rows = new TreeMap<>();
+    for (String name : listAll(revocationFolder())) {
+      var in = new ByteReader(get(name));
+      rows.put(Bytes.wrap(in.getBytes(in.getLength())), Bytes.wrap(in.getBytes(in.remaining())));
+    }
+    return rows;
+  }
+
+  static void requireFormat(long found, int known) throws IOException {
+    if (found != known) {
+      throw new IOException(
+          "the archive has format %d, and this release reads format %d".formatted(found, known));
+    }
+  }
+
+  private List<Span> chunksFrom(long seqno, int limit) throws IOException {
+    return store.list(folder("log"), endingAt(seqno), limit).stream()
+        .flatMap(name -> spanOf(name).stream())
+        .toList();
+  }
+
+  private Optional<Span> spanOf(String name) {
+    var matcher = CHUNK.matcher(name);
+    return Optional.of(matcher)
+        .filter(Matcher::matches)
+        .map(parts -> new Span(Long.parseLong(parts.group(2)), Long.parseLong(parts.group(1))))
+        .filter(span -> nameOf(span).equals(name));
+  }
+
+  private String endingAt(long seqno) {
+    return folder("log")
+        + String.format(
+            Locale.ROOT, "%09d/%03d/%018d", seqno / 1_000_000_000, seqno / 1_000_000 % 1000, seqno);
+  }
+}

@@ -1,0 +1,178 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
+import io.tidemark.log.TermHistory;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.BatchReader;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.os.Trees;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Rebuilds the state at an ID or a time: the newest copy before it, and then the log. */
+public final class ArchiveRestore {
+  private static final int READ_BYTES = 8 << 20;
+
+  private final Archive archive;
+  private final ArchivedLog log;
+  private final TermHistory terms;
+  private final long lastSeqno;
+  private final long lastMillis;
+
+  private ArchiveRestore(
+      Archive archive, ArchivedLog log, TermHistory terms, long lastSeqno, long lastMillis) {
+    this.archive = archive;
+    this.log = log;
+    this.terms = terms.truncateAfter(lastSeqno);
+    this.lastSeqno = lastSeqno;
+    this.lastMillis = lastMillis;
+  }
+
+  /** To a Committed ID of any incarnation. */
+  public static ArchiveRestore to(Archive archive, TxId id) throws IOException {
+    var log = new ArchivedLog(archive, _ -> {});
+    LogChunk chunk = log.chunkWith(id).orElse(null);
+    if (chunk == null) {
+      throw new IOException(
+          "the archive has no Committed transaction %s; %s"
+              .formatted(
+                  id,
+                  log.of(id.term())
+                      .lastChunk()
+                      .map(last -> "its last is " + last.end())
+                      .orElse(
+                          "it has nothing of cluster "
+                              + archive.cluster()
+                              + " that this key opens")));
+    }
+    return new ArchiveRestore(archive, log, chunk.terms(), id.seqno(), Long.MAX_VALUE);
+  }
+
+  /** To the last transaction dated at or before a time, in the newest incarnation by then. */
+  public static ArchiveRestore to(Archive archive, long millis) throws IOException {
+    for (long incarnation : archive.incarnations().reversed()) {
+      Archive part = archive.in(incarnation);
+      Optional<Archive.Span> last = incarnation <= millis ? part.lastSpan() : Optional.empty();
+      if (last.isPresent()) {
+        LogChunk chunk = lastChunk(part, last.get(), millis);
+        var log = new ArchivedLog(archive, _ -> {});
+        return new ArchiveRestore(archive, log, chunk.terms(), chunk.end().seqno(), millis);
+      }
+    }
+    throw new IOException("the archive has nothing of cluster " + archive.cluster() + " by then");
+  }
+
+  /** Going back a chunk in silence would lose commits, unless those are too late anyway. */
+  private static LogChunk lastChunk(Archive part, Archive.Span last, long millis)
+      throws IOException {
+    try {
+      return part.get(last);
+    } catch (DamagedObjectException e) {
+      LogChunk whole = part.lastChunk().orElseThrow(() -> e);
+      if (whole.millis() <= millis) {
+        throw new IOException(e.getMessage() + ". The last ID before it is " + whole.end(), e);
+      }
+      return whole;
+    }
+  }
+
+  /** The highest term that any incarnation has archived. */
+  public long highestTerm() throws IOException {
+    long highest = terms.lastTerm();
+    for (long incarnation : archive.incarnations()) {
+      highest =
+          Math.max(
+              highest, archive.in(incarnation).lastChunk().map(c -> c.end().term()).orElse(0L));
+    }
+    return highest;
+  }
+
+  /**
+   * Fills an empty engine.
+   *
+   * @param scratch a folder on the engine's disk. A second attempt goes on with what is in it
+   * @param progress is told what is being done, often
+   * @return the term history through the engine's position
+   */
+  public TermHistory into(Engine engine, Path scratch, AtOnce atOnce, Consumer<String> progress)
+      throws IOException {
+    loadCopy(engine, scratch, atOnce, progress);
+    var reader = new BatchReader();
+    for (boolean inTime = true; inTime && engine.position().seqno() < lastSeqno; ) {
+      log.prefetch(terms, engine.position().seqno(), atOnce);
+      List<Batch> batches = new ArrayList<>();
+      for (Entry entry : entriesAfter(engine.position())) {
+        if (inTime && entry.firstSeqno() <= lastSeqno) {
+          Batch batch = LogChunk.batchOf(ArchivedLog.through(entry, lastSeqno));
+          inTime = reader.open(batch).wallMillis() <= lastMillis;
+          if (inTime) {
+            batches.add(batch);
+          }
+        }
+      }
+      if (!batches.isEmpty()) {
+        engine.apply(batches);
+        engine.maintain();
+      }
+      progress.accept("Replayed the log through " + engine.position());
+    }
+    return terms.truncateAfter(engine.position().seqno());
+  }
+
+  private List<Entry> entriesAfter(TxId position) throws IOException {
+    String reach = position.seqno() == 0 ? "" : ". A restore to " + position + " does not need it";
+    try {
+      List<Entry> entries = log.read(terms, position.seqno(), READ_BYTES);
+      if (entries.isEmpty() || entries.getFirst().firstSeqno() != position.seqno() + 1) {
+        throw new IOException(
+            position.seqno() == 0
+                ? "the archive does not reach back that far: it has no whole copy of the state from before then"
+                : "the archive lacks the log after " + position + reach);
+      }
+      return entries;
+    } catch (DamagedObjectException e) {
+      throw new IOException(e.getMessage() + reach, e);
+    }
+  }
+
+  /** A copy that is damaged or incomplete is passed over for an earlier one. */
+  private void loadCopy(Engine engine, Path scratch, AtOnce atOnce, Consumer<String> progress)
+      throws IOException {
+    for (long incarnation : archive.incarnations().reversed()) {
+      Archive part = archive.in(incarnation);
+      for (StateCopy.Listed listed : StateCopy.list(part).reversed()) {
+        TxId at = listed.position();
+        if (at.seqno() > lastSeqno || terms.termAt(at.seqno()) != at.term()) {
+          continue;
+        }
+        try {
+          StateCopy copy = listed.read(part);
+          if (copy.millis() <= lastMillis) {
+            var done = new AtomicLong();
+            copy.download(
+                part,
+                scratch,
+                atOnce,
+                bytes ->
+                    progress.accept(
+                        "Fetched %,d of %,d bytes of the state at %s"
+                            .formatted(done.addAndGet(bytes), copy.bytes(), at)));
+            var _ = engine.replaceWith(scratch);
+            return;
+          }
+        } catch (DamagedObjectException | NoSuchFileException | EngineException e) {
+          progress.accept("Passing over the state at " + at + ": " + e.getMessage());
+        }
+      }
+    }
+    Trees.delete(scratch);
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidemark.server.archive;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
+import io.tidemark.log.TermHistory;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.BatchReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one history out of the archive, across the restores in it. A term history names that
+ * history: each entry lies with the newest incarnation that began at or before its term.
+ * Thread-safe.
+ */
+final class ArchivedLog {
+  private static final long CACHED_BYTES = 64 << 20;
+  private static final int PREFETCHED = 6;
+
+  private record Place(long incarnation, Archive.Span span) {
+    boolean holds(long seqno) {
+      return span.first() <= seqno && seqno <= span.last();
+    }
+  }
+
+  private final Archive archive;
+  private final Consumer<DamagedObjectException> onDamage;
+  private final Cache<Place, LogChunk> chunks =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(CACHED_BYTES)
+          .<Place, LogChunk>weigher((_, chunk) -> chunk.bytes() + chunk.terms().encodedBytes())
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .build();
+  private volatile @Nullable List<Long> incarnations;
+
+  ArchivedLog(Archive archive, Consumer<DamagedObjectException> onDamage) {
+    this.archive = archive;
+    this.onDamage = onDamage;
+  }
+
+  /** The part of the archive that holds a term's entries. */
+  Archive of(long term) throws IOException {
+    List<Long> known = incarnations;
+    if (known == null) {
+      known = archive.incarnations();
+      incarnations = known;
+    }
+    return archive.in(
+        Stream.concat(known.stream(), Stream.of(archive.incarnation()))
+            .filter(incarnation -> incarnation <= term)
+            .max(Comparator.naturalOrder())
+            .orElse(0L));
+  }
+
+  /**
+   * The entries that end after {@code seqno}, as many of one chunk as fit in {@code maxBytes} and
+   * at least one. None if the archive lacks the next.
+   */
+  List<Entry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
+    if (terms.isRestoreAt(seqno + 1)) {
+      return markAfter(terms, seqno);
+    }
+    long term = terms.termAt(seqno + 1);
+    LogChunk chunk = chunkWith(new TxId(term, seqno + 1)).orElse(null);
+    if (chunk == null) {
+      return List.of();
+    }
+    long termEnd = terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1;
+    List<Entry> entries = new ArrayList<>();
+    long bytes = 0;
+    for (LogChunk.Packed packed : chunk.entries()) {
+      if (packed.firstSeqno() > termEnd || (bytes >= maxBytes && !entries.isEmpty())) {
+        break;
+      }
+      if (packed.lastSeqno() > seqno) {
+        // A restore may have kept only the start of an entry.
+        entries.add(through(packed.unpack(), termEnd));
+        bytes += entries.getLast().payload().length;
+      }
+    }
+    return entries;
+  }
+
+  /**
+   * The mark of a restore, if one comes next. It is in no log, and stands here without its
+   * revocations. A mark at the very start holds the whole of a 0.1.0 backup, and cannot be left so.
+   */
+  static List<Entry> markAfter(TermHistory terms, long seqno) {
+    return seqno > 0 && terms.isRestoreAt(seqno + 1)
+        ? List.of(new Entry(terms.termAt(seqno + 1), seqno + 1, 1, Entry.Kind.LEADER, new byte[0]))
+        : List.of();
+  }
+
+  /** A chunk in which this ID is a transaction's. */
+  Optional<LogChunk> chunkWith(TxId id) throws IOException {
+    Archive part = of(id.term());
+    long seqno = id.seqno();
+    LogChunk chunk = cachedPlace(part, seqno).map(chunks::getIfPresent).orElse(null);
+    return Optional.ofNullable(chunk != null ? chunk : fetch(part, seqno))
+        .filter(found -> found.terms().termAt(seqno) == id.term());
+  }
+
+  /** Unless the chunk after a sequence number is at hand, fetches it and the next few at once. */
+  void prefetch(TermHistory terms, long seqno, AtOnce atOnce) throws IOException {
+    Archive part = of(terms.termAt(seqno + 1));
+    if (cachedPlace(part, seqno + 1).isEmpty()) {
+      atOnce.forEach(
+          part.chunksFrom(seqno + 1).stream().limit(PREFETCHED).toList(),
+          span -> {
+            try {
+              return Optional.of(part.get(span));
+            } catch (IOException _) {
+              return Optional.<LogChunk>empty(); // It is tried again if it is needed.
+            }
+          },
+          (span, chunk) ->
+              chunk.ifPresent(one -> chunks.put(new Place(part.incarnation(), span), one)));
+    }
+  }
+
+  /** The entry without its transactions after a sequence number. */
+  static Entry through(Entry entry, long lastSeqno) {
+    if (entry.lastSeqno() <= lastSeqno) {
+      return entry;
+    }
+    Batch kept = BatchReader.prefix(LogChunk.batchOf(entry), lastSeqno);
+    return new Entry(entry.term(), entry.firstSeqno(), kept.count(), entry.kind(), kept.payload());
+  }
+
+  /** Gives back the memory of chunks that nobody reads any more. */
+  void releaseIdle() {
+    chunks.cleanUp();
+  }
+
+  private Optional<Place> cachedPlace(Archive part, long seqno) {
+    return chunks.asMap().keySet().stream()
+        .filter(place -> place.incarnation() == part.incarnation() && place.holds(seqno))
+        .findAny();
+  }
+
+  private @Nullable LogChunk fetch(Archive part, long seqno) throws IOException {
+    DamagedObjectException damage = null;
+    for (Archive.Span span : part.chunksFrom(seqno)) {
+      if (span.first() <= seqno) {
+        try {
+          LogChunk chunk = part.get(span);
+          chunks.put(new Place(part.incarnation(), span), chunk);
+          return chunk;
+        } catch (DamagedObjectException e) {
+          onDamage.accept(e);
+          damage = e;
+        }
+      }
+    }
+    if (damage != null) {
+      throw damage;
+    }
+    return null;
+  }
+}

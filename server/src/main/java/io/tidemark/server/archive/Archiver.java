@@ -1,0 +1,479 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.Entry;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.LogReader;
+import io.tidemark.server.archive.Archive.Span;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.store.data.BatchReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's way along the archive. It compares each chunk with its own log, or takes the {@link
+ * Receipt} of an earlier node in turn that has. Where the archive ends, it writes the next chunk if
+ * it wrote the last, or if those before it in turn have not. It starts no thread and is given its
+ * clock. One thread at a time calls {@link #step}.
+ */
+public final class Archiver {
+  /** A chunk ends with the entry that takes it past this size. */
+  static final int CHUNK_BYTES = 8 << 20;
+
+  /** One at a time, a bucket's round trips would hold the archive below the market close's rate. */
+  private static final int CHUNKS_AT_ONCE = 4;
+
+  private static final int READ_BYTES = 1 << 20;
+  private static final long TURN_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long HOLE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long SCRUB_NANOS_PER_BYTE = 1_000;
+
+  /** What the archiver needs to know of its node. */
+  public interface Host {
+    Standing standing();
+
+    /** How many members that are up come before this one in writing to the archive. */
+    int turn();
+
+    long nowNanos();
+
+    /** Reports an object that could not be read. */
+    void damaged(IOException damage);
+  }
+
+  /**
+   * What this node knows of the archive.
+   *
+   * @param through the archive holds this node's log through here
+   * @param restorable whether it also holds all before that, or a copy of the state and all since
+   * @param writing whether this node wrote the last chunk
+   * @param millis the latest time in the entries seen since this node started
+   * @param bytes the size of those that it has read itself
+   */
+  public record Progress(
+      TxId through, boolean restorable, boolean writing, long millis, long bytes) {}
+
+  /** The archive holds commits that this cluster's log lacks, or contradicts. */
+  public static final class AheadException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    AheadException(TxId archived) {
+      super("it holds %s, which this cluster lacks".formatted(archived));
+    }
+  }
+
+  private final Archive archive;
+  private final LogReader log;
+  private final Host host;
+  private final long delayNanos;
+  private final AtOnce atOnce;
+  private final AtomicLong wantedSeqno = new AtomicLong();
+  private final Set<Span> unreadable = ConcurrentHashMap.newKeySet();
+  private volatile Progress progress;
+  private @Nullable Span awaited;
+  private long waitingSinceNanos;
+  private long writtenSeqno;
+
+  /** Every chunk from here to {@link #progress} has been read, by this node or for a receipt. */
+  private long checkedAfter;
+
+  /**
+   * This node takes no receipt up to here: it has doubts, or may have written over what the receipt
+   * speaks of. After a start that is everything, until it has reached the archive's end.
+   */
+  private long doubtedSeqno = Long.MAX_VALUE;
+
+  private OptionalLong unreadSinceNanos = OptionalLong.empty();
+  private long scrubbedSeqno;
+  private long scrubDueNanos;
+
+  /**
+   * Goes on from what an earlier start found.
+   *
+   * @param delay the longest that a commit waits for its chunk to fill
+   * @param helpers runs the requests that are made at once
+   */
+  public Archiver(
+      Archive archive, LogReader log, Host host, TxId through, Duration delay, Executor helpers) {
+    this.archive = archive;
+    this.log = log;
+    this.host = host;
+    this.delayNanos = delay.toNanos();
+    this.atOnce = new AtOnce(helpers, CHUNKS_AT_ONCE);
+    progress = new Progress(through, false, false, 0, 0);
+    checkedAfter = through.seqno();
+    waitingSinceNanos = host.nowNanos();
+    scrubDueNanos = waitingSinceNanos;
+  }
+
+  /** Any thread. */
+  public Progress progress() {
+    return progress;
+  }
+
+  /** Any thread. Has the log through a sequence number written at once, whoever's turn it is. */
+  public void hurry(long seqno) {
+    wantedSeqno.accumulateAndGet(seqno, Math::max);
+  }
+
+  /** Does what is due, and says whether more may be due at once. */
+  public boolean step() throws IOException {
+    if (progress.through().seqno() < log.base().seqno()) {
+      startOver();
+    }
+    long through = progress.through().seqno();
+    List<Span> listed = archive.chunksFrom(through);
+    if (through > log.base().seqno() && !holds(listed, through)) {
+      startOver();
+      throw new IOException("it has lost chunks that it held, and is being filled again");
+    }
+    List<Span> next = chainAfter(through, listed);
+    boolean moved;
+    if (next.isEmpty()) {
+      unreadSinceNanos = OptionalLong.empty();
+      doubtedSeqno = doubtedSeqno == Long.MAX_VALUE ? through : doubtedSeqno;
+      moved = !wouldLeaveHole(listed) && writeIfDue();
+    } else {
+      moved = !leavesToOthers(next.getFirst()) && follow(worthReading(next));
+    }
+    if (!progress.restorable()) {
+      checkRestorable();
+    }
+    if (!moved && progress.writing()) {
+      scrub();
+    }
+    return moved;
+  }
+
+  /** Chunks before the first one listed may have left by the retention, if a copy covers them. */
+  private boolean holds(List<Span> listed, long seqno) throws IOException {
+    return listed.stream().anyMatch(span -> span.first() <= seqno)
+        || (!listed.isEmpty() && skipToCopy(listed.getFirst().first() - 1));
+  }
+
+  private boolean skipToCopy(long seqno) throws IOException {
+    return seqno <= committedSeqno()
+        && StateCopy.list(archive).stream().anyMatch(copy -> copy.position().seqno() >= seqno);
+  }
+
+  private void startOver() {
+    Progress before = progress;
+    doubtedSeqno = Math.max(doubtedSeqno, before.through().seqno());
+    checkedAfter = log.base().seqno();
+    progress = new Progress(log.base(), false, before.writing(), before.millis(), before.bytes());
+    unreadable.clear();
+    waitingSinceNanos = host.nowNanos();
+  }
+
+  private List<Span> chainAfter(long seqno, List<Span> listed) {
+    List<Span> chain = new ArrayList<>();
+    long reached = seqno;
+    for (Span span : listed) {
+      boolean follows = span.first() <= reached + 1 && span.last() > reached;
+      if (follows && !unreadable.contains(span) && chain.size() < CHUNKS_AT_ONCE) {
+        chain.add(span);
+        reached = span.last();
+      }
+    }
+    return chain;
+  }
+
+  /**
+   * The writer and the first two in turn read every chunk. Each later node takes their receipt, and
+   * reads only once those before it have had their time.
+   */
+  private boolean leavesToOthers(Span next) throws IOException {
+    long through = progress.through().seqno();
+    int turn = progress.writing() ? 0 : host.turn();
+    if (turn < 2
+        || through < Math.max(doubtedSeqno, wantedSeqno.get())
+        || next.last() > committedSeqno()) {
+      return false;
+    }
+    Receipt receipt = Receipt.read(archive).orElse(null);
+    if (receipt != null
+        && receipt.after() <= through
+        && receipt.end().seqno() > through
+        && archive.reachAfter(through) >= receipt.end().seqno()
+        && isInOwnLog(receipt.end(), receipt.hash())) {
+      advance(receipt.end(), receipt.millis(), 0);
+      unreadSinceNanos = OptionalLong.empty();
+      return true;
+    }
+    if (unreadSinceNanos.isEmpty()) {
+      unreadSinceNanos = OptionalLong.of(host.nowNanos());
+    }
+    return host.nowNanos() - unreadSinceNanos.getAsLong() < turn * TURN_NANOS;
+  }
+
+  /** A chunk beyond this node is read once, to learn that its name is no foreigner's claim. */
+  private List<Span> worthReading(List<Span> chain) {
+    long committed = committedSeqno();
+    Span first = chain.getFirst();
+    if (first.last() <= committed) {
+      return chain.stream().takeWhile(span -> span.last() <= committed).toList();
+    }
+    return first.equals(awaited) && !host.standing().leading() ? List.of() : List.of(first);
+  }
+
+  private boolean follow(List<Span> chain) throws IOException {
+    List<Optional<LogChunk>> chunks = atOnce.map(chain, this::readOrReport);
+    for (int i = 0; i < chain.size(); i++) {
+      Span span = chain.get(i);
+      LogChunk chunk = chunks.get(i).orElse(null);
+      if (chunk == null) {
+        repair(span);
+        return false;
+      }
+      if (!isInOwnLog(chunk.end(), chunk.hash())) {
+        awaited = span;
+        return i > 0;
+      }
+      advance(chunk.end(), chunk.millis(), chunk.bytes());
+      if (i == chain.size() - 1 && !progress.writing()) {
+        new Receipt(Receipt.FORMAT, checkedAfter, chunk.end(), chunk.hash(), progress.millis())
+            .put(archive);
+      }
+    }
+    return !chain.isEmpty();
+  }
+
+  private void advance(TxId end, long millis, long bytes) {
+    Progress before = progress;
+    progress =
+        new Progress(
+            end,
+            before.restorable(),
+            end.seqno() <= writtenSeqno,
+            Math.max(before.millis(), millis),
+            before.bytes() + bytes);
+    waitingSinceNanos = host.nowNanos();
+  }
+
+  /** False while this node has not come that far. */
+  private boolean isInOwnLog(TxId end, long hash) throws AheadException {
+    Standing standing = host.standing();
+    if (end.seqno() > standing.committed().seqno()) {
+      if (standing.leading()
+          && standing.hasLease(host.nowNanos())
+          && end.seqno() > standing.applied().seqno()) {
+        throw new AheadException(end);
+      }
+      return false;
+    }
+    if (standing.terms().termAt(end.seqno()) != end.term()) {
+      throw new AheadException(end);
+    }
+    try {
+      List<Entry> own = committedAfter(end.seqno() - 1, 0);
+      if (own.isEmpty()) {
+        return false;
+      }
+      if (!own.getFirst().lastId().equals(end) || log.positionAt(end.seqno()).hash() != hash) {
+        throw new AheadException(end);
+      }
+    } catch (DamagedLogException _) {
+      // The ID has to do, or the damaged segment could never be trimmed.
+    }
+    return true;
+  }
+
+  /**
+   * After a checkpoint, this node's log may start beyond the archive's end. Others then have what
+   * lies between, and get time to write it. If none does, a copy of the state has to bridge the
+   * hole.
+   */
+  private boolean wouldLeaveHole(List<Span> listed) {
+    TxId through = progress.through();
+    return through.term() != host.standing().terms().incarnation().term()
+        && listed.stream().noneMatch(span -> span.first() <= through.seqno())
+        && host.nowNanos() - waitingSinceNanos < delayNanos + HOLE_NANOS;
+  }
+
+  private boolean writeIfDue() throws IOException {
+    long through = progress.through().seqno();
+    long now = host.nowNanos();
+    if (committedSeqno() <= through) {
+      waitingSinceNanos = now;
+      return false;
+    }
+    int turn = progress.writing() ? 0 : host.turn();
+    boolean overdue =
+        wantedSeqno.get() > through || now - waitingSinceNanos >= delayNanos + turn * TURN_NANOS;
+    if (!overdue && turn > 0) {
+      return false;
+    }
+    List<LogChunk> chunks = new ArrayList<>();
+    while (chunks.size() < CHUNKS_AT_ONCE) {
+      LogChunk chunk = cut(through, Long.MAX_VALUE, CHUNK_BYTES);
+      if (chunk == null || (chunk.bytes() < CHUNK_BYTES && !(overdue && chunks.isEmpty()))) {
+        break;
+      }
+      chunks.add(chunk);
+      through = chunk.end().seqno();
+    }
+    doubtedSeqno = Math.max(doubtedSeqno, through);
+    var _ = atOnce.map(chunks, this::write);
+    writtenSeqno = chunks.isEmpty() ? writtenSeqno : through;
+    return !chunks.isEmpty();
+  }
+
+  private Span write(LogChunk chunk) throws IOException {
+    archive.put(chunk);
+    var span = new Span(chunk.firstSeqno(), chunk.end().seqno());
+    unreadable.remove(span);
+    return span;
+  }
+
+  /** Writes a chunk again from the log. One that this log cannot supply is passed over. */
+  private void repair(Span span) throws IOException {
+    LogChunk own =
+        span.first() > log.base().seqno() && span.last() <= committedSeqno()
+            ? cut(span.first() - 1, span.last(), 2 * CHUNK_BYTES)
+            : null;
+    if (own != null && own.firstSeqno() == span.first() && own.end().seqno() == span.last()) {
+      // The read may have been at fault, and this write may be: keep the log until it is read back.
+      stepBackTo(span.first() - 1);
+      doubtedSeqno = Math.max(doubtedSeqno, span.last());
+      var _ = write(own);
+    } else {
+      unreadable.add(span);
+    }
+  }
+
+  private void stepBackTo(long seqno) {
+    Progress now = progress;
+    if (seqno < now.through().seqno()) {
+      doubtedSeqno = Math.max(doubtedSeqno, now.through().seqno());
+      var id = new TxId(host.standing().terms().termAt(seqno), seqno);
+      progress = new Progress(id, now.restorable(), now.writing(), now.millis(), now.bytes());
+    }
+  }
+
+  /** Reads again, slowly, the chunks that this node's log could still repair. */
+  private void scrub() throws IOException {
+    if (host.nowNanos() - scrubDueNanos < 0) {
+      return;
+    }
+    long from = Math.max(scrubbedSeqno, log.base().seqno());
+    Span span =
+        archive.chunksFrom(from + 1).stream()
+            .filter(listed -> listed.last() <= progress.through().seqno())
+            .min(Comparator.comparingLong(listed -> Math.max(listed.first(), from + 1)))
+            .orElse(null);
+    if (span == null || from >= progress.through().seqno()) {
+      scrubbedSeqno = 0;
+      return;
+    }
+    scrubbedSeqno = span.last();
+    if (span.first() > from + 1 && !skipToCopy(span.first() - 1)) {
+      startOver();
+      throw new IOException("it has lost a chunk that it held, which is being written again");
+    }
+    Optional<LogChunk> chunk = readOrReport(span);
+    if (chunk.isEmpty()) {
+      repair(span);
+    }
+    scrubDueNanos = host.nowNanos() + SCRUB_NANOS_PER_BYTE * chunk.map(LogChunk::bytes).orElse(0);
+  }
+
+  private void checkRestorable() throws IOException {
+    Progress now = progress;
+    long start =
+        StateCopy.list(archive).stream()
+            .mapToLong(copy -> copy.position().seqno())
+            .filter(seqno -> seqno <= now.through().seqno())
+            .max()
+            .orElse(0);
+    if (archive.reachAfter(start) >= now.through().seqno() && areWholeBeforeOwnLog(start)) {
+      progress = new Progress(now.through(), true, now.writing(), now.millis(), now.bytes());
+    }
+  }
+
+  /**
+   * Whoever writes has read all but the last few chunks before, so only those can be damaged
+   * without anybody's knowing yet.
+   */
+  private boolean areWholeBeforeOwnLog(long afterSeqno) throws IOException {
+    long seqno = log.base().seqno();
+    for (int i = 0; i < CHUNKS_AT_ONCE && seqno > afterSeqno; i++) {
+      Span whole = wholeChunkWith(seqno);
+      if (whole == null) {
+        return false;
+      }
+      seqno = whole.first() - 1;
+    }
+    return true;
+  }
+
+  /** Chunks may overlap, and a damaged one does no harm where another has the same entries. */
+  private @Nullable Span wholeChunkWith(long seqno) throws IOException {
+    for (Span span : archive.chunksFrom(seqno)) {
+      if (span.first() <= seqno && readOrReport(span).isPresent()) {
+        return span;
+      }
+    }
+    return null;
+  }
+
+  private Optional<LogChunk> readOrReport(Span span) throws IOException {
+    try {
+      return Optional.of(archive.get(span));
+    } catch (DamagedObjectException e) {
+      host.damaged(e);
+      return Optional.empty();
+    }
+  }
+
+  /** The committed entries after one sequence number and through another, if there are any. */
+  private @Nullable LogChunk cut(long after, long through, int mostBytes) {
+    List<LogChunk.Packed> entries = new ArrayList<>();
+    var batches = new BatchReader();
+    long reached = after;
+    long millis = 0;
+    long bytes = 0;
+    for (long before = -1; reached > before; ) {
+      before = reached;
+      for (Entry entry :
+          bytes < mostBytes ? committedAfter(reached, READ_BYTES) : List.<Entry>of()) {
+        if (entry.lastSeqno() <= through && bytes < mostBytes) {
+          entries.add(LogChunk.Packed.of(entry));
+          reached = entry.lastSeqno();
+          millis = Math.max(millis, batches.open(LogChunk.batchOf(entry)).wallMillis());
+          bytes += entry.packed().length;
+        }
+      }
+    }
+    if (entries.isEmpty()) {
+      return null;
+    }
+    LogPosition end = log.positionAt(reached);
+    return new LogChunk(end.id(), end.hash(), end.terms(), millis, entries);
+  }
+
+  /** The disk may lack committed entries, or still hold a deposed leader's in their place. */
+  private List<Entry> committedAfter(long seqno, int maxBytes) {
+    Standing standing = host.standing();
+    return log.read(seqno, maxBytes).stream()
+        .takeWhile(
+            entry ->
+                entry.lastSeqno() <= standing.committed().seqno()
+                    && standing.terms().termAt(entry.lastSeqno()) == entry.term())
+        .toList();
+  }
+
+  private long committedSeqno() {
+    return host.standing().committed().seqno();
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.server.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.Envelope;
+import io.tidemark.log.disk.Disk;
+import io.tidemark.log.disk.DiskFullException;
+import java.net.URI;
+import java.util.Optional;
+
+/** How far this node has checked one archive, so that a restart need not read it all again. */
+record Bookmark(Disk disk, URI archive) {
+  private static final Envelope FORMAT = new Envelope("TMAB", 1, "archive bookmark");
+  private static final String NAME = "bookmark";
+
+  /** Empty if the node has not used this archive before. */
+  Optional<TxId> read() {
+    if (!disk.list().contains(NAME)) {
+      return Optional.empty();
+    }
+    try (Disk.File file = disk.open(NAME)) {
+      return FORMAT
+          .read(file)
+          .map(body -> UTF_8.decode(body).toString().split(" ", 2))
+          .filter(words -> words[1].equals(archive.toString()))
+          .map(words -> TxId.parse(words[0]));
+    }
+  }
+
+  void write(TxId through) {
+    try {
+      disk.replace(NAME, FORMAT.wrap(UTF_8.encode(through + " " + archive)));
+    } catch (DiskFullException _) {
+      // An older one costs only some reading, and going on is what frees the disk.
+    }
+  }
+}

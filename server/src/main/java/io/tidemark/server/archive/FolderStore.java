@@ -1,0 +1,110 @@
+package io.tidemark.server.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.log.disk.FileDisk;
+import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** Objects as files. A missing root is an outage, as of a mount, and is not made anew. */
+final class FolderStore implements ObjectStore {
+  private static final String DRAFT_PREFIX = ".";
+
+  private final Path root;
+
+  FolderStore(Path root) {
+    this.root = root;
+  }
+
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    requireRoot();
+    Path file = root.resolve(name);
+    Path folder = requireNonNull(file.getParent());
+    create(folder);
+    Path draft = folder.resolve(DRAFT_PREFIX + UUID.randomUUID());
+    try {
+      Files.write(draft, content);
+      FileDisk.sync(draft);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      FileDisk.sync(folder);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  @Override
+  public byte[] get(String name) throws IOException {
+    requireRoot();
+    return Files.readAllBytes(root.resolve(name));
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) throws IOException {
+    requireRoot();
+    List<String> names = new ArrayList<>();
+    collect(folder, after, limit, names);
+    return names;
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    requireRoot();
+    Path file = root.resolve(name);
+    Files.deleteIfExists(file);
+    try {
+      Files.deleteIfExists(requireNonNull(file.getParent()));
+    } catch (DirectoryNotEmptyException _) {
+      // It goes with its last file.
+    }
+  }
+
+  /** Enters only the folders that can hold a later name. */
+  private void collect(String folder, String after, int limit, List<String> names)
+      throws IOException {
+    List<String> children;
+    try (Stream<Path> paths = Files.list(root.resolve(folder))) {
+      children =
+          paths
+              .map(path -> path.getFileName().toString())
+              .filter(child -> !child.startsWith(DRAFT_PREFIX))
+              .map(child -> folder + child)
+              .filter(name -> name.compareTo(after) > 0 || after.startsWith(name + "/"))
+              .sorted()
+              .toList();
+    } catch (NoSuchFileException _) {
+      return;
+    }
+    for (int i = 0; i < children.size() && names.size() < limit; i++) {
+      String name = children.get(i);
+      if (Files.isDirectory(root.resolve(name))) {
+        collect(name + "/", after, limit, names);
+      } else {
+        names.add(name);
+      }
+    }
+  }
+
+  private static void create(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = requireNonNull(folder.getParent());
+      create(parent);
+      Files.createDirectories(folder);
+      FileDisk.sync(parent);
+    }
+  }
+
+  private void requireRoot() throws IOException {
+    if (!Files.isDirectory(root)) {
+      throw new IOException("the folder " + root + " is not there");
+    }
+  }
+}

@@ -1,0 +1,331 @@
+package io.tidemark.server.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.Overview;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.disk.FileDisk;
+import io.tidemark.server.config.ArchiveConfig;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.Report;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.os.Trees;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ArchiveStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link Archiver} and the {@link StateCopier}, each on a thread of its own. */
+final class LiveArchive implements ArchiveService, Archiver.Host {
+  private static final Duration BUSY_PAUSE = Duration.ofSeconds(1);
+  private static final Duration IDLE_PAUSE = Duration.ofSeconds(3);
+  private static final Duration SYNC_WAIT = Duration.ofSeconds(2);
+  private static final Duration SYNC_POLL = Duration.ofMillis(20);
+
+  /** How long a starting node waits to learn where the archive ends, before it serves without. */
+  private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
+
+  private static final String LOG_JOB = "taking the log";
+  private static final String STATE_JOB = "taking the state";
+
+  private final NodeConfig config;
+  private final ArchiveConfig settings;
+  private final LogReader log;
+  private final LongSupplier clock;
+  private final Archive archive;
+  private final ArchiveHealth health;
+  private final Bookmark bookmark;
+  private final ArchivedLog archived;
+  private final Archiver archiver;
+  private final StateCopier copier;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory());
+  private final Semaphore wake = new Semaphore(0);
+  private final Set<String> savedRevocations = new HashSet<>();
+  private final long startNanos = System.nanoTime();
+  private volatile @Nullable ReplicaService replica;
+
+  /** The archive's last ID when this node first reached it. The history must contain it. */
+  private volatile @Nullable TxId end;
+
+  private volatile @Nullable String contradiction;
+  private volatile long revocationsSeqno;
+
+  LiveArchive(
+      NodeConfig config, ArchiveConfig settings, Engine engine, LogReader log, LongSupplier clock)
+      throws IOException {
+    this.config = config;
+    this.settings = settings;
+    this.log = log;
+    this.clock = clock;
+    archive = Archive.open(settings.url(), settings.key(), config);
+    health = new ArchiveHealth(settings.delay());
+    Path folder = config.data().resolve("archive");
+    bookmark = new Bookmark(new FileDisk(folder), settings.url());
+    archived = new ArchivedLog(archive, health::damaged);
+    TxId through = bookmark.read().orElse(log.base());
+    archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
+    Trees.delete(folder.resolve("state"));
+    copier =
+        new StateCopier(
+            archive,
+            config.name(),
+            engine,
+            folder.resolve("state"),
+            settings.retention(),
+            archiver::progress,
+            InstantSource.system(),
+            AtOnce.withinHeap(threads));
+  }
+
+  @Override
+  public void start(ReplicaService running, Supplier<List<Row>> revocations) {
+    replica = running;
+    threads.execute(() -> repeat(LOG_JOB, () -> takeLog(revocations), wake));
+    threads.execute(() -> repeat(STATE_JOB, this::takeState, new Semaphore(0)));
+  }
+
+  private interface Job {
+    /** Returns how long to pause. */
+    Duration run() throws IOException;
+  }
+
+  /** Nothing that goes wrong here may stop the node. */
+  private void repeat(String name, Job job, Semaphore sooner) {
+    try {
+      while (!threads.isShutdown()) {
+        Duration pause = BUSY_PAUSE;
+        try {
+          pause = job.run();
+          health.succeeded(name);
+        } catch (IOException | RuntimeException e) {
+          if (!threads.isShutdown()) {
+            health.failed(name, e);
+          }
+        }
+        var _ = sooner.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS);
+        sooner.drainPermits();
+      }
+    } catch (InterruptedException _) {
+      // The node is stopping.
+    }
+  }
+
+  private Duration takeLog(Supplier<List<Row>> revocations) throws IOException {
+    TxId before = archiver.progress().through();
+    health.asking(true);
+    try {
+      if (end == null) {
+        end = findEnd();
+      }
+      Standing standing = standing();
+      if (!standing.serving()) {
+        return SYNC_POLL;
+      }
+      saveRevocations(revocations.get());
+      revocationsSeqno = standing.committed().seqno();
+      if (archiver.step()) {
+        return Duration.ZERO;
+      }
+      return archivedSeqno() < standing.committed().seqno() ? BUSY_PAUSE : IDLE_PAUSE;
+    } catch (IOException e) {
+      savedRevocations.clear();
+      if (e instanceof Archiver.AheadException) {
+        contradiction = e.getMessage();
+      }
+      throw e;
+    } finally {
+      health.asking(false);
+      archived.releaseIdle();
+      if (!archiver.progress().through().equals(before)) {
+        bookmark.write(archiver.progress().through());
+      }
+    }
+  }
+
+  private Duration takeState() throws IOException {
+    if (standing().serving()) {
+      copier.step();
+    }
+    return BUSY_PAUSE;
+  }
+
+  private TxId findEnd() throws IOException {
+    // Only a node that has never used the folder makes it. To any other, its absence is an outage.
+    if ("file".equals(settings.url().getScheme()) && bookmark.read().isEmpty()) {
+      Files.createDirectories(Path.of(settings.url()));
+    }
+    return archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO);
+  }
+
+  private void saveRevocations(List<Row> rows) throws IOException {
+    if (savedRevocations.isEmpty() && !rows.isEmpty()) {
+      savedRevocations.addAll(archive.listAll(archive.revocationFolder()));
+    }
+    for (Row row : rows) {
+      if (savedRevocations.add(archive.revocationName(row.key()))) {
+        archive.putRevocation(row.key(), row.value());
+      }
+    }
+  }
+
+  @Override
+  public long logNeededAfter() {
+    long through = archiver.progress().through().seqno();
+    if (replica != null) {
+      health.sample(
+          standing().committed().seqno(), through, config.data().toFile().getUsableSpace());
+    }
+    return through;
+  }
+
+  @Override
+  public long archivedSeqno() {
+    Archiver.Progress progress = archiver.progress();
+    return progress.restorable() ? progress.through().seqno() : 0;
+  }
+
+  @Override
+  public boolean isWriter() {
+    return archiver.progress().writing();
+  }
+
+  @Override
+  public boolean agreesWith(TermHistory terms, TxId committed) {
+    TxId last = end;
+    if (last == null) {
+      return System.nanoTime() - startNanos > FIRST_LOOK.toNanos() || health.hasFailed();
+    }
+    return contradiction == null
+        && last.seqno() <= committed.seqno()
+        && terms.termAt(last.seqno()) == last.term();
+  }
+
+  @Override
+  public LogReader log(Supplier<TermHistory> terms) {
+    return new WholeLog(log, terms, archived, health::isSilent);
+  }
+
+  @Override
+  public CompletableFuture<TxId> sync(TxId through) {
+    archiver.hurry(through.seqno());
+    return whenArchived(through, SYNC_WAIT.dividedBy(SYNC_POLL));
+  }
+
+  private CompletableFuture<TxId> whenArchived(TxId id, long pollsLeft) {
+    if (Math.min(archivedSeqno(), revocationsSeqno) >= id.seqno()) {
+      return CompletableFuture.completedFuture(archiver.progress().through());
+    }
+    String problem = health.problem();
+    if (pollsLeft == 0) {
+      return CompletableFuture.failedFuture(
+          TidemarkException.unavailable(
+              "the archive does not hold %s yet%s"
+                  .formatted(id, problem.isEmpty() ? "" : ": " + problem)));
+    }
+    if (pollsLeft % 10 == 0) {
+      wake.release();
+    }
+    Executor later = CompletableFuture.delayedExecutor(SYNC_POLL.toNanos(), TimeUnit.NANOSECONDS);
+    return CompletableFuture.completedFuture(id)
+        .thenComposeAsync(_ -> whenArchived(id, pollsLeft - 1), later);
+  }
+
+  @Override
+  public Optional<ArchiveStatus> status() {
+    Archiver.Progress progress = archiver.progress();
+    ArchiveStatus.Builder status =
+        health
+            .describe()
+            .setUrl(settings.url().toString())
+            .setThrough(Wire.version(progress.through()))
+            .setRestorable(progress.restorable());
+    aheadBy().ifPresent(what -> status.setAhead(true).setProblem(what));
+    return Optional.of(status.build());
+  }
+
+  /** A node that lacks the archive's end may only be behind, until a leader has shown otherwise. */
+  private Optional<String> aheadBy() {
+    Standing standing = standing();
+    TxId last = end;
+    TxId committed = standing.committed();
+    boolean settled =
+        last != null
+            && (committed.term() > last.term()
+                || committed.seqno() >= last.seqno()
+                || (config.name().equals(standing.leader())
+                    && committed.term() == standing.term()));
+    return Optional.ofNullable(
+        contradiction == null && last != null && settled && !agreesWith(standing.terms(), committed)
+            ? new Archiver.AheadException(last).getMessage()
+            : contradiction);
+  }
+
+  @Override
+  public Standing standing() {
+    return requireNonNull(replica).standing();
+  }
+
+  /** By name, with the leader last, as it has the most to do. */
+  @Override
+  public int turn() {
+    String leader = standing().leader();
+    List<Overview.Member> members =
+        requireNonNull(replica)
+            .report()
+            .thenApply(Report::members)
+            .completeOnTimeout(List.of(), 1, TimeUnit.SECONDS)
+            .join();
+    return Stream.concat(
+            members.stream().filter(Overview.Member::reachable).map(Overview.Member::name),
+            Stream.of(config.name()))
+        .distinct()
+        .sorted(
+            Comparator.comparing((String name) -> name.equals(leader))
+                .thenComparing(Comparator.naturalOrder()))
+        .toList()
+        .indexOf(config.name());
+  }
+
+  @Override
+  public long nowNanos() {
+    return clock.getAsLong();
+  }
+
+  @Override
+  public void damaged(IOException damage) {
+    health.damaged(damage);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(2));
+    archive.store().close();
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.server.archive;
+
+import com.google.common.primitives.Longs;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
+import io.tidemark.log.TermHistory;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A run of committed entries. Every node encodes the same run to the same bytes.
+ *
+ * <pre>
+ * chunk = FORMAT, running hash, time, sized term history, entry*
+ * entry = term, first seqno, count, kind, sized packed payload
+ * </pre>
+ *
+ * @param end the last entry's ID
+ * @param hash the log's running hash there
+ * @param terms the term history through there
+ * @param millis the latest time in any entry, or 0 if none has one
+ */
+record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed> entries) {
+  private static final int FORMAT = 1;
+
+  /** An entry that is unpacked only if somebody reads it. */
+  record Packed(long term, long firstSeqno, int count, Entry.Kind kind, Bytes payload) {
+    static Packed of(Entry entry) {
+      return new Packed(
+          entry.term(),
+          entry.firstSeqno(),
+          entry.count(),
+          entry.kind(),
+          Bytes.wrap(entry.packed()));
+    }
+
+    long lastSeqno() {
+      return firstSeqno + count - 1;
+    }
+
+    Entry unpack() {
+      return Entry.unpack(term, firstSeqno, count, kind, payload.array());
+    }
+  }
+
+  /** The entry's writes. Only entries of data have any. */
+  static Batch batchOf(Entry entry) {
+    byte[] writes = entry.kind() == Entry.Kind.DATA ? entry.payload() : new byte[0];
+    return new Batch(entry.term(), entry.firstSeqno(), entry.count(), writes);
+  }
+
+  long firstSeqno() {
+    return entries.getFirst().firstSeqno();
+  }
+
+  int bytes() {
+    return entries.stream().mapToInt(entry -> entry.payload().length() + 32).sum();
+  }
+
+  byte[] encode() {
+    var history = ByteBuffer.allocate(terms.encodedBytes());
+    terms.encode(history);
+    var out = new ByteWriter(bytes() + history.capacity() + 64).putNumber(FORMAT);
+    out.put(Longs.toByteArray(hash), 0, Long.BYTES).putNumber(millis);
+    out.putSized(history.array(), 0, history.capacity());
+    for (Packed entry : entries) {
+      out.putNumber(entry.term()).putNumber(entry.firstSeqno()).putNumber(entry.count());
+      out.putByte(entry.kind().code());
+      out.putSized(entry.payload().array(), 0, entry.payload().length());
+    }
+    return out.toArray();
+  }
+
+  static LogChunk decode(byte[] bytes) throws IOException {
+    var in = new ByteReader(bytes);
+    Archive.requireFormat(in.getNumber(), FORMAT);
+    long hash = Longs.fromByteArray(in.getBytes(Long.BYTES));
+    long millis = in.getNumber();
+    TermHistory terms = TermHistory.decode(ByteBuffer.wrap(in.getBytes(in.getLength())));
+    List<Packed> entries = new ArrayList<>();
+    while (in.remaining() > 0) {
+      entries.add(
+          new Packed(
+              in.getNumber(),
+              in.getNumber(),
+              (int) in.getNumber(),
+              Entry.Kind.fromCode(in.getByte()),
+              Bytes.wrap(in.getBytes(in.getLength()))));
+    }
+    Packed last = entries.getLast();
+    return new LogChunk(new TxId(last.term(), last.lastSeqno()), hash, terms, millis, entries);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.wire.v1.ArchiveStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** For a node whose configuration names no archive. */
+record NoArchive(LogReader local) implements ArchiveService {
+  @Override
+  public void start(ReplicaService replica, Supplier<List<Row>> revocations) {}
+
+  @Override
+  public long logNeededAfter() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public long archivedSeqno() {
+    return 0;
+  }
+
+  @Override
+  public boolean isWriter() {
+    return false;
+  }
+
+  @Override
+  public boolean agreesWith(TermHistory terms, TxId committed) {
+    return true;
+  }
+
+  @Override
+  public LogReader log(Supplier<TermHistory> terms) {
+    return new WholeLog(local, terms, null, () -> false);
+  }
+
+  @Override
+  public CompletableFuture<TxId> sync(TxId through) {
+    throw TidemarkException.badRequest("this node has no [archive] in its configuration");
+  }
+
+  @Override
+  public Optional<ArchiveStatus> status() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {}
+}

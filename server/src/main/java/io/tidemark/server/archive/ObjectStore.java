@@ -1,0 +1,33 @@
+package io.tidemark.server.archive;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Named byte arrays. Names are ASCII, with slashes between their parts. Thread-safe. */
+public interface ObjectStore extends AutoCloseable {
+  /** Opens {@code file:///FOLDER} or {@code s3://BUCKET/PREFIX}. Nothing is contacted yet. */
+  static ObjectStore open(URI url) {
+    return "s3".equals(url.getScheme()) ? new S3Store(url) : new FolderStore(Path.of(url));
+  }
+
+  /** Stores the whole object durably or not at all, in place of any other of that name. */
+  void put(String name, byte[] content) throws IOException;
+
+  /** Throws {@link NoSuchFileException} if there is none. */
+  byte[] get(String name) throws IOException;
+
+  /**
+   * The first names, in order, that sort after {@code after}.
+   *
+   * @param folder what they start with, which ends in a slash
+   * @param limit at most 1,000
+   */
+  List<String> list(String folder, String after, int limit) throws IOException;
+
+  void delete(String name) throws IOException;
+
+  @Override
+  default void close() {}
+}

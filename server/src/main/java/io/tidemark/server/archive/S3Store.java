@@ -1,0 +1,129 @@
+package io.tidemark.server.archive;
+
+import com.google.common.base.CharMatcher;
+import io.tidemark.server.config.ArchiveConfig;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/**
+ * Objects in a bucket. Credentials come from where the AWS SDK looks for them, as do the region and
+ * the endpoint unless the URL's query names them.
+ */
+final class S3Store implements ObjectStore {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(1);
+
+  private final String bucket;
+  private final String prefix;
+  private final Map<String, String> options;
+  private @Nullable S3Client client;
+
+  S3Store(URI url) {
+    String path = CharMatcher.is('/').trimFrom(url.getPath());
+    bucket = url.getHost();
+    prefix = path.isEmpty() ? "" : path + "/";
+    options = ArchiveConfig.optionsOf(url);
+  }
+
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    var body =
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+    // A bucket with Object Lock refuses an upload without a digest, and every server knows MD5.
+    String digest = Md5Utils.md5AsBase64(content);
+    var _ =
+        call(
+            s3 ->
+                s3.putObject(
+                    put -> put.bucket(bucket).key(prefix + name).contentMD5(digest), body));
+  }
+
+  @Override
+  public byte[] get(String name) throws IOException {
+    return call(s3 -> s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name)))
+        .asByteArrayUnsafe();
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) throws IOException {
+    return call(
+        s3 ->
+            s3
+                .listObjectsV2Paginator(
+                    list ->
+                        list.bucket(bucket)
+                            .prefix(prefix + folder)
+                            .startAfter(after.isEmpty() ? null : prefix + after)
+                            .maxKeys(limit))
+                .contents()
+                .stream()
+                .limit(limit)
+                .map(S3Object::key)
+                .map(key -> key.substring(prefix.length()))
+                .toList());
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    var _ = call(s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+  }
+
+  @Override
+  public synchronized void close() {
+    if (client != null) {
+      client.close();
+    }
+  }
+
+  private <T> T call(Function<S3Client, T> request) throws IOException {
+    try {
+      return request.apply(client());
+    } catch (NoSuchKeyException e) {
+      throw new NoSuchFileException(e.getMessage());
+    } catch (SdkException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Made at the first use, as finding a region or credentials may itself wait or fail. */
+  private synchronized S3Client client() {
+    if (client == null) {
+      String endpoint = options.get("endpoint");
+      // Every object is authenticated by its encryption, and other makers' servers often lack
+      // these.
+      S3ClientBuilder builder =
+          S3Client.builder()
+              .httpClientBuilder(UrlConnectionHttpClient.builder())
+              .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+              .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+              .overrideConfiguration(calls -> calls.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+              .forcePathStyle(
+                  endpoint != null
+                      || System.getenv("AWS_ENDPOINT_URL") != null
+                      || System.getenv("AWS_ENDPOINT_URL_S3") != null);
+      Optional.ofNullable(endpoint).map(URI::create).ifPresent(builder::endpointOverride);
+      Optional.ofNullable(options.get("region")).map(Region::of).ifPresent(builder::region);
+      client = builder.build();
+    }
+    return client;
+  }
+}

@@ -1,0 +1,206 @@
+package io.tidemark.server.archive;
+
+import com.google.common.collect.Comparators;
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.TxId;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.os.Trees;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a node's state into the archive, so that a restore need not replay the whole log, and
+ * applies the retention. Pieces are named by their content, so those that an earlier copy has, or
+ * an interrupted one, are not sent again. One thread at a time.
+ */
+public final class StateCopier {
+  private static final Logger LOG = LoggerFactory.getLogger(StateCopier.class);
+
+  /** Replaying less than this takes seconds. */
+  private static final long LEAST_LOG_BYTES = 256 << 20;
+
+  private static final Duration LONGEST_BETWEEN = Duration.ofDays(1);
+
+  private final Archive archive;
+  private final String node;
+  private final Engine engine;
+  private final Path scratch;
+  private final @Nullable Duration retention;
+  private final Supplier<Archiver.Progress> progress;
+  private final InstantSource clock;
+  private final AtOnce atOnce;
+  private long logBytesAtLastCopy;
+  private String lastSeen = "";
+  private long lastMillis;
+  private long lastBytes;
+
+  /** The copy whose pieces are all there. It waits for the log to be archived as far. */
+  private @Nullable StateCopy unpublished;
+
+  public StateCopier(
+      Archive archive,
+      String node,
+      Engine engine,
+      Path scratch,
+      @Nullable Duration retention,
+      Supplier<Archiver.Progress> progress,
+      InstantSource clock,
+      AtOnce atOnce) {
+    this.atOnce = atOnce;
+    this.archive = archive;
+    this.node = node;
+    this.engine = engine;
+    this.scratch = scratch;
+    this.retention = retention;
+    this.progress = progress;
+    this.clock = clock;
+  }
+
+  /** Does what is due, which may take hours. */
+  public void step() throws IOException {
+    Archiver.Progress now = progress.get();
+    if (unpublished == null && now.writing() && isDue(now)) {
+      unpublished = upload();
+      now = progress.get();
+    }
+    StateCopy copy = unpublished;
+    if (copy != null && now.through().seqno() >= copy.position().seqno()) {
+      // After a failure the archive may be another, so the pieces are looked for again.
+      unpublished = null;
+      long millis = now.millis() > 0 ? now.millis() : clock.millis();
+      new StateCopy(StateCopy.FORMAT, copy.position(), node, millis, copy.files()).put(archive);
+      LOG.info("Archived the state at {}, of {} bytes", copy.position(), copy.bytes());
+      prune(Math.min(now.millis(), clock.millis()));
+    }
+  }
+
+  /** A copy is due once replaying the log since the last would take longer than fetching one. */
+  private boolean isDue(Archiver.Progress now) throws IOException {
+    if (!now.restorable()) {
+      return StateCopy.list(archive).stream()
+          .noneMatch(copy -> copy.position().seqno() >= now.through().seqno());
+    }
+    if (!isStale(now)) {
+      return false;
+    }
+    // Another node may have made one meanwhile.
+    List<StateCopy.Listed> copies = StateCopy.list(archive);
+    if (!copies.isEmpty() && !copies.getLast().name().equals(lastSeen)) {
+      lastSeen = copies.getLast().name();
+      StateCopy last = copies.getLast().read(archive);
+      lastMillis = last.millis();
+      lastBytes = last.bytes();
+      logBytesAtLastCopy = now.bytes();
+    }
+    return isStale(now);
+  }
+
+  private boolean isStale(Archiver.Progress now) {
+    Duration between =
+        retention == null
+            ? LONGEST_BETWEEN
+            : Comparators.min(LONGEST_BETWEEN, retention.dividedBy(2));
+    return now.bytes() - logBytesAtLastCopy > Math.max(LEAST_LOG_BYTES, lastBytes)
+        || now.millis() - lastMillis > between.toMillis();
+  }
+
+  private StateCopy upload() throws IOException {
+    Trees.delete(scratch);
+    try {
+      TxId position = engine.checkpoint(scratch);
+      Set<String> present = ConcurrentHashMap.newKeySet();
+      present.addAll(archive.listAll(StateCopy.pieceFolder(archive, node)));
+      List<StateCopy.File> files = new ArrayList<>();
+      for (Path file : MoreFiles.listFiles(scratch)) {
+        files.add(
+            new StateCopy.File(file.getFileName().toString(), Files.size(file), new ArrayList<>()));
+      }
+      atOnce.forEach(
+          StateCopy.placesIn(files),
+          place -> upload(place, present),
+          (place, piece) -> {
+            place.file().pieces().add(piece);
+            if (place.isLast()) {
+              // The checkpoint's link would keep a file that compaction has since replaced.
+              Files.delete(scratch.resolve(place.file().name()));
+            }
+          });
+      return new StateCopy(StateCopy.FORMAT, position, node, 0, files);
+    } finally {
+      Trees.delete(scratch);
+    }
+  }
+
+  /** Returns the piece's name. */
+  private String upload(StateCopy.Place place, Set<String> present) throws IOException {
+    byte[] content = new byte[place.bytes()];
+    try (var in = new RandomAccessFile(scratch.resolve(place.file().name()).toFile(), "r")) {
+      in.seek(place.offset());
+      in.readFully(content);
+    }
+    String piece = archive.key().nameOf(content);
+    String name = StateCopy.pieceFolder(archive, node) + piece;
+    if (present.add(name)) {
+      archive.put(name, content);
+      readBack(name);
+    }
+    return piece;
+  }
+
+  private void readBack(String name) throws IOException {
+    try {
+      var _ = archive.get(name);
+    } catch (DamagedObjectException e) {
+      archive.store().delete(name);
+      throw e;
+    }
+  }
+
+  /**
+   * Keeps the newest copy from before the retention, and all that follows it. A node deletes only
+   * its own pieces, so none can vanish from under a copy that another is making.
+   */
+  private void prune(long nowMillis) throws IOException {
+    List<StateCopy.Listed> copies = StateCopy.list(archive);
+    int firstKept = -1;
+    for (int i = 0; retention != null && i < copies.size(); i++) {
+      if (copies.get(i).read(archive).millis() > nowMillis - retention.toMillis()) {
+        break;
+      }
+      firstKept = i;
+    }
+    if (firstKept < 0) {
+      return;
+    }
+    for (StateCopy.Listed old : copies.subList(0, firstKept)) {
+      archive.store().delete(old.name());
+    }
+    // The chunk with the copy's own position stays, as a restore to it needs its term history.
+    archive.deleteChunksThrough(copies.get(firstKept).position().seqno() - 1);
+    String folder = StateCopy.pieceFolder(archive, node);
+    Set<String> unused = new HashSet<>(archive.listAll(folder));
+    for (StateCopy.Listed kept : copies.subList(firstKept, copies.size())) {
+      if (kept.node().equals(node)) {
+        kept.read(archive).files().stream()
+            .flatMap(file -> file.pieces().stream())
+            .forEach(piece -> unused.remove(folder + piece));
+      }
+    }
+    for (String name : unused) {
+      archive.store().delete(name);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.TxId;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The list of a checkpoint's files, each as the names of its pieces. It is stored last, so a copy
+ * that has one is whole.
+ *
+ * @param millis no transaction in the copy is dated later
+ */
+record StateCopy(int format, TxId position, String node, long millis, List<File> files) {
+  static final int FORMAT = 1;
+  static final int PIECE_BYTES = 8 << 20;
+  private static final Pattern NAME = Pattern.compile(".*/([0-9]{18})-([0-9]{1,18})-(.+)");
+
+  record File(String name, long bytes, List<String> pieces) {}
+
+  /** Where one piece lies. */
+  record Place(File file, int index) {
+    long offset() {
+      return (long) index * PIECE_BYTES;
+    }
+
+    int bytes() {
+      return (int) Math.min(PIECE_BYTES, file.bytes() - offset());
+    }
+
+    boolean isLast() {
+      return offset() + bytes() == file.bytes();
+    }
+  }
+
+  /** What a copy's name says. */
+  record Listed(String name, TxId position, String node) {
+    StateCopy read(Archive archive) throws IOException {
+      StateCopy copy = Json.read(Bytes.wrap(archive.get(name)), StateCopy.class);
+      Archive.requireFormat(copy.format(), FORMAT);
+      return copy;
+    }
+  }
+
+  /** An incarnation's copies, oldest first. */
+  static List<Listed> list(Archive archive) throws IOException {
+    return archive.listAll(archive.folder("state")).stream()
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .map(
+            name ->
+                new Listed(
+                    name.group(),
+                    new TxId(Long.parseLong(name.group(2)), Long.parseLong(name.group(1))),
+                    name.group(3)))
+        .toList();
+  }
+
+  static List<Place> placesIn(List<File> files) {
+    return files.stream()
+        .flatMap(
+            file ->
+                IntStream.range(0, (int) Math.ceilDiv(file.bytes(), PIECE_BYTES))
+                    .mapToObj(index -> new Place(file, index)))
+        .toList();
+  }
+
+  static String pieceFolder(Archive archive, String node) {
+    return archive.folder("pieces") + node + "/";
+  }
+
+  long bytes() {
+    return files.stream().mapToLong(File::bytes).sum();
+  }
+
+  void put(Archive archive) throws IOException {
+    String name =
+        String.format(Locale.ROOT, "%018d-%d-%s", position.seqno(), position.term(), node);
+    archive.put(archive.folder("state") + name, Json.write(this).array());
+  }
+
+  /** Writes the files into a folder. Pieces that an earlier attempt left there are kept. */
+  void download(Archive archive, Path folder, AtOnce atOnce, LongConsumer onBytes)
+      throws IOException {
+    Set<Path> wanted =
+        files.stream().map(file -> folder.resolve(file.name())).collect(Collectors.toSet());
+    try (Stream<Path> present = Files.list(Files.createDirectories(folder))) {
+      for (Path other : present.filter(path -> !wanted.contains(path)).toList()) {
+        Files.delete(other);
+      }
+    }
+    long missing = bytes() - wanted.stream().mapToLong(path -> path.toFile().length()).sum();
+    if (missing > folder.toFile().getUsableSpace()) {
+      throw new IOException(
+          "the state at %s needs %,d more bytes, and the disk of %s has %,d free"
+              .formatted(position, missing, folder, folder.toFile().getUsableSpace()));
+    }
+    for (File file : files) {
+      try (var out = new RandomAccessFile(folder.resolve(file.name()).toFile(), "rw")) {
+        out.setLength(file.bytes());
+      }
+    }
+    atOnce.forEach(
+        placesIn(files),
+        place -> fetch(archive, folder, place),
+        (_, bytes) -> onBytes.accept(bytes));
+  }
+
+  private int fetch(Archive archive, Path folder, Place place) throws IOException {
+    String piece = place.file().pieces().get(place.index());
+    try (var out = new RandomAccessFile(folder.resolve(place.file().name()).toFile(), "rw")) {
+      byte[] content = new byte[place.bytes()];
+      out.seek(place.offset());
+      out.readFully(content);
+      if (!archive.key().nameOf(content).equals(piece)) {
+        out.seek(place.offset());
+        out.write(archive.get(pieceFolder(archive, node) + piece));
+      }
+      return content.length;
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.TrimmedException;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The node's log, and before it the archive's, so that readers need not know where one ends. */
+record WholeLog(
+    LogReader local,
+    Supplier<TermHistory> terms,
+    @Nullable ArchivedLog archived,
+    BooleanSupplier isSilent)
+    implements LogReader {
+  @Override
+  public TxId base() {
+    return local.base();
+  }
+
+  /** Throws {@code UNAVAILABLE} if the entries are in the archive, and that fails. */
+  @Override
+  public List<Entry> read(long seqno, int maxBytes) {
+    try {
+      return local.read(seqno, maxBytes);
+    } catch (TrimmedException trimmed) {
+      // Readers share few threads, which must not all end up waiting for it.
+      if (isSilent.getAsBoolean()) {
+        throw outOfReach();
+      }
+      List<Entry> older;
+      try {
+        older =
+            archived == null
+                ? ArchivedLog.markAfter(terms.get(), seqno)
+                : archived.read(terms.get(), seqno, maxBytes);
+      } catch (IOException _) {
+        throw outOfReach();
+      }
+      if (older.isEmpty()) {
+        throw trimmed;
+      }
+      return older;
+    }
+  }
+
+  @Override
+  public LogPosition positionAt(long seqno) {
+    return local.positionAt(seqno);
+  }
+
+  /** The cause names folders and buckets, which are not for members. Status has it. */
+  private static TidemarkException outOfReach() {
+    return TidemarkException.unavailable(
+        "that position is only in the archive, which this node cannot read now");
+  }
+}

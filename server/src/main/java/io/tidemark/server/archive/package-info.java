@@ -1,0 +1,18 @@
+/**
+ * Keeps the committed log, and now and then a copy of the state, encrypted in a folder or a bucket.
+ *
+ * <p>Start at {@link io.tidemark.server.archive.Archive} for the layout, {@link
+ * io.tidemark.server.archive.Archiver} for what a node does, and {@link
+ * io.tidemark.server.archive.ArchiveRestore} for the way back. {@link
+ * io.tidemark.server.archive.ArchiveService} gives them threads. All of it waits for the archive,
+ * so none of it runs on the core thread or an event loop.
+ *
+ * <p>Invariants: only committed entries are archived, so chunks that overlap agree, and any node
+ * may write one without asking; a node counts a chunk as archived only after it has read it back
+ * and found its own log in it; and an object is encrypted together with its name, so it fits
+ * nowhere else.
+ */
+@NullMarked
+package io.tidemark.server.archive;
+
+import org.jspecify.annotations.NullMarked;

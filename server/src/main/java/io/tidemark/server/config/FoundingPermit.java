@@ -1,0 +1,62 @@
+package io.tidemark.server.config;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * The file by which {@code init} lets a node help to found its cluster, once. It lies beside the
+ * configuration, because a wiped data folder looks just like a new one. The node empties it when it
+ * is first confirmed. It also expires, since copies of it may be lying about.
+ */
+public record FoundingPermit(Path file) {
+  private static final Duration VALIDITY = Duration.ofDays(14);
+
+  public static FoundingPermit beside(Path configFile) {
+    return new FoundingPermit(configFile.resolveSibling("founding"));
+  }
+
+  public void issue() throws IOException {
+    Instant expiry = Instant.now().plus(VALIDITY).truncatedTo(ChronoUnit.SECONDS);
+    Files.writeString(file, expiry + "\n");
+  }
+
+  /** Whether it is there, unused and in date. Throws if so, but it could not be spent. */
+  public boolean isValid() throws IOException {
+    if (!isUnspent()) {
+      return false;
+    }
+    try {
+      if (Instant.parse(Files.readString(file).strip()).isBefore(Instant.now())) {
+        return false;
+      }
+    } catch (DateTimeParseException e) {
+      throw new IOException(file + " is not as init wrote it", e);
+    }
+    if (!Files.isWritable(file)) {
+      throw new IOException(file + " must be writable, so that it can be used only once");
+    }
+    return true;
+  }
+
+  /** Empties it durably. That needs no space, and no right to change its folder. */
+  public void spend() throws IOException {
+    if (isUnspent() && Files.isWritable(file)) {
+      try (var channel = FileChannel.open(file, WRITE)) {
+        channel.truncate(0).force(true);
+      }
+    }
+  }
+
+  /** Whether it is there and unused, in date or not. */
+  public boolean isUnspent() throws IOException {
+    return Files.exists(file) && Files.size(file) > 0;
+  }
+}

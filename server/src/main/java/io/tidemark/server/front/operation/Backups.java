@@ -1,0 +1,129 @@
+package io.tidemark.server.front.operation;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.front.request.Caller;
+import io.tidemark.server.front.request.Source;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.history.Backup;
+import io.tidemark.store.history.History;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ArchiveSyncReply;
+import io.tidemark.wire.v1.ArchiveSyncRequest;
+import io.tidemark.wire.v1.BackupChunk;
+import io.tidemark.wire.v1.BackupRequest;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the state for backups. One of the newest version reads the engine's own snapshot, which
+ * needs no history and so can last for hours. The snapshot of an interrupted backup is kept for a
+ * while, so that it can go on from there.
+ */
+final class Backups {
+  private static final Duration KEPT_FOR = Duration.ofMinutes(10);
+
+  private final Sources sources;
+  private final Versions versions;
+  private final String cluster;
+  private final Consumer<Caller> check;
+
+  /** Only the last is kept, since each holds write buffers and replaced rows. */
+  private final AtomicReference<@Nullable Opened> interrupted = new AtomicReference<>();
+
+  /** A version to read. If it is a past one, {@code hold} must run now and then. */
+  record Opened(View view, Runnable hold) {}
+
+  Backups(Sources sources, Versions versions, String cluster, Consumer<Caller> check) {
+    this.sources = sources;
+    this.versions = versions;
+    this.cluster = cluster;
+    this.check = check;
+  }
+
+  Source<BackupChunk> start(Caller caller, BackupRequest request) {
+    if (!request.getAfterKey().isEmpty() && !request.hasAt()) {
+      throw TidemarkException.badRequest("a backup can go on only at the version that it began at");
+    }
+    CompletableFuture<TxId> ready =
+        request.hasAt()
+            ? versions.drained(request.getAt())
+            : allCommitted().thenCompose(_ -> versions.drained(null));
+    return new BackupStream(this, caller, request, ready, check);
+  }
+
+  CompletableFuture<ArchiveSyncReply> syncArchive(ArchiveSyncRequest request) {
+    CompletableFuture<TxId> through =
+        request.hasThrough()
+            ? versions.committed(request.getThrough())
+            : allCommitted().thenCompose(_ -> versions.committed(null));
+    return through
+        .thenCompose(sources.archive()::sync)
+        .thenApply(id -> ArchiveSyncReply.newBuilder().setThrough(Wire.version(id)).build());
+  }
+
+  /** This node may lag, so it learns from a majority what has been Committed by now, and waits. */
+  private CompletableFuture<?> allCommitted() {
+    return sources.replica().prepareRead(io.tidemark.server.replica.View.LINEARIZABLE, null);
+  }
+
+  /** Rights as new as the data. It may wait for the disk. */
+  void requireRights(Caller caller) {
+    Access.toCommitted(caller, sources).close();
+  }
+
+  Opened open(Caller caller, BackupRequest request) {
+    if (!request.hasAt()) {
+      return new Opened(sources.engine().view(), () -> {});
+    }
+    TxId at = Wire.txId(request.getAt());
+    Opened kept = interrupted.get();
+    if (kept != null
+        && kept.view().position().equals(at)
+        && interrupted.compareAndSet(kept, null)) {
+      return kept;
+    }
+    History history = sources.history();
+    Runnable hold = () -> history.hold(Audits.owner(caller), at);
+    hold.run();
+    return new Opened(sources.engine().viewAt(at), hold);
+  }
+
+  Backup read(View view, Bytes afterKey) {
+    if (!afterKey.isEmpty()) {
+      return Backup.rest(view, afterKey);
+    }
+    TermHistory terms = sources.replica().standing().terms().truncateAfter(view.position().seqno());
+    var encoded = ByteBuffer.allocate(terms.encodedBytes());
+    terms.encode(encoded);
+    return Backup.of(view, cluster, Bytes.wrap(encoded.array()));
+  }
+
+  void end(Caller caller, Opened opened) {
+    sources.history().endHold(Audits.owner(caller), opened.view().position());
+    opened.view().close();
+  }
+
+  /** Takes over the view of a backup that did not finish. */
+  void keep(Opened opened) {
+    Opened kept = new Opened(opened.view(), opened.hold());
+    Opened earlier = interrupted.getAndSet(kept);
+    if (earlier != null) {
+      earlier.view().close();
+    }
+    var _ =
+        Tasks.after(KEPT_FOR)
+            .thenRun(
+                () -> {
+                  if (interrupted.compareAndSet(kept, null)) {
+                    kept.view().close();
+                  }
+                });
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidemark.server.front.operation;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Names;
+import io.tidemark.api.Principal;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.server.front.request.Caller;
+import io.tidemark.store.Declaration;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.View;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.DeclaredTable;
+import io.tidemark.wire.v1.TablesReply;
+import io.tidemark.wire.v1.TablesRequest;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of the tables that a caller may read. Nothing records the plain tables, so they are
+ * found in the engine, by a seek for each. A table that no active application declares is listed
+ * only if it has a row that the caller may read, so a member never learns the names that others
+ * chose.
+ */
+final class TableList {
+  private static final int PAGE_TABLES = 1000;
+
+  private final Sources sources;
+  private final Principal caller;
+  private final Access access;
+  private final View view;
+  private final Snapshot snapshot;
+  private final Set<String> active;
+
+  private TableList(
+      Sources sources, Principal caller, Access access, View view, Snapshot snapshot) {
+    this.sources = sources;
+    this.caller = caller;
+    this.access = access;
+    this.view = view;
+    this.snapshot = snapshot;
+    this.active =
+        sources.catalog().at(snapshot).tables().stream()
+            .map(Table::name)
+            .collect(Collectors.toSet());
+  }
+
+  static CompletableFuture<TablesReply> read(
+      Sources sources, Versions versions, Caller caller, TablesRequest request) {
+    String after = request.getNext().isEmpty() ? "" : Names.require("table", request.getNext());
+    CompletableFuture<TxId> at =
+        request.hasAt() ? versions.drained(request.getAt()) : versions.drainedSinceNow();
+    return Tasks.run(
+        at,
+        caller.account().auditors(),
+        () -> {
+          View view = sources.engine().viewAt(at.join());
+          try (Snapshot snapshot = Snapshot.of(view);
+              var access = Access.toCommitted(caller, sources)) {
+            return new TableList(sources, caller.principal(), access, view, snapshot).page(after);
+          }
+        });
+  }
+
+  private TablesReply page(String after) {
+    NavigableSet<String> declared = new TreeSet<>(active);
+    snapshot
+        .scan(Declaration.TABLE, KeyRange.ALL, Integer.MAX_VALUE)
+        .forEach(row -> declared.add(row.key().asUtf8()));
+    TablesReply.Builder reply = TablesReply.newBuilder().setAsOf(Wire.version(snapshot.version()));
+    String name = after;
+    while (reply.getTablesCount() < PAGE_TABLES) {
+      String nextDeclared = declared.higher(name);
+      String nextPlain = storedAfter(name);
+      name =
+          nextPlain == null || (nextDeclared != null && nextDeclared.compareTo(nextPlain) < 0)
+              ? nextDeclared
+              : nextPlain;
+      if (name == null) {
+        return reply.build();
+      }
+      Table table = sources.catalog().table(name, snapshot);
+      if (isShown(table)) {
+        reply.addTables(name);
+        if (declared.contains(name)) {
+          reply.addDeclared(describe(table));
+        }
+      }
+    }
+    return reply.setNext(name).build();
+  }
+
+  /** The next name that has rows in the layout of plain tables. */
+  private @Nullable String storedAfter(String name) {
+    byte[] end = {Family.LARGE.code(), (byte) 0xFF};
+    try (Cursor rows = view.scan(new Space(Family.LARGE, name).end(), end)) {
+      return rows.next() ? Space.ofKey(rows.key()).name() : null;
+    }
+  }
+
+  private boolean isShown(Table table) {
+    Bytes own = caller.readsEverything() ? Bytes.EMPTY : Bytes.utf8(caller.name() + "/");
+    boolean mayRead = access.allows(table.readRule(), own);
+    if (active.contains(table.name())) {
+      return mayRead
+          || table.indexes().stream().anyMatch(index -> access.allows(index.readRule(), own));
+    }
+    // A record table cannot be dropped, and its rows may all be in the archive.
+    return mayRead
+        && (table.layout() == Table.Layout.RECORD
+            || !snapshot.scan(table, KeyRange.prefix(own), 1).isEmpty());
+  }
+
+  private DeclaredTable describe(Table table) {
+    var described =
+        DeclaredTable.newBuilder().setName(table.name()).setLayout(table.layout().name());
+    snapshot
+        .withIndexes(table)
+        .indexes()
+        .forEach(each -> described.addIndexes(each.index().name()));
+    return described.build();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidemark.server.front.operation;
+
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Result;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.WriteReply;
+
+/** How a transaction's outcome looks on the wire, to its sender and to whoever looks it up. */
+final class WriteReplies {
+  private WriteReplies() {}
+
+  /**
+   * A reply with the ID and the result. The status and {@code duplicate} are the caller's to set.
+   */
+  static WriteReply.Builder describe(Outcome.Applied outcome) {
+    WriteReply.Builder reply =
+        WriteReply.newBuilder()
+            .setTxid(Wire.version(outcome.id()))
+            .setResult(Wire.bytes(outcome.result().json()));
+    if (outcome.result() instanceof Result.Declined declined) {
+      reply.setDeclined(true);
+      if (!declined.shortfalls().isEmpty()) {
+        reply.setShort(Wire.bytes(declined.shortfalls()));
+      }
+    }
+    return reply;
+  }
+}

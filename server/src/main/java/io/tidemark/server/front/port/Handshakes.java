@@ -1,0 +1,55 @@
+package io.tidemark.server.front.port;
+
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.CombinedChannelDuplexHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.tidemark.api.Principal;
+import io.tidemark.server.identity.NodeTls;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Sets a connection up once its handshake has shown whose it is, and which HTTP it speaks. */
+@ChannelHandler.Sharable
+final class Handshakes extends ChannelInboundHandlerAdapter {
+  private final NodeTls tls;
+  private final ConnectionShares shares;
+
+  Handshakes(NodeTls tls, ConnectionShares shares) {
+    this.tls = tls;
+    this.shares = shares;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    context.fireUserEventTriggered(event);
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      ChannelPipeline pipeline = context.pipeline();
+      // Armeria has its own class for the HTTP/1.1 codec, which is not public.
+      ChannelHandlerContext http1 = pipeline.context(CombinedChannelDuplexHandler.class);
+      if (!takeShare(context)) {
+        var _ = context.close();
+      } else if (http1 != null) {
+        pipeline.addAfter(http1.name(), null, new PipelineLimit()).addFirst(new LingeringClose());
+      }
+      pipeline.remove(this);
+    }
+  }
+
+  private boolean takeShare(ChannelHandlerContext context) {
+    Principal identity;
+    try {
+      identity =
+          tls.identify(context.pipeline().get(SslHandler.class).engine().getSession()).principal();
+    } catch (SSLPeerUnverifiedException _) {
+      return true; // Each of its requests is told why it is refused.
+    }
+    if (!shares.tryTake(identity)) {
+      return false;
+    }
+    context.channel().closeFuture().addListener(_ -> shares.release(identity));
+    return true;
+  }
+}

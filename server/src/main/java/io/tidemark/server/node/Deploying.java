@@ -1,0 +1,145 @@
+package io.tidemark.server.node;
+
+import com.google.common.collect.Maps;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.log.Membership;
+import io.tidemark.server.app.ApplicationStatuses;
+import io.tidemark.server.app.Deployer;
+import io.tidemark.server.app.Suspects;
+import io.tidemark.server.peer.Messages;
+import io.tidemark.server.peer.Peers;
+import io.tidemark.server.peer.Topic;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.Report;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import io.tidemark.store.app.DeployedCatalogs;
+import io.tidemark.store.app.Deployment;
+import io.tidemark.store.app.Holdings;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.wire.v1.ApplicationStatus;
+import io.tidemark.wire.v1.Peer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a {@link Deployer} its thread, and tells the peers which versions this node holds, and
+ * which calls it suspects.
+ */
+final class Deploying implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Deploying.class);
+
+  private final String self;
+  private final Supplier<List<String>> members;
+  private final DeployedCatalogs catalogs;
+  private final Suspects suspects;
+  private final Store store;
+  private final DutyLoop loop;
+  private final Deployer deployer;
+  private final Messages<Peer.Applications> lane;
+  private final ReplicaService replica;
+  private volatile List<String> voters;
+  private volatile ApplicationStatuses known = ApplicationStatuses.UNREAD;
+  private long nextTellingNanos = BootClock.nowNanos();
+
+  Deploying(
+      String self,
+      Supplier<List<String>> members,
+      DeployedCatalogs catalogs,
+      Suspects suspects,
+      Store store,
+      ReplicaService replica,
+      Peers peers,
+      Consumer<Throwable> onFailure) {
+    this.self = self;
+    this.members = members;
+    this.voters = members.get();
+    this.replica = replica;
+    this.catalogs = catalogs;
+    this.suspects = suspects;
+    this.store = store;
+    loop = new DutyLoop("deployer", this::check, onFailure);
+    deployer = new Deployer(self, store, catalogs, replica, loop::wake, BootClock.nowNanos());
+    lane = peers.open(Topic.APPLICATIONS, Peer.Applications.parser(), this::hear);
+    loop.start();
+  }
+
+  /** As of the last check. It never waits for the disk. */
+  List<ApplicationStatus> statuses() {
+    return known.describe(
+        catalogs.library().holdings(), deployer.census(voters, BootClock.nowNanos()));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void hear(String peer, Peer.Applications said) {
+    var held = Maps.transformValues(said.getHeldMap(), each -> List.copyOf(each.getHashesList()));
+    suspects.hear(peer, said.getSuspectsMap());
+    deployer.hear(peer, new Holdings(said.getListedMap(), held), BootClock.nowNanos());
+  }
+
+  /** Any thread. */
+  synchronized void tellPeers() {
+    Holdings own = catalogs.library().holdings();
+    var message =
+        Peer.Applications.newBuilder().putAllListed(own.listed()).putAllSuspects(suspects.own());
+    own.held()
+        .forEach(
+            (name, hashes) ->
+                message.putHeld(
+                    name, Peer.Applications.Versions.newBuilder().addAllHashes(hashes).build()));
+    for (String member : members.get()) {
+      if (!member.equals(self)) {
+        lane.send(member, message.build());
+      }
+    }
+  }
+
+  private void noteVoters(Report report) {
+    voters =
+        report.members().stream()
+            .filter(member -> member.suffrage() == Membership.Suffrage.VOTER)
+            .map(member -> member.node().name())
+            .toList();
+  }
+
+  private long check() {
+    long nowNanos = BootClock.nowNanos();
+    if (nowNanos - nextTellingNanos >= 0) {
+      nextTellingNanos = nowNanos + Deployer.INTERVAL.toNanos();
+      tellPeers();
+      var _ = replica.report().thenAccept(this::noteVoters);
+    }
+    try (Snapshot committed = store.committedSnapshot()) {
+      deployer.check(voters, nowNanos);
+      ApplicationStatuses now = ApplicationStatuses.read(catalogs, committed);
+      now.deployments().forEach((name, after) -> log(name, known.of(name), after));
+      known = now;
+    } catch (TidemarkException | EngineException e) {
+      LOG.debug("The applications will be checked again: {}", e.getMessage());
+    }
+    return Deployer.INTERVAL.toNanos();
+  }
+
+  private static void log(String name, Deployment before, Deployment after) {
+    if (!after.active().equals(before.active())) {
+      LOG.info(
+          "The active version of {} is {}",
+          name,
+          after.active().isEmpty() ? "none" : after.active());
+    }
+    if (after.refused() != null && !after.refused().equals(before.refused())) {
+      LOG.warn(
+          "Version {} of {} is refused: {}",
+          after.refused().version(),
+          name,
+          after.refused().reason());
+    }
+  }
+}

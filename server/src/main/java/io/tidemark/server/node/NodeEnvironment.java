@@ -1,0 +1,174 @@
+package io.tidemark.server.node;
+
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.Host;
+import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.message.Route;
+import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.Entry;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.log.WitnessState;
+import io.tidemark.server.peer.ConsensusLanes;
+import io.tidemark.server.peer.Messages;
+import io.tidemark.server.peer.Peers;
+import io.tidemark.server.peer.Topic;
+import io.tidemark.server.replica.Delegated;
+import io.tidemark.server.replica.Environment;
+import io.tidemark.server.replica.ReadIndex;
+import io.tidemark.server.replica.Sequenced;
+import io.tidemark.wire.v1.Peer;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Real sockets, disks and threads behind a replica's {@link Environment}. */
+final class NodeEnvironment implements Environment, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeEnvironment.class);
+
+  /** Reruns wait for the disk or for slow procedures. The sequencer bounds how many there are. */
+  private static final int RERUN_THREADS = 16;
+
+  private static final int LOG_READ_THREADS = 2;
+
+  private final String self;
+  private final Storage storage;
+  private final CoreThread core;
+  private final Proposing proposing;
+  private final ObjLongConsumer<String> onCheckpointNeeded;
+  private final BiPredicate<TermHistory, TxId> mayServe;
+  private final ConsensusLanes lanes;
+  private final Messages<Peer.ReadIndex> readIndexes;
+  private final ExecutorService logReads;
+  private final ExecutorService reruns;
+
+  NodeEnvironment(
+      String self,
+      Storage storage,
+      Peers peers,
+      CoreThread core,
+      Proposing proposing,
+      ObjLongConsumer<String> onCheckpointNeeded,
+      BiPredicate<TermHistory, TxId> mayServe,
+      Consumer<Throwable> onFailure) {
+    this.self = self;
+    this.storage = storage;
+    this.core = core;
+    this.proposing = proposing;
+    this.mayServe = mayServe;
+    this.onCheckpointNeeded = onCheckpointNeeded;
+    logReads = Executors.newFixedThreadPool(LOG_READ_THREADS, threads("log-reader-", onFailure));
+    reruns = Executors.newFixedThreadPool(RERUN_THREADS, threads("rerun-", onFailure));
+    readIndexes =
+        peers.open(
+            Topic.READ_INDEX,
+            Peer.ReadIndex.parser(),
+            (from, message) -> deliver(from, ReadIndex.decode(message)));
+    lanes = peers.openConsensus(this::receive);
+  }
+
+  @Override
+  public void send(String to, Message.Control message) {
+    lanes.send(to, message);
+  }
+
+  @Override
+  public void sendBulk(Route route, Message.Bulk message) {
+    lanes.sendBulk(route, message);
+  }
+
+  @Override
+  public void send(String to, ReadIndex message) {
+    if (to.equals(self)) {
+      deliver(self, message);
+    } else {
+      readIndexes.send(to, message.encode());
+    }
+  }
+
+  @Override
+  public void send(String to, Sequenced message) {
+    proposing.send(to, message);
+  }
+
+  @Override
+  public void delegate(List<Delegated> requests) {
+    proposing.delegate(requests);
+  }
+
+  @Override
+  public void witness(WitnessState state) {
+    storage.witness().update(state);
+  }
+
+  @Override
+  public void readLog(Host.LogRead read) {
+    logReads.execute(
+        () -> {
+          try {
+            List<Entry> entries = storage.log().reader().read(read.afterSeqno(), read.maxBytes());
+            core.post(replica -> replica.logRead(read, entries));
+          } catch (TrimmedException e) {
+            LOG.debug("Entries for {} were trimmed before they were read", read.member());
+          } catch (DamagedLogException e) {
+            // What the engine has taken is only trimmed early, and the reader fetches a checkpoint.
+            if (read.afterSeqno() >= storage.engine().position().seqno()) {
+              throw e;
+            }
+            LOG.warn("{}. It will be trimmed", e.getMessage());
+          }
+        });
+  }
+
+  @Override
+  public boolean mayServe(TermHistory terms, TxId committed) {
+    return mayServe.test(terms, committed);
+  }
+
+  @Override
+  public void checkpointNeeded(String source, long throughSeqno) {
+    onCheckpointNeeded.accept(source, throughSeqno);
+  }
+
+  @Override
+  public void note(String event) {
+    LOG.info("{}", event);
+  }
+
+  @Override
+  public void offload(Runnable work, Runnable then) {
+    reruns.execute(
+        () -> {
+          work.run();
+          core.execute(then);
+        });
+  }
+
+  @Override
+  public void close() {
+    reruns.shutdownNow();
+    logReads.close();
+  }
+
+  private void receive(Message message) {
+    core.post(replica -> replica.receive(message));
+  }
+
+  private void deliver(String from, ReadIndex message) {
+    core.post(replica -> replica.receive(from, message));
+  }
+
+  private static ThreadFactory threads(String prefix, Consumer<Throwable> onFailure) {
+    return Thread.ofPlatform()
+        .daemon()
+        .name(prefix, 0)
+        .uncaughtExceptionHandler((_, failure) -> onFailure.accept(failure))
+        .factory();
+  }
+}

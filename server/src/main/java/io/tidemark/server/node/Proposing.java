@@ -1,0 +1,173 @@
+package io.tidemark.server.node;
+
+import io.tidemark.server.peer.Messages;
+import io.tidemark.server.peer.Peers;
+import io.tidemark.server.peer.Topic;
+import io.tidemark.server.replica.Delegated;
+import io.tidemark.server.replica.Proposal;
+import io.tidemark.server.replica.ProposalCodec;
+import io.tidemark.server.replica.Proposer;
+import io.tidemark.server.replica.Rehearsal;
+import io.tidemark.server.replica.Runner;
+import io.tidemark.server.replica.Sequenced;
+import io.tidemark.server.thread.Workers;
+import io.tidemark.store.os.Scheduler;
+import io.tidemark.wire.v1.PeerProposal;
+import io.tidemark.wire.v1.PeerSequenced;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Real threads and links for the write path: a proposer's timer and executors, and its lane. */
+final class Proposing implements Proposer.Host, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Proposing.class);
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** More than there are cores, because they also wait for the disk. Most sleep unless they do. */
+  private static final int EXECUTORS = Math.clamp(4L * CORES, 8, 32);
+
+  /** Only this many compete for CPU as equals with the core thread and the event loops. */
+  private static final int FIRST_EXECUTORS = Math.clamp(CORES / 2, 1, 6);
+
+  private static final int SPARE_NICENESS = 7;
+
+  /** One run in this many is measured, as that takes two system calls. */
+  private static final int RUNS_PER_SAMPLE = 8;
+
+  private final BlockingGauge blocking = new BlockingGauge();
+  private final String self;
+  private final CoreThread core;
+  private final CompletableFuture<Proposer> proposer = new CompletableFuture<>();
+  private final DutyLoop timer;
+  private final Rehearsal rehearsal;
+  private final DutyLoop rehearsing;
+  private final Workers executors;
+  private final Messages<PeerProposal> proposals;
+  private final Messages<PeerSequenced> answers;
+
+  Proposing(
+      String self,
+      Peers peers,
+      CoreThread core,
+      Rehearsal rehearsal,
+      Consumer<Throwable> onFailure) {
+    this.rehearsal = rehearsal;
+    rehearsing = new DutyLoop("rehearsal", rehearsal::rehearse, onFailure);
+    this.self = self;
+    this.core = core;
+    timer = new DutyLoop("proposer", () -> proposer.join().advance(), onFailure);
+    executors =
+        new Workers(
+            "executor",
+            EXECUTORS,
+            number -> number < FIRST_EXECUTORS ? 0 : SPARE_NICENESS,
+            this::execute,
+            (_, failure) -> onFailure.accept(failure));
+    proposals = peers.open(Topic.PROPOSAL, PeerProposal.parser(), this::receive);
+    answers = peers.open(Topic.SEQUENCED, PeerSequenced.parser(), (_, message) -> receive(message));
+  }
+
+  void start(Proposer owned) {
+    proposer.complete(owned);
+    core.afterStep(owned::noticeStanding);
+    timer.execute(Scheduler::takeShortTurns);
+    timer.start();
+    rehearsing.execute(() -> Scheduler.yieldBy(SPARE_NICENESS));
+    rehearsing.start();
+  }
+
+  /** The core thread calls this, and so must not take the proposer's lock itself. */
+  void send(String to, Sequenced message) {
+    if (to.equals(self)) {
+      timer.execute(() -> proposer.join().receive(message));
+    } else {
+      answers.send(to, ProposalCodec.encode(message));
+    }
+  }
+
+  /** Likewise. */
+  void delegate(List<Delegated> requests) {
+    timer.execute(() -> proposer.join().runForOthers(requests));
+  }
+
+  @Override
+  public void send(String leader, Proposal proposal) {
+    if (leader.equals(self)) {
+      core.postSoon(replica -> replica.receive(self, proposal));
+    } else {
+      proposals.send(leader, ProposalCodec.encode(proposal));
+      rehearsal.observe(proposal);
+    }
+  }
+
+  private void receive(String from, PeerProposal message) {
+    Proposal proposal =
+        proposer.isDone() ? proposer.join().unpack(ProposalCodec.decode(message)) : null;
+    if (proposal != null) {
+      core.postSoon(replica -> replica.receive(from, proposal));
+    }
+  }
+
+  /** Until the proposer has started, an answer can only be for an earlier process. */
+  private void receive(PeerSequenced message) {
+    if (proposer.isDone()) {
+      proposer.join().receive(ProposalCodec.decode(message));
+    }
+  }
+
+  @Override
+  public int executors() {
+    return EXECUTORS;
+  }
+
+  @Override
+  public int firstExecutors() {
+    return FIRST_EXECUTORS;
+  }
+
+  @Override
+  public boolean runsBlock() {
+    return blocking.isHigh();
+  }
+
+  @Override
+  public void startExecutor() {
+    executors.start();
+  }
+
+  @Override
+  public void wake() {
+    timer.wake();
+  }
+
+  @Override
+  public void note(String event) {
+    LOG.warn("{}", event);
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+    rehearsing.close();
+    executors.close();
+  }
+
+  private void execute(int number) {
+    Runner runner =
+        proposer.join().newRunner(number >= FIRST_EXECUTORS, Thread.currentThread()::interrupt);
+    while (runner.next() && !executors.isClosed()) {
+      var _ = Thread.interrupted(); // Meant for the last run.
+      if (ThreadLocalRandom.current().nextInt(RUNS_PER_SAMPLE) == 0) {
+        long sleeps = Scheduler.sleepsOfThisThread();
+        long startNanos = System.nanoTime();
+        runner.run();
+        blocking.add(System.nanoTime() - startNanos, Scheduler.sleepsOfThisThread() > sleeps);
+      } else {
+        runner.run();
+      }
+    }
+  }
+}

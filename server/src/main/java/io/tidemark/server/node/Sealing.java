@@ -1,0 +1,73 @@
+package io.tidemark.server.node;
+
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.server.archive.ArchiveService;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.time.MajorityClock;
+import io.tidemark.server.time.Sealer;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Store;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.os.Scheduler;
+import io.tidemark.store.period.PeriodKeeper;
+import java.io.File;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a {@link Sealer} its thread, and tells it of the archive and the disk. */
+final class Sealing implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Sealing.class);
+  private static final long CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * With less of the disk free, archived periods go early. Merges and checkpoints need the rest.
+   */
+  private static final double SHORT_SHARE = 0.25;
+
+  /** A summary yields to payments as a compaction does, and rests for half as long as it works. */
+  private static final int NICENESS = 7;
+
+  private final DutyLoop loop;
+
+  Sealing(
+      NodeConfig config,
+      MajorityClock clock,
+      Store store,
+      ReplicaService replica,
+      Catalogs catalogs,
+      ArchiveService archive,
+      Consumer<Throwable> onFailure) {
+    var keeper =
+        new PeriodKeeper(config.budget().requestRetention(), config.budget().recordRetention());
+    var sealer = new Sealer(new Principal(config.name(), Role.NODE), keeper, clock, store, replica);
+    File data = config.data().toFile();
+    loop = new DutyLoop("sealer", () -> check(sealer, catalogs, archive, data), onFailure);
+    loop.execute(() -> Scheduler.yieldBy(NICENESS));
+    loop.start();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private static long check(Sealer sealer, Catalogs catalogs, ArchiveService archive, File data) {
+    try {
+      boolean isShort = data.getUsableSpace() < SHORT_SHARE * data.getTotalSpace();
+      sealer.check(archive.archivedSeqno(), isShort);
+      // The archive's writer is one node, and a follower if there is one.
+      long start = System.nanoTime();
+      if (archive.isWriter() && sealer.summarise(catalogs)) {
+        return Math.min(CHECK_NANOS, (System.nanoTime() - start) / 2);
+      }
+    } catch (TidemarkException | EngineException e) {
+      LOG.debug("The periods will be checked again: {}", e.getMessage());
+    }
+    return CHECK_NANOS;
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.api.TxId;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Which leader a proposer writes to, what it has heard from it, and whether it is in touch. */
+final class LeaderContact {
+  /** How long a node that is out of touch holds on to its writes. An election takes less. */
+  static final long PATIENCE_NANOS = 1_500_000_000;
+
+  /** A run on a state further behind the leader's could be too old to validate, so none starts. */
+  private static final long LAG_VERSIONS = 40_000;
+
+  private static final long NEVER = Long.MAX_VALUE / 2;
+
+  private Standing standing;
+  private long nowNanos;
+  private long term;
+  private @Nullable String leader;
+  private long serial;
+
+  /** The highest watermark that a leader has sent, with that leader's term. */
+  private TxId heard = TxId.ZERO;
+
+  private long heardNanos = -NEVER;
+  private long unansweredSinceNanos = NEVER;
+  private long inTouchNanos = -NEVER;
+
+  LeaderContact(Standing standing) {
+    this.standing = standing;
+  }
+
+  /**
+   * Takes the latest standing, and a reading of the clock that was made after it.
+   *
+   * @return whether there is a new term to propose in
+   */
+  boolean update(Standing latest, boolean keepsUp, long now) {
+    standing = latest;
+    nowNanos = now;
+    if (latest.serving() && keepsUp) {
+      inTouchNanos = Math.max(inTouchNanos, Math.min(latest.leaseEndNanos(), now));
+    }
+    // Not before this node has applied that term's first entry, as only its runs can be used.
+    if (latest.term() <= term
+        || latest.leader() == null
+        || latest.applied().term() < latest.term()) {
+      return false;
+    }
+    term = latest.term();
+    leader = latest.leader();
+    serial = 0;
+    stopWaiting();
+    return true;
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  long nowNanos() {
+    return nowNanos;
+  }
+
+  long term() {
+    return term;
+  }
+
+  TxId heard() {
+    return heard;
+  }
+
+  long heardNanos() {
+    return heardNanos;
+  }
+
+  /** Notes that a message is about to be sent, and returns to whom. */
+  String send() {
+    unansweredSinceNanos = Math.min(unansweredSinceNanos, nowNanos);
+    return Objects.requireNonNull(leader);
+  }
+
+  /** Takes a message's watermark, and says whether it is the present leader's newest. */
+  boolean hear(Sequenced message) {
+    var watermark = new TxId(message.term(), message.committedSeqno());
+    if (watermark.compareTo(heard) > 0) {
+      heard = watermark;
+    }
+    if (message.term() != term || message.serial() <= serial) {
+      return false;
+    }
+    serial = message.serial();
+    heardNanos = nowNanos;
+    stopWaiting();
+    return true;
+  }
+
+  void stopWaiting() {
+    unansweredSinceNanos = NEVER;
+  }
+
+  /** Whether the leader has owed a message for longer than this. */
+  boolean isSilentFor(long nanos) {
+    return nowNanos - unansweredSinceNanos > nanos;
+  }
+
+  /** Whether this node has had no lease, or has not kept up, for longer than an election takes. */
+  boolean isOutOfTouch() {
+    return nowNanos - inTouchNanos > PATIENCE_NANOS;
+  }
+
+  boolean leads(long wanted) {
+    return standing.leading() && standing.term() == wanted;
+  }
+
+  /** Whether the leader of this proposer's term still leads, as far as this node knows. */
+  boolean hasLeader() {
+    return standing.term() == term && standing.leader() != null;
+  }
+
+  /** Whether a run that started now could be proposed, and would be of use. */
+  boolean canPropose() {
+    return standing.serving()
+        && hasLeader()
+        && reachedSeqno() - standing.applied().seqno() <= LAG_VERSIONS;
+  }
+
+  /** How far the log of this proposer's term is known to have reached; zero if not at all. */
+  long reachedSeqno() {
+    TxId applied = standing.applied();
+    return Math.max(
+        applied.term() == term ? applied.seqno() : 0, heard.term() == term ? heard.seqno() : 0);
+  }
+}

@@ -1,0 +1,184 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.server.replica.Sequenced.Answer;
+import io.tidemark.server.replica.Sequenced.Passed;
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Result;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader remembers of one proposer's boot during one term: which proposals have come, so
+ * that a repeat is dropped, and what was answered, so that a lost answer can be given again. A
+ * proposal whose writes all pass leaves one answer here, until the proposer says that it has it.
+ */
+final class Receipts {
+  /** A message ends once it holds this much, as answers can carry large results. */
+  private static final int MESSAGE_BYTES = 1 << 20;
+
+  /** About what an answer takes without a result, if it is a refusal. */
+  private static final int ANSWER_BYTES = 256;
+
+  private static final long LONGEST_HOLD_NANOS = 5_000_000;
+
+  private final String node;
+  private final long term;
+  private final long boot;
+  private final NavigableMap<Long, Receipt> receipts = new TreeMap<>();
+  private final Queue<Receipt> withNews = new ArrayDeque<>();
+  private long oldest;
+  private long newsSinceNanos = Long.MAX_VALUE;
+
+  /** Whether there is something to say that should not wait for the next watermark. */
+  private boolean asked;
+
+  private long serial;
+  private long toldCredit;
+  private long toldSeqno;
+
+  /** The highest ID that this proposer was given, and so wants to hear the watermark pass. */
+  private long awaitedSeqno;
+
+  Receipts(String node, long term, long boot) {
+    this.node = node;
+    this.term = term;
+    this.boot = boot;
+  }
+
+  String node() {
+    return node;
+  }
+
+  /** Returns the proposal's new receipt, or null if it is a repeat or a question. */
+  @Nullable Receipt admit(Proposal proposal) {
+    oldest = Math.max(oldest, proposal.oldest());
+    while (!receipts.isEmpty() && receipts.firstKey() < oldest) {
+      receipts.pollFirstEntry();
+    }
+    Receipt known = receipts.get(proposal.number());
+    asked |= known != null || proposal.count() == 0;
+    if (known != null) {
+      known.told = 0;
+      known.hasNews();
+      return null;
+    }
+    if (proposal.number() < oldest || proposal.count() == 0) {
+      return null;
+    }
+    var receipt = new Receipt(proposal.number(), proposal.urgent());
+    receipts.put(proposal.number(), receipt);
+    receipt.hasNews();
+    return receipt;
+  }
+
+  /**
+   * The next message, if one is due. Packets limit a leader, so answers that nobody waits for go
+   * with the next watermark.
+   */
+  @Nullable Sequenced news(long credit, int busyPercent, long committedSeqno, long nowNanos) {
+    newsSinceNanos = withNews.isEmpty() ? Long.MAX_VALUE : Math.min(newsSinceNanos, nowNanos);
+    boolean committedMore = toldSeqno < awaitedSeqno && toldSeqno < committedSeqno;
+    boolean heldLong = newsSinceNanos <= nowNanos - LONGEST_HOLD_NANOS;
+    if (!asked && !committedMore && !heldLong && credit / 2 <= toldCredit) {
+      return null;
+    }
+    List<Answer> answers = new ArrayList<>();
+    for (long room = MESSAGE_BYTES; room > 0 && !withNews.isEmpty(); ) {
+      room = withNews.element().tell(answers, room);
+    }
+    asked = !withNews.isEmpty();
+    newsSinceNanos = Long.MAX_VALUE;
+    toldCredit = credit;
+    toldSeqno = committedSeqno;
+    return new Sequenced(term, boot, ++serial, credit, busyPercent, committedSeqno, answers);
+  }
+
+  /** The answers to one proposal, in the order in which they were decided. */
+  final class Receipt {
+    final long number;
+    private final boolean urgent;
+    private final List<Answer> answers = new ArrayList<>(1);
+    private int told;
+    private boolean listed;
+
+    // The writes that have passed since the last answer. They make one answer together.
+    private int passedIndex;
+    private int passedCount;
+    private long passedSeqno;
+
+    private Receipt(long number, boolean urgent) {
+      this.urgent = urgent;
+      this.number = number;
+    }
+
+    void pass(int index, long seqno) {
+      if (index != passedIndex + passedCount || seqno != passedSeqno + passedCount) {
+        endPassed();
+        passedIndex = index;
+        passedSeqno = seqno;
+      }
+      passedCount++;
+      await(seqno);
+      asked |= urgent;
+      hasNews();
+    }
+
+    void add(Answer answer) {
+      answers.add(answer);
+      // No commit follows a refusal, and a duplicate's may be past.
+      asked |=
+          urgent
+              || !(answer instanceof Sequenced.Decided(_, _, Outcome.Applied applied)
+                  && !applied.duplicate());
+      hasNews();
+    }
+
+    void await(long seqno) {
+      awaitedSeqno = Math.max(awaitedSeqno, seqno);
+    }
+
+    private void hasNews() {
+      if (!listed) {
+        listed = true;
+        withNews.add(this);
+      }
+    }
+
+    private void endPassed() {
+      if (passedCount > 0) {
+        answers.add(new Passed(number, passedIndex, passedCount, passedSeqno));
+        passedIndex += passedCount;
+        passedSeqno += passedCount;
+        passedCount = 0;
+      }
+    }
+
+    /** Adds untold answers while there is room, and returns the room that is left. */
+    private long tell(List<Answer> message, long roomBytes) {
+      endPassed();
+      if (answers.isEmpty()) {
+        message.add(new Sequenced.Received(number));
+      }
+      long room = roomBytes;
+      for (; told < answers.size() && room > 0; told++) {
+        Answer answer = answers.get(told);
+        message.add(answer);
+        room -= ANSWER_BYTES;
+        if (answer instanceof Sequenced.Decided(_, _, Outcome.Applied applied)
+            && applied.result() instanceof Result.Returned(var json)) {
+          room -= json.length();
+        }
+      }
+      if (told == answers.size()) {
+        listed = false;
+        withNews.remove();
+      }
+      return room;
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.consensus.Overview;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can ask of consensus. Runs on the core thread. */
+final class ReplicaAdmin {
+  private static final long TRANSFER_NANOS = 10_000_000_000L;
+
+  private record Transfer(String to, long deadlineNanos, CompletableFuture<String> result) {}
+
+  private final Replica replica;
+  private final LongSupplier clock;
+  private @Nullable Transfer transfer;
+
+  ReplicaAdmin(Replica replica, LongSupplier clock) {
+    this.replica = replica;
+    this.clock = clock;
+  }
+
+  CompletableFuture<String> transfer(@Nullable String requested) {
+    if (!replica.consensus().isLeader() || transfer != null) {
+      throw TidemarkException.unavailable("this node does not lead, or is already handing over");
+    }
+    String to = requested != null ? requested : nearestFollower();
+    if (members().noneMatch(member -> member.name().equals(to))) {
+      throw TidemarkException.badRequest("there is no member " + Bytes.utf8(to));
+    }
+    if (!replica.consensus().transferLeadership(to)) {
+      throw TidemarkException.unavailable(to + " is not a voter that is reachable and confirmed");
+    }
+    transfer = new Transfer(to, clock.getAsLong() + TRANSFER_NANOS, new CompletableFuture<>());
+    return transfer.result();
+  }
+
+  /** Ends a transfer once its target is in office, or its time is up. */
+  void check() {
+    Transfer running = transfer;
+    if (running == null) {
+      return;
+    }
+    Standing standing = replica.standing();
+    if (running.to().equals(standing.leader()) && standing.committed().term() == standing.term()) {
+      transfer = null;
+      running.result().complete(running.to());
+    } else if (clock.getAsLong() > running.deadlineNanos()) {
+      transfer = null;
+      running
+          .result()
+          .completeExceptionally(
+              TidemarkException.unavailable(running.to() + " did not take over in ten seconds"));
+    }
+  }
+
+  String recover() {
+    try {
+      return replica
+          .consensus()
+          .recover()
+          .map(
+              gone ->
+                  gone.isEmpty()
+                      ? "with the disks as they are"
+                      : "without " + String.join(", ", gone))
+          .map(how -> "the roll call goes on " + how)
+          .orElse("this node is not waiting for a roll call; nothing was done");
+    } catch (IllegalArgumentException e) {
+      throw TidemarkException.badRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private String nearestFollower() {
+    String self = replica.consensus().leader();
+    return members()
+        .filter(member -> member.counts() && !member.name().equals(self))
+        .min(
+            Comparator.comparing((Overview.Member member) -> !member.couldLead())
+                .thenComparing(
+                    member -> Objects.requireNonNullElse(member.roundTrip(), Duration.ZERO)))
+        .orElseThrow(() -> TidemarkException.unavailable("no follower could take over"))
+        .name();
+  }
+
+  private Stream<Overview.Member> members() {
+    return replica.consensus().overview().members().stream();
+  }
+}

@@ -1,0 +1,57 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Prepared;
+import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.Result;
+import io.tidemark.store.txn.Shipping;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One write of a proposal, at the leader. It is the token that comes back with the outcome. */
+public final class Slot {
+  /** The run, unless nobody has made one yet and {@link #request} is set. */
+  @Nullable Prepared<Slot> run;
+
+  @Nullable Request request;
+
+  /** The result that the proposer has, and so need not be told. */
+  @Nullable Result proposed;
+
+  // Its place, which the core thread fills in.
+  Receipts.@Nullable Receipt receipt;
+  int index;
+
+  private Slot() {}
+
+  /** Runs the request, or takes over the run that it carries. */
+  static Slot prepare(Preparer preparer, Snapshot head, Request request) {
+    var slot = new Slot();
+    slot.run = preparer.prepare(head, request, slot);
+    slot.proposed = slot.run.result();
+    return slot;
+  }
+
+  /** Decodes a proposal that has crossed a link. It runs no user code and reads no disk. */
+  static List<Slot> unpack(Preparer preparer, Snapshot head, Proposal proposal) {
+    List<Slot> slots = new ArrayList<>(proposal.count());
+    var in = new ByteReader(proposal.flat());
+    while (slots.size() < proposal.count()) {
+      slots.add(arrived(preparer, head, Shipping.get(in)));
+    }
+    return slots;
+  }
+
+  private static Slot arrived(Preparer preparer, Snapshot head, Request request) {
+    if (request.operation() instanceof Operation.Shipped) {
+      return prepare(preparer, head, request);
+    }
+    var slot = new Slot();
+    slot.request = request;
+    return slot;
+  }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Refuses the calls that run past their time limit. That says nothing of the state, so even a
+ * follower may say it, and no other node is tried. A procedure that blocks cannot be made to stop,
+ * so it keeps its executor, and those of its calls that find no other are refused too.
+ */
+final class Watchdog {
+  private static final long LEAST_PAUSE_NANOS = 100_000_000;
+
+  private final Duration limit;
+  private final Backlog backlog;
+  private final Replies replies;
+  private final Consumer<String> note;
+  private volatile String blocked = "";
+
+  Watchdog(Duration limit, Backlog backlog, Replies replies, Consumer<String> note) {
+    this.limit = limit;
+    this.backlog = backlog;
+    this.replies = replies;
+    this.note = note;
+  }
+
+  /** Names the procedures whose runs are past the limit and go on. Any thread may ask. */
+  String blocked() {
+    return blocked;
+  }
+
+  /**
+   * Takes the time since the proposer last did anything. While a run is under way that is a few
+   * milliseconds, so a long time means that the whole node stood still, which is no fault of a
+   * call.
+   */
+  void allowForPause(List<Runner> runners, long pauseNanos) {
+    if (pauseNanos < LEAST_PAUSE_NANOS) {
+      return;
+    }
+    for (Runner runner : runners) {
+      if (runner.write != null && !runner.overdue) {
+        runner.write.startedNanos += pauseNanos;
+        // The run's own clock went on, and may have failed it. One of no term is made again.
+        runner.term = pauseNanos > limit.toNanos() / 4 ? 0 : runner.term;
+      }
+    }
+  }
+
+  void check(List<Runner> runners, long nowNanos) {
+    List<String> stuck = new ArrayList<>();
+    for (Runner runner : runners) {
+      if (runner.write != null && refuseIfOverdue(runner, runner.write, nowNanos)) {
+        runner.interrupt.run();
+        stuck.add(describe(runner.write));
+      }
+    }
+    blocked = String.join(", ", stuck.stream().distinct().sorted().toList());
+    for (Submission call : backlog.removeSetAside(each -> stuck.contains(describe(each)))) {
+      fail(call, describe(call) + " is blocked: its earlier calls have not returned");
+    }
+  }
+
+  /** Returns whether the write has been refused, now or before, so that its run is worthless. */
+  boolean refuseIfOverdue(Runner runner, Submission write, long nowNanos) {
+    if (!runner.overdue && nowNanos - write.startedNanos > limit.toNanos()) {
+      runner.overdue = true;
+      String message =
+          "%s ran past its limit of %d ms".formatted(describe(write), limit.toMillis());
+      note.accept(message + " for " + write.write.request().caller().name());
+      fail(write, message);
+    }
+    return runner.overdue;
+  }
+
+  private void fail(Submission write, String message) {
+    replies.fail(write, new TidemarkException(ErrorCode.PROCEDURE_FAILED, message));
+  }
+
+  private static String describe(Submission write) {
+    return write.procedure == null ? "a transaction" : "procedure " + write.procedure;
+  }
+}

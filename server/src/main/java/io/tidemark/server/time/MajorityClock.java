@@ -1,0 +1,130 @@
+package io.tidemark.server.time;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * A wall clock that one wrong machine cannot move. Nodes ask each other for their wall clocks, and
+ * each goes by the latest time that a majority have reached: for three or more, the median. Between
+ * reports it runs on the monotonic clock. Thread-safe.
+ *
+ * <p>Without a majority that agrees, it goes on from the last time that had one, and before that
+ * from its own wall clock. Whatever cannot be undone waits for {@link #supportedMillis}.
+ */
+public final class MajorityClock implements InstantSource {
+  /** How often a node should ask its peers. */
+  public static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
+
+  /** A slower answer is ignored, so the time is never further behind than this. */
+  public static final Duration LONGEST_ROUND_TRIP = Duration.ofMillis(500);
+
+  /** A report is dropped after this long, in case its sender has since been put right. */
+  private static final long STALE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A node whose own clock is this near the majority's uses it, so that time runs smoothly. */
+  private static final long TOLERANCE_MILLIS = 500;
+
+  /** Clocks that differ by more than this are not both right. */
+  private static final long DISAGREEMENT_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  /** A wall clock's time at a moment of this node's monotonic clock. */
+  private record Reading(long millis, long atNanos) {
+    long millisAt(long nanos) {
+      return millis + (nanos - atNanos) / 1_000_000;
+    }
+  }
+
+  private final InstantSource wall;
+  private final LongSupplier nanos;
+  private final Map<String, Reading> reports = new TreeMap<>();
+  private volatile Reading agreed;
+  private volatile boolean supported;
+  private volatile boolean hasAgreed;
+  private boolean everClear;
+
+  /** Takes the machine's own wall clock, and a monotonic one that counts suspended time. */
+  public MajorityClock(InstantSource wall, LongSupplier nanos) {
+    this.wall = wall;
+    this.nanos = nanos;
+    this.agreed = new Reading(wall.millis(), nanos.getAsLong());
+  }
+
+  /** What this node reports: its own wall clock, uncorrected. */
+  public long ownMillis() {
+    return wall.millis();
+  }
+
+  /** Marks the moment of a question, for {@link #hear}. */
+  public long stamp() {
+    return nanos.getAsLong();
+  }
+
+  /** Takes a peer's answer to the question that had this stamp, unless that took too long. */
+  public synchronized void hear(String peer, long millis, long stamp) {
+    long now = nanos.getAsLong();
+    if (stamp <= now && now - stamp <= LONGEST_ROUND_TRIP.toNanos()) {
+      reports.put(peer, new Reading(millis, now));
+    }
+  }
+
+  /**
+   * Works the time out anew. Call it after each {@link #hear}, and with each round of questions.
+   */
+  public synchronized void update(String self, List<String> voters) {
+    long stamp = stamp();
+    hear(self, ownMillis(), stamp);
+    long now = nanos.getAsLong();
+    reports.values().removeIf(report -> now - report.atNanos > STALE_NANOS);
+    long[] times =
+        reports.entrySet().stream()
+            .filter(report -> voters.contains(report.getKey()))
+            .mapToLong(report -> report.getValue().millisAt(now))
+            .sorted()
+            .toArray();
+    int quorum = voters.size() / 2 + 1;
+    if (times.length < quorum) {
+      supported = false;
+      return;
+    }
+    long reached = times[times.length - quorum];
+    // Among a bare majority, nothing says which of two clocks is the wrong one.
+    boolean isClear = times[quorum - 1] - reached <= DISAGREEMENT_MILLIS;
+    if (isClear || !everClear) {
+      agreed = new Reading(reached, now);
+      hasAgreed = true;
+    }
+    everClear |= isClear;
+    supported = isClear;
+  }
+
+  /** The time, if a majority's recent reports support it. */
+  public OptionalLong supportedMillis() {
+    return supported ? OptionalLong.of(millis()) : OptionalLong.empty();
+  }
+
+  /** How far this machine's wall clock is ahead of the majority's; negative if it is behind. */
+  public Duration error() {
+    return Duration.ofMillis(ownMillis() - agreed.millisAt(nanos.getAsLong()));
+  }
+
+  @Override
+  public long millis() {
+    long own = wall.millis();
+    if (!hasAgreed) {
+      return own;
+    }
+    long majority = agreed.millisAt(nanos.getAsLong());
+    return Math.abs(own - majority) <= TOLERANCE_MILLIS ? own : majority;
+  }
+
+  @Override
+  public Instant instant() {
+    return Instant.ofEpochMilli(millis());
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.server.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.constant.ClassDesc;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JarLibraryTest {
+  private static final BuiltIn NOTHING = new BuiltIn(List.of(), 0);
+
+  @TempDir Path folder;
+
+  /** Found on the class path, so that a jar need only name it. */
+  public static final class Shop implements Application {
+    @Override
+    public String name() {
+      return "shop";
+    }
+
+    @Override
+    public List<Table> tables() {
+      return List.of();
+    }
+
+    @Override
+    public List<Procedure<?>> procedures() {
+      return List.of();
+    }
+  }
+
+  private Path jar(String name, Map<String, byte[]> entries) throws IOException {
+    Path jar = folder.resolve(name);
+    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
+      for (Map.Entry<String, byte[]> entry : entries.entrySet()) {
+        out.putNextEntry(new JarEntry(entry.getKey()));
+        out.write(entry.getValue());
+      }
+    }
+    return jar;
+  }
+
+  private Path shop(String remark) throws IOException {
+    return jar(
+        "shop.jar", Map.of(Jar.SERVICES, (Shop.class.getName() + " # " + remark).getBytes(UTF_8)));
+  }
+
+  private JarLibrary start(Path... jars) throws IOException {
+    JarLibrary.check(List.of(jars));
+    return new JarLibrary(folder.resolve("kept"), List.of(jars), NOTHING);
+  }
+
+  private static String listed(JarLibrary library) {
+    return library.holdings().listed().get("shop");
+  }
+
+  @Test
+  void aVersionIsItsJarsHashAndOutlastsTheListedFile() throws IOException {
+    String first = Hashing.sha256().hashBytes(Files.readAllBytes(shop("one"))).toString();
+    assertThat(listed(start(folder.resolve("shop.jar")))).isEqualTo(first);
+
+    JarLibrary later = start(shop("two"));
+    assertThat(later.holdings().held().get("shop")).containsExactlyInAnyOrder(first, listed(later));
+    assertThat(later.find("shop", first)).isNotNull();
+
+    Files.writeString(folder.resolve("kept/" + first + ".jar"), "rot");
+    assertThat(start().find("shop", first)).isNull();
+  }
+
+  @Test
+  void anotherLibraryMakesAnotherVersion() throws IOException {
+    Path shop = shop("");
+    String first = listed(start(shop, jar("lib.jar", Map.of("rates", new byte[] {1}))));
+    String second = listed(start(shop, jar("lib.jar", Map.of("rates", new byte[] {2}))));
+    assertThat(first).isNotEqualTo(second);
+  }
+
+  @Test
+  void aFileThatIsNoJarStopsTheStart() throws IOException {
+    Path jar = Files.writeString(folder.resolve("a.jar"), "404 Not Found");
+    assertThatThrownBy(() -> start(jar)).hasMessageContaining("a.jar is not a jar");
+  }
+
+  @Test
+  void jarsThatDeclareNoApplicationStopTheStart() throws IOException {
+    Path jar = jar("a.jar", Map.of("readme", new byte[0]));
+    assertThatThrownBy(() -> start(jar)).hasMessageContaining("META-INF/services");
+  }
+
+  @Test
+  void soDoesAnApplicationWithoutItsServicesFileBesideOneThatHasIt() throws IOException {
+    byte[] type =
+        ClassFile.of()
+            .build(
+                ClassDesc.of("example.Forgotten"),
+                built -> built.withInterfaceSymbols(ClassDesc.of(Application.class.getName())));
+    Path forgotten = jar("b.jar", Map.of("example/Forgotten.class", type));
+    assertThatThrownBy(() -> start(shop(""), forgotten))
+        .hasMessageContainingAll("b.jar", "example.Forgotten", "META-INF/services");
+  }
+}

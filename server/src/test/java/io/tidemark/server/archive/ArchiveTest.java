@@ -1,0 +1,290 @@
+package io.tidemark.server.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.TxId;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.archive.ArchivedCluster.Node;
+import io.tidemark.server.transfer.Restoration;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.history.StateDigest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ArchiveTest {
+  private static final ArchiveKey KEY = ArchiveKey.generate();
+
+  private final Random random = new Random(1);
+  private final FaultyStore store = new FaultyStore(random);
+  private final Archive archive = new Archive(store, KEY, "c", 0);
+
+  @TempDir Path scratch;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyCommittedIdOfEveryIncarnationIsRestoredExactlyWhateverFailed(int seed)
+      throws IOException {
+    random.setSeed(seed);
+    List<ArchivedCluster> incarnations = new ArrayList<>(List.of(founded(null)));
+    for (long incarnation = 1000; incarnation <= 3000; incarnation += 1000) {
+      runUnderFaults(incarnations.getLast());
+      ArchivedCluster parent = incarnations.get(random.nextInt(incarnations.size()));
+      var engine = new MemoryEngine();
+      TermHistory terms = restore(ArchiveRestore.to(archive, anyId(parent)), engine);
+      LogPosition start = Restoration.resume(engine, terms, incarnation, Map.of());
+      incarnations.add(
+          new ArchivedCluster(archive.in(incarnation), engine, start, null, random, scratch));
+    }
+    for (ArchivedCluster cluster : incarnations.subList(0, 3)) {
+      for (int i = 0; i < 8; i++) {
+        assertRestores(cluster, anyId(cluster));
+      }
+    }
+    assertThat(store.objects.values())
+        .noneMatch(bytes -> new String(bytes, UTF_8).contains("secret"));
+  }
+
+  private void runUnderFaults(ArchivedCluster cluster) throws IOException {
+    store.faults = 0.05;
+    cluster.commit();
+    for (int step = 0; step < 300; step++) {
+      Node node = cluster.nodes.get(random.nextInt(3));
+      cluster.millis += random.nextInt(3000);
+      switch (random.nextInt(20)) {
+        case 0 -> node.fork();
+        case 1 ->
+            node.restart(random.nextBoolean() ? node.archiver.progress().through() : TxId.ZERO);
+        case 2 -> node.archiver.hurry(cluster.committed.position().seqno());
+        case 3, 4, 5, 6, 7, 8 -> cluster.commit();
+        case 9, 10, 11, 12 -> node.catchUp(random.nextInt(10));
+        default -> {
+          try {
+            node.run();
+          } catch (IOException e) {
+            assertThat(e).hasMessageMatching(".*(it is down|is damaged).*");
+          }
+        }
+      }
+    }
+    store.faults = 0;
+    cluster.settle();
+    assertThat(cluster.nodes).allMatch(node -> node.log.reader().base().seqno() > 0);
+  }
+
+  @Test
+  void oneNodeWritesEachChunkAndTheNextInTurnTakesOver() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 5);
+    assertThat(store.chunkPuts).isEqualTo(5);
+
+    cluster.nodes.removeFirst();
+    withChunks(cluster, 2);
+    assertThat(store.chunkPuts).isEqualTo(7);
+    assertRestores(cluster, cluster.committed.position());
+  }
+
+  @Test
+  void laterNodesInTurnTakeAReceiptAndReadForThemselvesOnlyWhenThereIsNone() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 5);
+    assertThat(cluster.nodes)
+        .map(node -> node.archiver.progress().bytes() > 0)
+        .containsExactly(true, true, false);
+
+    cluster.nodes.remove(1);
+    withChunks(cluster, 1);
+    assertThat(cluster.nodes.getLast().archiver.progress().bytes()).isPositive();
+  }
+
+  @Test
+  void aNodeReadsBackWhatItMayHaveWrittenOverWhateverTheReceiptSays() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 2);
+    cluster.commit();
+    for (int round = 0; round < 30; round++) {
+      cluster.millis += 1000;
+      for (Node node : cluster.nodes.subList(0, 2)) {
+        node.catchUp(Long.MAX_VALUE);
+        node.run();
+      }
+    }
+    // As if the last node had raced the writer, and had crashed after a write that went wrong.
+    store.damage(store.names("/log/").getLast());
+    Node last = cluster.nodes.getLast();
+    last.catchUp(Long.MAX_VALUE);
+    last.restart(last.archiver.progress().through());
+    for (int round = 0; round < 5; round++) {
+      last.run();
+    }
+
+    assertRestores(cluster, cluster.committed.position());
+  }
+
+  @Test
+  void aTimeRestoresAllThatIsDatedNoLater() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 5);
+    for (long millis : new TreeSet<>(cluster.times.values())) {
+      var engine = new MemoryEngine();
+      restore(ArchiveRestore.to(archive, millis), engine);
+      assertThat(cluster.times.get(engine.position())).isEqualTo(millis);
+      assertThat(
+              cluster.times.getOrDefault(
+                  new TxId(1, engine.position().seqno() + 1), Long.MAX_VALUE))
+          .isGreaterThan(millis);
+    }
+  }
+
+  @Test
+  void aChunkThatIsDamagedForeignOrGoneIsReportedAndWrittenAgain() throws IOException {
+    ArchivedCluster cluster = founded(null);
+    cluster.keepsLog = true;
+    withChunks(cluster, 6);
+    List<String> chunks = store.names("/log/");
+    store.damage(chunks.get(0));
+    store.objects.put(chunks.get(2), store.objects.get(chunks.get(1)));
+    store.objects.put(archive.nameOf(new Archive.Span(1, 1_000_000)), new byte[100]);
+    TxId last = cluster.committed.position();
+    assertThatThrownBy(() -> assertRestores(cluster, last)).hasMessageContaining("is damaged");
+
+    assertThat(failuresOfTheWriter(cluster)).isEmpty();
+    assertThat(cluster.damage).hasSize(3);
+    assertRestores(cluster, last);
+
+    store.objects.remove(chunks.get(3));
+    assertThat(failuresOfTheWriter(cluster)).singleElement().asString().contains("lost a chunk");
+    assertRestores(cluster, last);
+    withChunks(cluster, 1);
+  }
+
+  private static List<String> failuresOfTheWriter(ArchivedCluster cluster) {
+    List<String> failures = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      cluster.millis += 1000;
+      try {
+        cluster.nodes.getFirst().run();
+      } catch (IOException e) {
+        failures.add(e.getMessage());
+      }
+    }
+    return failures;
+  }
+
+  @Test
+  void anArchiveThatWasEmptiedIsFilledAgainFromACopyOfTheState() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 20);
+    TxId early = cluster.times.keySet().iterator().next();
+    store.objects.clear();
+    for (Node node : cluster.nodes) {
+      assertThatThrownBy(node::run).hasMessageContaining("lost chunks");
+    }
+    withChunks(cluster, 2);
+    assertRestores(cluster, cluster.committed.position());
+    assertThatThrownBy(() -> assertRestores(cluster, early)).hasMessageContaining("no Committed");
+  }
+
+  @Test
+  void anotherHistoryIsNeverContinued() throws IOException {
+    withChunks(founded(null), 3);
+    int puts = store.chunkPuts;
+    ArchivedCluster fork = founded(null);
+    for (int i = 0; i < 40; i++) {
+      fork.commit();
+    }
+    for (Node node : fork.nodes) {
+      node.catchUp(Long.MAX_VALUE);
+      assertThatThrownBy(node::run).isInstanceOf(Archiver.AheadException.class);
+    }
+    assertThat(store.chunkPuts).isEqualTo(puts);
+  }
+
+  @Test
+  void aRetentionKeepsTheArchiveFlatAndAllWithinItRestorable() throws IOException {
+    Duration retention = Duration.ofMinutes(2);
+    ArchivedCluster cluster = withChunks(founded(retention), 50);
+    int objects = store.objects.size();
+    withChunks(cluster, 100);
+    assertThat(store.objects).hasSizeLessThan(2 * objects);
+    assertThat(store.names("/log/")).hasSizeLessThan(30);
+    for (Map.Entry<TxId, Long> id : cluster.times.entrySet()) {
+      if (id.getValue() >= cluster.millis - retention.toMillis()) {
+        assertRestores(cluster, id.getKey());
+      }
+    }
+  }
+
+  @Test
+  void aReaderOfTheWholeLogGetsTrimmedEntriesFromTheArchive() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 20);
+    LogReader local = cluster.nodes.getFirst().log.reader();
+    var log = new WholeLog(local, cluster::terms, new ArchivedLog(archive, _ -> {}), () -> false);
+    assertThat(local.base().seqno()).isPositive();
+    var replayed = new MemoryEngine();
+    while (!replayed.position().equals(cluster.committed.position())) {
+      replayed.apply(
+          log.read(replayed.position().seqno(), 100).stream().map(LogChunk::batchOf).toList());
+    }
+    assertThat(StateDigest.of(replayed.view())).isEqualTo(StateDigest.of(cluster.committed.view()));
+  }
+
+  @Test
+  void theLastOfManyChunksIsFoundWithoutListingThemAll() throws IOException {
+    for (int chunks : new int[] {1, 499, 500, 1000, 1001, 20_000}) {
+      for (long last = 1; last <= chunks; last++) {
+        store.objects.put(archive.nameOf(new Archive.Span(7 * last - 6, 7 * last)), new byte[0]);
+      }
+      assertThat(archive.lastSpan().orElseThrow().last()).isEqualTo(7L * chunks);
+    }
+  }
+
+  private ArchivedCluster founded(@Nullable Duration retention) {
+    return new ArchivedCluster(
+        archive, new MemoryEngine(), LogPosition.ORIGIN, retention, random, scratch);
+  }
+
+  @CanIgnoreReturnValue
+  private static ArchivedCluster withChunks(ArchivedCluster cluster, int chunks)
+      throws IOException {
+    for (int i = 0; i < chunks; i++) {
+      cluster.commit();
+      cluster.millis += 5;
+      cluster.commit();
+      cluster.settle();
+    }
+    return cluster;
+  }
+
+  private TxId anyId(ArchivedCluster cluster) {
+    return List.copyOf(cluster.times.keySet()).get(random.nextInt(cluster.times.size()));
+  }
+
+  private void assertRestores(ArchivedCluster cluster, TxId id) throws IOException {
+    var engine = new MemoryEngine();
+    assertThat(restore(ArchiveRestore.to(archive, id), engine))
+        .isEqualTo(cluster.terms().truncateAfter(id.seqno()));
+    assertThat(StateDigest.of(engine.view()))
+        .isEqualTo(StateDigest.of(cluster.committed.viewAt(id)));
+  }
+
+  @CanIgnoreReturnValue
+  private TermHistory restore(ArchiveRestore plan, MemoryEngine engine) throws IOException {
+    return plan.into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+  }
+}

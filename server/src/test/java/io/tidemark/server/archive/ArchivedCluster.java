@@ -1,0 +1,214 @@
+package io.tidemark.server.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
+import io.tidemark.log.Log;
+import io.tidemark.log.LogOptions;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.SegmentedLog;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.MemoryEngine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three nodes with real logs on simulated disks, a scripted leader and one archive. It runs on one
+ * thread, from one seed. Each node trims all that its archiver lets it.
+ */
+final class ArchivedCluster {
+  static final Duration DELAY = Duration.ofSeconds(10);
+  private static final Space TABLE = new Space(Family.SMALL, "t");
+  private static final LogOptions TINY = new LogOptions(2048, 0, 0);
+
+  final Archive archive;
+  final MemoryEngine committed;
+  final List<Node> nodes = new ArrayList<>();
+  final List<IOException> damage = new ArrayList<>();
+  final Map<TxId, Long> times = new TreeMap<>();
+  boolean keepsLog;
+  long term;
+  long millis = 1_000_000;
+
+  private final Random random;
+  private final Path scratch;
+  private final List<Entry> entries = new ArrayList<>();
+  private final @Nullable Duration retention;
+  private LogPosition end;
+
+  ArchivedCluster(
+      Archive archive,
+      MemoryEngine state,
+      LogPosition start,
+      @Nullable Duration retention,
+      Random random,
+      Path scratch) {
+    this.archive = archive;
+    this.committed = state;
+    this.end = start;
+    this.term = start.id().term() + 1;
+    this.retention = retention;
+    this.random = random;
+    this.scratch = scratch;
+    for (int turn = 0; turn < 3; turn++) {
+      nodes.add(new Node(turn));
+    }
+  }
+
+  TermHistory terms() {
+    return end.terms();
+  }
+
+  /** Commits an entry of a few transactions. The nodes learn of it when they next run. */
+  void commit() {
+    Entry entry = entry(term, end.seqno() + 1);
+    entries.add(entry);
+    end = end.after(entry);
+    committed.apply(List.of(LogChunk.batchOf(entry)));
+    for (long seqno = entry.firstSeqno(); seqno <= entry.lastSeqno(); seqno++) {
+      times.put(new TxId(term, seqno), millis);
+    }
+  }
+
+  /** Runs the nodes until each has found all commits in the archive. */
+  void settle() throws IOException {
+    for (int round = 0; round < 200 && !nodes.stream().allMatch(Node::isSettled); round++) {
+      millis += 1000;
+      for (Node node : nodes) {
+        node.catchUp(Long.MAX_VALUE);
+        node.run();
+      }
+    }
+    assertThat(nodes).allMatch(Node::isSettled);
+  }
+
+  private Entry entry(long ofTerm, long firstSeqno) {
+    var writer = new BatchWriter();
+    writer.begin(ofTerm, firstSeqno, millis);
+    for (int left = 1 + random.nextInt(4); left > 0; left--) {
+      byte[] value =
+          random.nextInt(5) == 0 ? null : ("secret " + random.nextLong()).getBytes(UTF_8);
+      writer.write(TABLE.key(Bytes.utf8("k" + random.nextInt(20))), value);
+      writer.endTransaction();
+    }
+    Batch batch = writer.seal();
+    return new Entry(ofTerm, firstSeqno, batch.count(), Entry.Kind.DATA, batch.payload());
+  }
+
+  final class Node implements Archiver.Host {
+    final SegmentedLog log = SegmentedLog.open(new SimulatedDisk(random), TINY, random, 0);
+    private final MemoryEngine engine = new MemoryEngine();
+    private final int turn;
+    Archiver archiver;
+    private StateCopier copier;
+
+    Node(int turn) {
+      this.turn = turn;
+      if (end.seqno() > 0) {
+        log.log().reset(end);
+        log.writer().step();
+        engine.replaceWith(committed.durableBatches());
+      }
+      restart(log.reader().base());
+    }
+
+    void restart(TxId bookmark) {
+      archiver = new Archiver(archive, log.reader(), this, bookmark, DELAY, Runnable::run);
+      copier =
+          new StateCopier(
+              archive,
+              "n" + turn,
+              engine,
+              scratch.resolve("copy"),
+              retention,
+              archiver::progress,
+              () -> Instant.ofEpochMilli(millis),
+              new AtOnce(Runnable::run, 3));
+    }
+
+    /** Drops a forked tail and takes committed entries. Its disk lags until the next run. */
+    void catchUp(long most) {
+      Log tail = log.log();
+      if (tail.last().seqno() > engine.position().seqno()) {
+        tail.truncateAfter(engine.position().seqno());
+      }
+      for (Entry entry :
+          entries.stream().filter(e -> e.firstSeqno() > tail.last().seqno()).limit(most).toList()) {
+        tail.append(entry);
+        engine.apply(List.of(LogChunk.batchOf(entry)));
+      }
+      if (most == Long.MAX_VALUE || random.nextBoolean()) {
+        log.writer().step();
+      }
+    }
+
+    /** Syncs an entry that will never commit, and has the cluster go on in a later term. */
+    void fork() {
+      catchUp(Long.MAX_VALUE);
+      log.log().append(entry(++term, end.seqno() + 1));
+      log.writer().step();
+      term++;
+    }
+
+    void run() throws IOException {
+      try {
+        archiver.step();
+        copier.step();
+      } finally {
+        long saved = Math.min(archiver.progress().through().seqno(), log.log().durable().seqno());
+        log.writer().maintain(keepsLog ? 0 : saved, Long.MAX_VALUE);
+      }
+    }
+
+    boolean isSettled() {
+      return archiver.progress().restorable() && archiver.progress().through().equals(end.id());
+    }
+
+    @Override
+    public Standing standing() {
+      TxId at = engine.position();
+      return new Standing(
+          term,
+          "n2",
+          turn == 2 && at.equals(end.id()),
+          true,
+          at,
+          at,
+          log.log().terms(),
+          at,
+          Long.MAX_VALUE);
+    }
+
+    @Override
+    public int turn() {
+      return turn;
+    }
+
+    @Override
+    public long nowNanos() {
+      return millis * 1_000_000;
+    }
+
+    @Override
+    public void damaged(IOException found) {
+      damage.add(found);
+    }
+  }
+}

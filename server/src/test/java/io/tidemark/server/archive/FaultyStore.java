@@ -1,0 +1,78 @@
+package io.tidemark.server.archive;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+
+/** Objects in memory, with the faults of a real store. */
+final class FaultyStore implements ObjectStore {
+  final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final Random random;
+
+  /** The chance of each fault in each request. */
+  double faults;
+
+  int chunkPuts;
+
+  FaultyStore(Random random) {
+    this.random = random;
+  }
+
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    maybeFail();
+    chunkPuts += name.contains("/log/") ? 1 : 0;
+    objects.put(name, maybeDamaged(content));
+    maybeFail();
+  }
+
+  @Override
+  public byte[] get(String name) throws IOException {
+    maybeFail();
+    byte[] content = objects.get(name);
+    if (content == null) {
+      throw new NoSuchFileException(name);
+    }
+    return maybeDamaged(content);
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) throws IOException {
+    maybeFail();
+    return objects.tailMap(after, false).keySet().stream()
+        .filter(name -> name.startsWith(folder))
+        .limit(limit)
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    maybeFail();
+    objects.remove(name);
+  }
+
+  List<String> names(String part) {
+    return objects.keySet().stream().filter(name -> name.contains(part)).toList();
+  }
+
+  void damage(String name) {
+    objects.get(name)[random.nextInt(objects.get(name).length)] ^= 1;
+  }
+
+  private byte[] maybeDamaged(byte[] content) {
+    byte[] copy = content.clone();
+    if (random.nextDouble() < faults) {
+      copy[random.nextInt(copy.length)] ^= 1;
+    }
+    return copy;
+  }
+
+  private void maybeFail() throws IOException {
+    if (random.nextDouble() < faults) {
+      throw new IOException("it is down");
+    }
+  }
+}

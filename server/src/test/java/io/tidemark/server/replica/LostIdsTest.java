@@ -1,0 +1,71 @@
+package io.tidemark.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.TermHistory.Gap;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a node says of IDs around a restore to 3.20, and a later recovery at 900.25. */
+class LostIdsTest {
+  private static final TermHistory TERMS =
+      TermHistory.EMPTY
+          .with(1, 1)
+          .with(3, 11)
+          .afterGap(Gap.RESTORE, 900, 21)
+          .afterGap(Gap.RECOVERY, 2000, 26)
+          .with(2002, 31);
+
+  private final Standing standing = standing(TERMS, new TxId(2002, 40));
+
+  private static Standing standing(TermHistory terms, TxId committed) {
+    return new Standing(
+        committed.term(), "a", false, true, committed, committed, terms, committed, 0);
+  }
+
+  @Test
+  void idsUpToTheRestoredPointKeepTheirStatus() {
+    for (String id : List.of("1.3", "1.10", "3.20", "900.25")) {
+      assertThat(standing.status(TxId.parse(id), 0)).isEqualTo(TxStatus.COMMITTED);
+    }
+    for (String id : List.of("1.11", "1.500", "2.11", "2000.31", "2001.31")) {
+      assertThat(standing.status(TxId.parse(id), 0)).isEqualTo(TxStatus.INVALID);
+    }
+  }
+
+  @Test
+  void laterIdsAreLostOnEveryPathAndNeverInvalid() {
+    for (String text : List.of("3.21", "3.5000", "4.15", "899.22", "900.26", "1999.27")) {
+      TxId id = TxId.parse(text);
+      assertThat(standing.finalStatus(id)).isNull();
+      assertThatThrownBy(() -> standing.status(id, 0)).hasMessageContaining("was lost");
+      assertThatThrownBy(() -> standing.vouch(id, 0)).hasMessageContaining("was lost");
+      for (Watches.Until until : Watches.Until.values()) {
+        assertThat(new Watches().watch(id, until, standing, 0, Watches.NO_DEADLINE).exceptionNow())
+            .hasMessageContaining("was lost");
+      }
+    }
+  }
+
+  @Test
+  void idsFromBeforeABackupWithoutTermsGetAnErrorThatClaimsNoLoss() {
+    var restored = standing(TermHistory.EMPTY.afterGap(Gap.RESTORE, 900, 1), new TxId(900, 9));
+    assertThat(restored.finalStatus(new TxId(1, 3))).isNull();
+    assertThatThrownBy(() -> restored.vouch(new TxId(1, 3), 0))
+        .hasMessageContaining("before a restore");
+  }
+
+  @Test
+  void gapsSurviveEncodingAndLeaveWithTheirTerm() {
+    var bytes = ByteBuffer.allocate(TERMS.encodedBytes());
+    TERMS.encode(bytes);
+    assertThat(TermHistory.decode(bytes.flip())).isEqualTo(TERMS);
+    assertThat(TERMS.incarnation()).isEqualTo(new TxId(900, 21));
+    assertThat(TERMS.truncateAfter(20).incarnation()).isEqualTo(TxId.ZERO);
+  }
+}

@@ -1,0 +1,76 @@
+package io.tidemark.server.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MajorityClockTest {
+  private static final List<String> VOTERS = List.of("a", "b", "c");
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  private long trueMillis = 1_800_000_000_000L;
+  private long ownError;
+  private final MajorityClock clock =
+      new MajorityClock(
+          () -> Instant.ofEpochMilli(trueMillis + ownError), () -> trueMillis * 1_000_000);
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "-2, 0", "0, 2", "0, -2"})
+  void oneWrongClockChangesNothing(long ownDays, long peerDays) {
+    ownError = ownDays * DAY;
+    clock.hear("b", trueMillis + peerDays * DAY, clock.stamp());
+    clock.hear("c", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    trueMillis += 200;
+
+    assertThat(clock.supportedMillis()).hasValue(trueMillis);
+    assertThat(clock.error()).isEqualTo(Duration.ofDays(ownDays));
+  }
+
+  @Test
+  void aBareMajorityThatDisagreesSupportsNoTimeAndMovesNone() {
+    clock.hear("b", trueMillis + DAY, clock.stamp());
+    clock.hear("stranger", trueMillis + DAY, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.supportedMillis()).isEmpty();
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+
+    clock.hear("b", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    clock.hear("b", trueMillis - DAY, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.supportedMillis()).isEmpty();
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void anAnswerThatWasHeldUpDoesNotSetTheTimeBack() {
+    long stamp = clock.stamp();
+    long answered = trueMillis;
+    trueMillis += 3000;
+    clock.hear("b", answered, stamp);
+    clock.update("a", VOTERS);
+
+    assertThat(clock.supportedMillis()).isEmpty();
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void aNodeThatIsCutOffVouchesForNoTimeAndIgnoresAJumpOfItsOwn() {
+    clock.update("a", VOTERS);
+    assertThat(clock.supportedMillis()).isEmpty();
+    clock.hear("b", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+
+    trueMillis += 60_000;
+    ownError = DAY;
+    clock.update("a", VOTERS);
+    assertThat(clock.supportedMillis()).isEmpty();
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+  }
+}

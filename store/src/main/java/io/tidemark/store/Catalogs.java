@@ -1,0 +1,34 @@
+package io.tidemark.store;
+
+import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.Table;
+import java.util.List;
+
+/**
+ * The catalog as it changes with the store, since the log decides which version of an application
+ * is active. Thread-safe; a call that follows such a change may wait for the disk.
+ */
+public interface Catalogs {
+  /** The catalog for transactions that run on the snapshot. */
+  Catalog at(Snapshot snapshot);
+
+  /** The catalog at the head, whose read rules are at least as new as any data. */
+  Catalog latest();
+
+  /** The table for reading the snapshot: with the latest rules, and the layout that it had then. */
+  default Table table(String name, Snapshot snapshot) {
+    return table(name);
+  }
+
+  default Table table(String name) {
+    return latest().table(name);
+  }
+
+  default Index index(String table, String name) {
+    return latest().index(table, name);
+  }
+
+  default List<Table> tables() {
+    return latest().tables();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidemark.store.app;
+
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import java.util.List;
+
+/**
+ * The code of one version of an application.
+ *
+ * @param parts the application itself. An embedded store upgrades all of its applications as one
+ */
+public record ApplicationVersion(List<Application> parts) {
+  List<Table> tables() {
+    return parts.stream().flatMap(part -> part.tables().stream()).toList();
+  }
+
+  List<String> tableNames() {
+    return tables().stream().map(Table::name).toList();
+  }
+
+  List<String> procedureNames() {
+    return parts.stream()
+        .flatMap(part -> part.procedures().stream())
+        .<String>map(Procedure::name)
+        .toList();
+  }
+}

@@ -1,0 +1,225 @@
+package io.tidemark.store.app;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Declaration;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import io.tidemark.store.StoredTable;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.window.Settings;
+import io.tidemark.store.window.StoredKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The catalogs that follow from the deployments in the store, and the code that this node has. */
+public final class DeployedCatalogs implements Catalogs {
+  private static final StoredKey EPOCH = new StoredTable(Deployment.TABLE).key(Deployment.EPOCH);
+
+  /** What follows from the change that the transaction {@code epoch} made. */
+  private record State(
+      TxId epoch,
+      Catalog catalog,
+      SortedMap<String, Deployment> deployments,
+      Map<String, Declaration> declarations) {}
+
+  /** The state at the head, for as long as no setting is written or rolled back. */
+  private record Head(Settings settings, State state) {}
+
+  private final Store store;
+  private final Library library;
+  private final List<Application> builtIn;
+  private final Catalog builtInCatalog;
+  private final Cache<TxId, State> recent =
+      Caffeine.newBuilder().maximumSize(8).executor(Runnable::run).build();
+  private volatile @Nullable State lastUsed;
+  private volatile @Nullable Head head;
+
+  /** The {@code builtIn} applications are part of the program, and have no versions. */
+  public DeployedCatalogs(Store store, List<? extends Application> builtIn, Library library) {
+    this.store = store;
+    this.library = library;
+    this.builtIn =
+        Stream.<Application>concat(builtIn.stream(), Stream.of(new Activation())).toList();
+    this.builtInCatalog = Catalog.of(this.builtIn);
+  }
+
+  @Override
+  public Catalog at(Snapshot snapshot) {
+    return stateAt(snapshot).catalog();
+  }
+
+  @Override
+  public Catalog latest() {
+    return stateAtHead().catalog();
+  }
+
+  @Override
+  public Table table(String name, Snapshot snapshot) {
+    State state = stateAtHead();
+    Table table = state.catalog().table(name);
+    if (snapshot.version().compareTo(state.epoch()) >= 0
+        || !state.declarations().containsKey(name)) {
+      return table;
+    }
+    Declaration then = Declaration.of(name, snapshot);
+    Table.Layout layout = then == null ? Table.Layout.LARGE : then.layout();
+    return layout == table.layout() ? table : Table.of(name, layout).readableBy(table.readRule());
+  }
+
+  /** The deployments at the head, by application. */
+  public SortedMap<String, Deployment> deployments() {
+    return stateAtHead().deployments();
+  }
+
+  public SortedMap<String, Deployment> deployments(Snapshot snapshot) {
+    return stateAt(snapshot).deployments();
+  }
+
+  /** Whether the head has no deployment and no declaration, and so nothing to upgrade or drop. */
+  public boolean isBare() {
+    State state = stateAtHead();
+    return state.deployments().isEmpty() && state.declarations().isEmpty();
+  }
+
+  public Library library() {
+    return library;
+  }
+
+  /** The catalog of the built-in applications alone. It never reads the store. */
+  public Catalog builtIn() {
+    return builtInCatalog;
+  }
+
+  private State stateAtHead() {
+    Head known = head;
+    Settings settings = store.window().view().settings();
+    if (known == null || !known.settings().equals(settings)) {
+      // The snapshot is no older than those settings. If it is newer, the next call looks again.
+      try (Snapshot snapshot = store.snapshot()) {
+        known = new Head(settings, stateAt(snapshot));
+      }
+      head = known;
+    }
+    return known.state();
+  }
+
+  private State stateAt(Snapshot snapshot) {
+    Versioned row = snapshot.readSetting(EPOCH);
+    TxId epoch = row == null ? TxId.ZERO : row.version();
+    State state = lastUsed;
+    if (state == null || !state.epoch().equals(epoch)) {
+      state = recent.get(epoch, _ -> read(epoch, snapshot));
+      lastUsed = state;
+    }
+    return state;
+  }
+
+  private State read(TxId epoch, Snapshot snapshot) {
+    SortedMap<String, Deployment> deployments = Deployment.all(snapshot);
+    Map<String, Declaration> declarations = new HashMap<>();
+    for (Row row : snapshot.scan(Declaration.TABLE, KeyRange.ALL, Integer.MAX_VALUE)) {
+      declarations.put(row.key().asUtf8(), Declaration.decode(row.value()));
+    }
+    var catalog = new Catalog.Builder();
+    builtIn.forEach(application -> catalog.serve(application, StoredTable::new));
+    deployments.forEach((name, deployment) -> addActive(catalog, name, deployment, declarations));
+    library
+        .holdings()
+        .listed()
+        .forEach(
+            (name, version) ->
+                addListed(
+                    catalog,
+                    name,
+                    version,
+                    deployments.getOrDefault(name, Deployment.NEW),
+                    declarations));
+    declarations.forEach((table, declaration) -> catalog.retire(table, declaration.layout()));
+    return new State(epoch, catalog.build(), deployments, declarations);
+  }
+
+  private void addActive(
+      Catalog.Builder catalog,
+      String name,
+      Deployment deployment,
+      Map<String, Declaration> declarations) {
+    ApplicationVersion code = library.find(name, deployment.active());
+    if (code == null) {
+      String reason = lacks(name, deployment.active());
+      deployment.tables().forEach(table -> catalog.withholdTable(table, reason));
+      deployment.procedures().forEach(procedure -> catalog.withholdProcedure(procedure, reason));
+      return;
+    }
+    for (Application part : code.parts()) {
+      catalog.serve(
+          part,
+          table -> {
+            Declaration declared = Objects.requireNonNull(declarations.get(table.name()));
+            return duringUpgrade(new StoredTable(table, declared), name, deployment.next());
+          });
+    }
+  }
+
+  /** While an upgrade checks or builds indexes, the active version's writes keep them right. */
+  private StoredTable duringUpgrade(
+      StoredTable table, String application, Deployment.@Nullable Upgrade next) {
+    String name = table.table().name();
+    if (next == null || next.builds() == null) {
+      return table;
+    }
+    ApplicationVersion code = library.find(application, next.version());
+    if (code == null) {
+      return next.builds().keySet().stream().anyMatch(index -> index.startsWith(name + "/"))
+          ? table.withoutWrites(lacks(application, next.version()))
+          : table;
+    }
+    return table.withUpcoming(
+        IndexBuild.allOf(application, code, next).stream()
+            .filter(build -> build.table().name().equals(name))
+            .map(IndexBuild::upcoming)
+            .toList());
+  }
+
+  /** What a listed version adds is not there yet, and nobody may write there meanwhile. */
+  private void addListed(
+      Catalog.Builder catalog,
+      String name,
+      String version,
+      Deployment deployment,
+      Map<String, Declaration> declarations) {
+    ApplicationVersion code = Objects.requireNonNull(library.find(name, version));
+    String reason =
+        "version %s of %s is not active; see tidemark app list".formatted(brief(version), name);
+    code.procedureNames().forEach(procedure -> catalog.withholdProcedure(procedure, reason));
+    boolean refused =
+        deployment.refused() != null && deployment.refused().version().equals(version);
+    for (String table : code.tableNames()) {
+      if (!declarations.containsKey(table) && !refused) {
+        catalog.expect(table);
+      } else if (declarations.containsKey(table) && deployment.active().equals(Deployment.NONE)) {
+        catalog.withholdTable(table, reason);
+      }
+    }
+  }
+
+  private static String lacks(String application, String version) {
+    return "this node lacks version %s of %s".formatted(brief(version), application);
+  }
+
+  private static String brief(String version) {
+    return version.substring(0, Math.min(12, version.length()));
+  }
+}

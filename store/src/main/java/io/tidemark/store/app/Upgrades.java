@@ -1,0 +1,107 @@
+package io.tidemark.store.app;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.StoredTransaction;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the next step towards the versions that should be active. An upgrade begins when all
+ * voters come to list another version, or when an operator asks for one. Once none is due, the
+ * steps delete dropped tables and unused indexes.
+ */
+public final class Upgrades {
+  private final DeployedCatalogs catalogs;
+  private final boolean adoptsPlainTables;
+
+  /**
+   * Serves one store.
+   *
+   * @param adoptsPlainTables whether a version may declare a plain table that has rows. In a
+   *     cluster any member could have planted them
+   */
+  public Upgrades(DeployedCatalogs catalogs, boolean adoptsPlainTables) {
+    this.catalogs = catalogs;
+    this.adoptsPlainTables = adoptsPlainTables;
+  }
+
+  /** A transaction that takes one step, or null if there is none that this node can take. */
+  public @Nullable Operation nextStep(Reader state, Census census) {
+    if (plan(state, census) == null) {
+      return null;
+    }
+    // The state may have moved on by the time that it runs, so it decides again.
+    return new Operation.Inline(
+        tx -> {
+          Consumer<StoredTransaction> step = plan(tx, census);
+          if (step != null) {
+            step.accept((StoredTransaction) tx);
+          }
+        });
+  }
+
+  /** Asks for a version again, as {@link Activation} does for an operator. */
+  public static void want(Transaction tx, String version) {
+    tx.put(Deployment.TABLE, Deployment.WANTED, Bytes.utf8(version));
+  }
+
+  /** Whether a request for a version has yet to be taken up. */
+  public static boolean isAnyWanted(Reader state) {
+    return state.get(Deployment.TABLE, Deployment.WANTED) != null;
+  }
+
+  private @Nullable Consumer<StoredTransaction> plan(Reader state, Census census) {
+    SortedMap<String, Deployment> all = Deployment.all(state);
+    SortedSet<String> names = census.applications();
+    names.addAll(all.keySet());
+    for (String name : names) {
+      Deployment now = all.getOrDefault(name, Deployment.NEW);
+      String listed = census.unanimous(name);
+      // A first version does not wait for a voter that is down, as there is no other to run.
+      boolean counts = census.isComplete() || (census.isSettled() && !all.containsKey(name));
+      if (listed != null && counts && !listed.equals(now.agreed())) {
+        return tx -> upgrade(name, now.withAgreed(listed), tx).aimAt(listed);
+      }
+    }
+    Bytes wanted = state.get(Deployment.TABLE, Deployment.WANTED);
+    if (wanted != null && census.isSettled()) {
+      String version = wanted.asUtf8();
+      List<String> holders = names.stream().filter(name -> census.anyHolds(name, version)).toList();
+      return tx -> {
+        tx.delete(Deployment.TABLE, Deployment.WANTED);
+        holders.forEach(
+            name -> upgrade(name, all.getOrDefault(name, Deployment.NEW), tx).aimAt(version));
+      };
+    }
+    for (Map.Entry<String, Deployment> each : all.entrySet()) {
+      String name = each.getKey();
+      Deployment.Upgrade next = each.getValue().next();
+      ApplicationVersion code = next == null ? null : catalogs.library().find(name, next.version());
+      if (code != null
+          && code.tableNames().stream().anyMatch(table -> TableDrop.of(table, state) != null)) {
+        return TableDrop::deletePage; // The version must not meet half of the old rows.
+      }
+      if (code != null) {
+        return tx -> upgrade(name, each.getValue(), tx).advance(code);
+      }
+      if (next != null && census.isSettled() && !census.anyHolds(name, next.version())) {
+        return tx -> upgrade(name, each.getValue(), tx).refuse("no running voter holds it");
+      }
+    }
+    if (TableDrop.any(state)) {
+      return TableDrop::deletePage;
+    }
+    return UnusedBuilds.any(state) ? UnusedBuilds::deletePage : null;
+  }
+
+  private UpgradeStep upgrade(String name, Deployment now, StoredTransaction tx) {
+    return new UpgradeStep(name, now, tx, new Suitability(catalogs.builtIn(), adoptsPlainTables));
+  }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.store.data;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Role;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value that remembers a request, under one of the {@link RequestKeys}. The row's version is
+ * the transaction's ID.
+ *
+ * <p>It is a byte for the verdict and the caller's role, eight bytes of fingerprint, and the body.
+ * An undated ID's row is kept for good, so it stays short: a longer body is a row of the record,
+ * which can be retired, and eight bytes here give that row's sequence number. Release 0.1.0 wrote
+ * the same value, with no role and with a body of any length.
+ */
+public record RequestRow(Bytes value) {
+  /** The longest body that lies in the row itself. */
+  public static final int LONGEST_BODY = 32;
+
+  private static final int HEAD_BYTES = 1 + Long.BYTES;
+  private static final int VERDICT_MASK = 7;
+  private static final int BODY_APART = 8;
+  private static final int ROLE_SHIFT = 4;
+
+  /** The row of the transaction with this sequence number. */
+  public static RequestRow of(Envelope envelope, Verdict verdict, Bytes body, long seqno) {
+    int role = Envelope.codeOf(envelope.caller().role());
+    return new RequestRow(
+        Bytes.wrap(
+            encode(role, envelope.fingerprint(), verdict, body.array(), 0, body.length(), seqno)));
+  }
+
+  static byte[] encode(
+      int role, long fingerprint, Verdict verdict, byte[] body, int from, int length, long seqno) {
+    boolean apart = length > LONGEST_BODY;
+    ByteBuffer value = ByteBuffer.allocate(HEAD_BYTES + (apart ? Long.BYTES : length));
+    value.put((byte) (role << ROLE_SHIFT | (apart ? BODY_APART : 0) | verdict.code()));
+    value.putLong(fingerprint);
+    return (apart ? value.putLong(seqno) : value.put(body, from, length)).array();
+  }
+
+  public Verdict verdict() {
+    return Verdict.ofCode(value.byteAt(0) & VERDICT_MASK);
+  }
+
+  /** Whether the request may have been sent in this role. */
+  public boolean isFrom(Role role) {
+    int stored = (value.byteAt(0) & 0xFF) >>> ROLE_SHIFT;
+    return stored == 0 || stored == Envelope.codeOf(role);
+  }
+
+  public long fingerprint() {
+    return ByteBuffer.wrap(value.array()).getLong(1);
+  }
+
+  /** The stored key of the body, or null if {@link #body} has it. */
+  public byte @Nullable [] bodyKey() {
+    return (value.byteAt(0) & BODY_APART) == 0 ? null : RequestKeys.result(body().asLong());
+  }
+
+  public Bytes body() {
+    return value.slice(HEAD_BYTES, value.length());
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidemark.store.embedded;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.app.ApplicationVersion;
+import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.Library;
+import java.io.File;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applications that a store is opened with, as one version of one application. The version
+ * changes with their declarations, and, if they have indexes, with the program's jars.
+ */
+record OwnCode(String version, ApplicationVersion code) implements Library {
+  static final String NAME = "embedded";
+
+  static OwnCode of(List<Application> applications) {
+    var _ = Catalog.of(applications); // Refuses names that clash.
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (Application application : applications) {
+      for (Table table : application.tables()) {
+        hasher.putString(" table " + table.name() + " " + table.layout(), UTF_8);
+        for (Index index : table.indexes()) {
+          hasher.putString(" " + index.name() + " " + origin(index.extractor().getClass()), UTF_8);
+        }
+      }
+    }
+    return new OwnCode(hasher.hash().toString(), new ApplicationVersion(applications));
+  }
+
+  @Override
+  public Holdings holdings() {
+    return new Holdings(Map.of(NAME, version), Map.of(NAME, List.of(version)));
+  }
+
+  @Override
+  public @Nullable ApplicationVersion find(String application, String wanted) {
+    return application.equals(NAME) && wanted.equals(version) ? code : null;
+  }
+
+  /** Changes with any jar on the class path. Code from anywhere else counts as new each time. */
+  private static String origin(Class<?> type) {
+    List<File> classPath =
+        Splitter.on(File.pathSeparator)
+            .splitToStream(System.getProperty("java.class.path", ""))
+            .map(File::new)
+            .toList();
+    boolean isInJars =
+        ClassLoader.getSystemClassLoader().equals(type.getClassLoader())
+            && !type.getModule().isNamed()
+            && classPath.stream().allMatch(File::isFile);
+    return isInJars
+        ? classPath.stream().map(OwnCode::checksums).toList().toString()
+        : UUID.randomUUID().toString();
+  }
+
+  private static long checksums(File jar) {
+    try (var entries = new ZipFile(jar)) {
+      return entries.stream().mapToLong(ZipEntry::getCrc).reduce(0, (sum, crc) -> 31 * sum + crc);
+    } catch (IOException noJar) {
+      return jar.lastModified();
+    }
+  }
+}

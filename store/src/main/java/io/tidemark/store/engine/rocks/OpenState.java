@@ -1,0 +1,297 @@
+package io.tidemark.store.engine.rocks;
+
+import io.tidemark.api.Check;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.DiskUsage;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.EngineStats;
+import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.buffer.KeyChange;
+import io.tidemark.store.engine.rocks.buffer.KeyState;
+import io.tidemark.store.engine.rocks.buffer.Layer;
+import io.tidemark.store.engine.rocks.cache.HotCache;
+import io.tidemark.store.engine.rocks.cache.KeySurvey;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.Head;
+import io.tidemark.store.engine.rocks.db.Tuning;
+import io.tidemark.store.engine.rocks.flush.Flusher;
+import io.tidemark.store.engine.rocks.flush.StagedFiles;
+import io.tidemark.store.engine.rocks.read.PastSlices;
+import io.tidemark.store.engine.rocks.read.ReadState;
+import io.tidemark.store.engine.rocks.read.ReadStates;
+import io.tidemark.store.engine.rocks.read.RocksView;
+import io.tidemark.store.engine.rocks.read.Shortcut;
+import io.tidemark.store.engine.rocks.record.Expiry;
+import io.tidemark.store.engine.rocks.record.Segments;
+import io.tidemark.store.engine.rocks.requests.Frontiers;
+import io.tidemark.store.engine.rocks.requests.UndatedFilter;
+import io.tidemark.store.engine.rocks.undo.Retention;
+import io.tidemark.store.engine.rocks.undo.UndoRecorder;
+import io.tidemark.store.engine.rocks.undo.UndoRun;
+import io.tidemark.store.engine.rocks.upkeep.DeadBytes;
+import io.tidemark.store.engine.rocks.upkeep.DiskUse;
+import io.tidemark.store.engine.rocks.upkeep.Scrubber;
+import io.tidemark.store.engine.rocks.upkeep.Upkeep;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One opened state folder: writes to it, and publishes a {@link ReadState} after each write. */
+final class OpenState implements AutoCloseable {
+  /** Larger pieces leave the processor's cache, and smaller ones make more layers. */
+  private static final long MOST_PIECE_BYTES = 16 << 20;
+
+  private final Database database;
+  private final InstantSource clock;
+  private final HotCache hot;
+  private final KeySurvey survey;
+  private final Retention retention;
+  private final Expiry expiry;
+  private final ReadStates states;
+  private final Flusher flusher;
+  private final Drain drain;
+  private final Frontiers frontiers;
+  private final UndatedFilter undated;
+  private final Upkeep upkeep;
+  private final Scrubber scrubber;
+  private final DiskUse diskUse;
+  private final PastSlices pastSlices = new PastSlices();
+  private final long pieceBytes;
+  private final long historyBytes;
+  private boolean spillFailed;
+
+  OpenState(
+      Database database,
+      EngineOptions options,
+      InstantSource clock,
+      LongSupplier pinned,
+      LongSupplier freeBytes,
+      Set<Shortcut> shortcuts) {
+    Head head = Head.read(database.live());
+    long lastFlush = StagedFiles.recover(database);
+    long bufferBytes = Tuning.writeBufferBytes(options.memoryBytes());
+    this.database = database;
+    this.clock = clock;
+    historyBytes = options.historyBytes();
+    UndoRun.dropBlocksAfter(head.position(), database);
+    pieceBytes = Math.min(bufferBytes / 8, MOST_PIECE_BYTES);
+    undated = new UndatedFilter(Tuning.undatedFilterBytes(options.memoryBytes()));
+    frontiers = new Frontiers(database.live(), undated);
+    retention = new Retention(options, pinned, head.oldest());
+    Segments segments = new Segments(database.live(), bufferBytes);
+    expiry = new Expiry(database, segments);
+
+    hot = new HotCache(Tuning.hotCacheBytes(options.memoryBytes()), head.position().seqno());
+    survey = new KeySurvey(database.live(), hot);
+    upkeep = new Upkeep(database, freeBytes);
+    scrubber = new Scrubber(database, clock);
+    diskUse = new DiskUse(database, clock);
+    drain = new Drain(hot, frontiers, new DeadBytes(database));
+    states =
+        new ReadStates(
+            database, hot, frontiers, segments, head.position(), upkeep::noteCrowded, shortcuts);
+    flusher = new Flusher(database, lastFlush, states, segments, this::head, clock, bufferBytes);
+    seeHorizon();
+    survey.start();
+    undated.survey(
+        database.live(),
+        database.call(
+            db ->
+                db.getLongProperty(database.handle(Column.UNDATED), "rocksdb.estimate-num-keys")));
+  }
+
+  Database database() {
+    return database;
+  }
+
+  Scrubber scrubber() {
+    return scrubber;
+  }
+
+  Upkeep upkeep() {
+    return upkeep;
+  }
+
+  Flusher flusher() {
+    return flusher;
+  }
+
+  TxId position() {
+    return states.current().position();
+  }
+
+  TxId oldest() {
+    return retention.oldest();
+  }
+
+  /** A view of the given version, or of the newest if that is null. */
+  View view(@Nullable TxId version) {
+    if (version != null) {
+      Refusals.requireStored(version, position());
+    }
+    ReadState state = states.retain();
+    return new RocksView(
+        state, version == null ? state.position() : version, retention, expiry, pastSlices);
+  }
+
+  void apply(List<Batch> batches) {
+    upkeep.awaitRoom();
+    long seqno = position().seqno();
+    List<Batch> fresh = new ArrayList<>(batches.size());
+    for (Batch batch : batches) {
+      if (batch.lastSeqno() > seqno || !fresh.isEmpty()) {
+        Check.that(batch.firstSeqno() == seqno + 1, "batches follow", batch.firstSeqno(), seqno);
+        seqno = batch.lastSeqno();
+        fresh.add(batch);
+      }
+    }
+    for (List<Batch> piece : Drain.split(fresh, pieceBytes)) {
+      for (int done = 0; done < piece.size(); ) {
+        List<Batch> taken = drain.take(piece.subList(done, piece.size()), 4 * pieceBytes);
+        applyPiece(taken);
+        done += taken.size();
+      }
+    }
+    seeHorizon();
+  }
+
+  /** Writes rows as they are, with no undo records. Nobody may read until it is reopened. */
+  void load(List<Row> rows) {
+    upkeep.awaitRoom();
+    Layer.Builder layer = new Layer.Builder(flusher.withRoom());
+    List<KeyChange> changes = new ArrayList<>();
+    for (Row row : rows.stream().sorted(Comparator.comparing(Row::key)).toList()) {
+      byte[] key = row.key().array();
+      TxId version = row.version();
+      var value = KeyState.of(new Versioned(version.term(), version.seqno(), row.value().array()));
+      changes.add(new KeyChange(key, value));
+      layer.put(Column.ofKey(key), changes.getLast());
+    }
+    frontiers.raise(changes, layer);
+    states.reclaimed(layer.build(clock.millis()), 0);
+  }
+
+  /** Gives up the history that is past its limits, and what the horizon has let go. */
+  private void reclaim() {
+    pastSlices.releaseExpired();
+    Layer.Builder writes = new Layer.Builder(flusher.withRoom());
+    long now = clock.millis();
+    ReadState state = states.retain();
+    try {
+      List<UndoRun> expired = retention.expire(state.runs(), now);
+      expired.forEach(run -> run.delete(writes));
+      expiry.deleteBefore(
+          Math.min(flusher.flushedOldest().seqno(), states.oldestHeldSeqno()), writes);
+      if (!writes.isEmpty()) {
+        states.reclaimed(writes.build(now), expired.size());
+      }
+    } finally {
+      state.release();
+    }
+  }
+
+  void raiseRequestFloor(long millis) {
+    Layer.Builder writes = new Layer.Builder(flusher.withRoom());
+    expiry.raiseFrozenFloor(millis, writes);
+    states.reclaimed(writes.build(clock.millis()), 0);
+  }
+
+  void maintain() {
+    flusher.dropExpiredFiles();
+    reclaim();
+    flusher.advance();
+    upkeep.advance();
+    scrubber.advance();
+  }
+
+  EngineStats stats() {
+    long historyBytes = Retention.bytesOf(states.current().runs());
+    long diskBytes = database.sum("total-sst-files-size") + database.sum("total-blob-file-size");
+    return new EngineStats(
+        diskBytes,
+        historyBytes,
+        database.cachedBytes() + hot.sizeBytes() + undated.sizeBytes() + flusher.bytes(),
+        database.sum("estimate-pending-compaction-bytes"),
+        upkeep.isHoldingWrites(),
+        upkeep.level0Files(),
+        states.work().skippedDeletes(),
+        states.work().undoBytes(),
+        scrubber.checkedBytes(),
+        database.call(
+            db ->
+                db.getLongProperty(
+                    database.handle(Column.UNDATED), "rocksdb.total-sst-files-size")));
+  }
+
+  DiskUsage diskUsage() {
+    return diskUse.sample();
+  }
+
+  /** Flushes if the disk lets it. What is not flushed is still in the log. */
+  @Override
+  public void close() {
+    try {
+      flusher.flush();
+    } catch (EngineException e) {
+      // The next start is at the last flush, as after a crash.
+    } finally {
+      survey.close();
+      undated.close();
+      upkeep.close();
+      scrubber.close();
+      drain.close();
+      flusher.close();
+      database.close();
+      hot.close();
+    }
+  }
+
+  private void seeHorizon() {
+    ReadState state = states.retain();
+    try {
+      expiry.see(state.position().seqno(), Horizon.read(state::get));
+    } finally {
+      state.release();
+    }
+  }
+
+  private Head head() {
+    return new Head(position(), oldest());
+  }
+
+  private void applyPiece(List<Batch> piece) {
+    if (spillFailed) {
+      UndoRun.dropBlocksAfter(position(), database);
+      spillFailed = false;
+    }
+    Layer.Builder layer = new Layer.Builder(flusher.withRoom());
+    ReadState before = states.retain();
+    TxId last = piece.getLast().last();
+    try (UndoRecorder undo = new UndoRecorder(database, last, 2 * pieceBytes, historyBytes)) {
+      drain.gather(last, before, layer, undo);
+      UndoRun run = undo.finish(layer, clock.millis());
+      if (undo.isPartial()) {
+        retention.giveUpBefore(last);
+      }
+
+      states.drained(layer.build(clock.millis()), run);
+    } catch (EngineException e) {
+      // The next try may end elsewhere, and a run that ends here later must not meet these blocks.
+      spillFailed = true;
+      throw e;
+    } finally {
+      before.release();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.store.engine.rocks;
+
+import io.tidemark.api.TxId;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.db.Failures;
+import io.tidemark.store.os.Trees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * States that a checkpoint has replaced, kept for the pins in them: the new state's history may not
+ * reach back that far. Each is a folder of links to the old files, open with the least memory. They
+ * end with their pins, or with the process, as pins do.
+ */
+final class PinnedStates implements AutoCloseable {
+  private record Kept(Path folder, OpenState state) {}
+
+  private final Path root;
+  private final Function<Path, OpenState> opener;
+  private final List<Kept> kept = new CopyOnWriteArrayList<>();
+
+  PinnedStates(Path root, Function<Path, OpenState> opener) {
+    this.root = root;
+    this.opener = opener;
+    delete(root);
+  }
+
+  /** Keeps the state that {@code checkpoint} writes into the folder that it is given. */
+  void keep(Consumer<Path> checkpoint) {
+    Path folder = root.resolve(UUID.randomUUID().toString());
+    try {
+      Files.createDirectories(root);
+      checkpoint.accept(folder);
+      kept.add(new Kept(folder, opener.apply(folder)));
+    } catch (IOException | EngineException _) {
+      // The node must catch up all the same. Its readers get TOO_OLD, as when the disk is short.
+      delete(folder);
+    }
+  }
+
+  /** A kept state that has this version. */
+  Optional<OpenState> with(TxId version) {
+    return kept.stream()
+        .map(Kept::state)
+        .filter(state -> state.oldest().seqno() <= version.seqno())
+        .filter(state -> version.seqno() <= state.position().seqno())
+        .findFirst();
+  }
+
+  /** Deletes the states that end before the oldest pinned sequence number. */
+  void releaseBelow(long seqno) {
+    for (Kept one : List.copyOf(kept)) {
+      if (one.state().position().seqno() < seqno) {
+        kept.remove(one);
+        one.state().close();
+        delete(one.folder());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    releaseBelow(Long.MAX_VALUE);
+  }
+
+  private static void delete(Path folder) {
+    try {
+      Trees.delete(folder);
+    } catch (IOException e) {
+      throw Failures.of(e, folder);
+    }
+  }
+}

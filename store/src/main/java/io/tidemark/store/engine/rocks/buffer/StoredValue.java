@@ -1,0 +1,44 @@
+package io.tidemark.store.engine.rocks.buffer;
+
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.Versioned;
+
+/** A value as RocksDB and the hot cache hold it: term, sequence number, then the user's bytes. */
+public final class StoredValue {
+  private StoredValue() {}
+
+  public static ByteWriter encode(KeyState write, ByteWriter out) {
+    out.truncate(0);
+    return append(write, out);
+  }
+
+  static int sizeOf(KeyState write) {
+    return ByteWriter.numberBytes(write.term) + ByteWriter.numberBytes(write.seqno) + write.length;
+  }
+
+  static ByteWriter append(KeyState write, ByteWriter out) {
+    out.putNumber(write.term).putNumber(write.seqno);
+    return out.put(write.array, write.offset, write.length);
+  }
+
+  public static void append(Versioned value, ByteWriter out) {
+    out.putNumber(value.term()).putNumber(value.seqno());
+    out.put(value.value(), 0, value.value().length);
+  }
+
+  public static long seqnoOf(byte[] stored) {
+    ByteReader in = new ByteReader(stored);
+    var _ = in.getNumber();
+    return in.getNumber();
+  }
+
+  public static Versioned decode(byte[] stored) {
+    return decode(stored, 0, stored.length);
+  }
+
+  public static Versioned decode(byte[] array, int offset, int length) {
+    ByteReader in = new ByteReader(array).reset(array, offset, length);
+    return new Versioned(in.getNumber(), in.getNumber(), in.getBytes(in.remaining()));
+  }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.store.engine.rocks.db;
+
+import com.google.common.collect.Iterables;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
+
+/** One column's files: what they are, and the compactions that the engine asks for itself. */
+public record ColumnFiles(Database database, Column column) {
+  /** Each level's table files. Level 0 has its newest first, and the others are in key order. */
+  public List<List<SstFileMetaData>> levels() {
+    return database.call(
+        db ->
+            db.getColumnFamilyMetaData(database.handle(column)).levels().stream()
+                .map(LevelMetaData::files)
+                .toList());
+  }
+
+  /** One of RocksDB's numeric properties, without its prefix. */
+  public long property(String name) {
+    return database.call(
+        db -> Long.parseLong(db.getProperty(database.handle(column), "rocksdb." + name)));
+  }
+
+  /** Table files and blob files. */
+  public long bytes() {
+    return property("live-sst-files-size") + property("live-blob-file-size");
+  }
+
+  /** Changes one of RocksDB's settings, until the database is closed. */
+  public void set(Consumer<MutableColumnFamilyOptions.MutableColumnFamilyOptionsBuilder> change) {
+    var options = MutableColumnFamilyOptions.builder();
+    change.accept(options);
+    database.run(db -> db.setOptions(database.handle(column), options.build()));
+  }
+
+  /** Merges neighbouring files of one level into one file there, and says whether it could. */
+  public boolean join(List<SstFileMetaData> files, int level) {
+    List<String> names = files.stream().map(SstFileMetaData::fileName).toList();
+    return database.call(
+        db -> {
+          try (CompactionOptions options = new CompactionOptions()) {
+            db.compactFiles(options, database.handle(column), names, level, 0, null);
+            return true;
+          } catch (RocksDBException e) {
+            Status.Code code =
+                e.getStatus() == null ? Status.Code.Undefined : e.getStatus().getCode();
+            // Another compaction has taken one of the files, or it has been deleted.
+            if (code == Status.Code.Aborted || code == Status.Code.InvalidArgument) {
+              return false;
+            }
+            throw e;
+          }
+        });
+  }
+
+  /** About how many keys compacting a range rewrites. It takes all of level 0 one level down. */
+  public long entriesRewrittenBy(byte[] from, byte[] to) {
+    List<List<SstFileMetaData>> levels = levels();
+    long entries = 2 * levels.getFirst().stream().mapToLong(SstFileMetaData::numEntries).sum();
+    for (SstFileMetaData file : Iterables.concat(levels.subList(1, levels.size()))) {
+      boolean overlaps =
+          Arrays.compareUnsigned(file.smallestKey(), to) <= 0
+              && Arrays.compareUnsigned(from, file.largestKey()) <= 0;
+      entries += overlaps ? file.numEntries() : 0;
+    }
+    return entries;
+  }
+
+  /** Compacts a range, ends included, through every level. That drops what is deleted in it. */
+  public void compact(byte[] from, byte[] to) {
+    try (CompactRangeOptions options = new CompactRangeOptions()) {
+      options
+          .setExclusiveManualCompaction(false)
+          .setAllowWriteStall(true)
+          .setBottommostLevelCompaction(
+              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+      database.run(db -> db.compactRange(database.handle(column), from, to, options));
+    }
+  }
+}

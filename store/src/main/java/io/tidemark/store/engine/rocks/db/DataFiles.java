@@ -1,0 +1,116 @@
+package io.tidemark.store.engine.rocks.db;
+
+import com.google.common.primitives.Ints;
+import io.tidemark.store.engine.EngineException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.SstFileReader;
+
+/**
+ * RocksDB's table and blob files, which never change, and their checks. Each file gets a checksum
+ * of all its bytes as it is written. Files that release 0.1.0 wrote have none, and are checked
+ * block by block, which passes over their filters.
+ */
+public final class DataFiles {
+  /** The Java binding lists table files only, so blob files are read from a description. */
+  private static final Pattern BLOB_FILE =
+      Pattern.compile("blob_file_number: (\\d+) .*?checksum_value: (\\p{XDigit}*)");
+
+  private static final int READ_BYTES = 1 << 20;
+
+  private DataFiles() {}
+
+  /** The name of each file in use, with the checksum that it was written with. */
+  static Map<String, OptionalInt> recorded(RocksDB rocks, Collection<ColumnFamilyHandle> columns)
+      throws RocksDBException {
+    Map<String, OptionalInt> files = new TreeMap<>();
+    for (LiveFileMetaData file : rocks.getLiveFilesMetaData()) {
+      files.put(nameOf(file), decode(file.fileChecksum()));
+    }
+    for (ColumnFamilyHandle column : columns) {
+      if (rocks.getLongProperty(column, "rocksdb.num-blob-files") > 0) {
+        for (var blob = BLOB_FILE.matcher(rocks.getProperty(column, "rocksdb.sstables"));
+            blob.find(); ) {
+          files.put(
+              String.format(Locale.ROOT, "%06d.blob", Long.parseLong(blob.group(1))),
+              decode(HexFormat.of().parseHex(blob.group(2))));
+        }
+      }
+    }
+    return files;
+  }
+
+  static String nameOf(SstFileMetaData file) {
+    return file.fileName().substring(file.fileName().lastIndexOf('/') + 1);
+  }
+
+  /**
+   * Reads a file, and throws {@code DAMAGED} unless it is as it was written.
+   *
+   * @param progress is told of the bytes read, and may wait or throw
+   */
+  public static void check(Path file, OptionalInt recorded, LongConsumer progress) {
+    try {
+      if (recorded.isEmpty()) {
+        checkBlocks(file);
+        progress.accept(Files.size(file));
+      } else if (checksum(file, progress) != recorded.getAsInt()) {
+        throw new EngineException(
+            EngineException.Kind.DAMAGED, file + " does not match its checksum", null);
+      }
+    } catch (IOException e) {
+      throw Failures.of(e, file);
+    }
+  }
+
+  static int checksum(Path file, LongConsumer progress) throws IOException {
+    CRC32C crc = new CRC32C();
+    try (FileChannel in = FileChannel.open(file)) {
+      ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
+      while (in.read(buffer.clear()) > 0) {
+        crc.update(buffer.flip());
+        progress.accept(buffer.limit());
+      }
+    }
+    return (int) crc.getValue();
+  }
+
+  private static void checkBlocks(Path file) {
+    if (file.toString().endsWith(".blob")) {
+      BlobFiles.verify(file);
+      return;
+    }
+    try (Options options = new Options();
+        SstFileReader table = new SstFileReader(options)) {
+      table.open(file.toString());
+      table.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw Failures.of(e, file);
+    }
+  }
+
+  private static OptionalInt decode(byte @Nullable [] checksum) {
+    return checksum == null || checksum.length != Integer.BYTES
+        ? OptionalInt.empty()
+        : OptionalInt.of(Ints.fromByteArray(checksum));
+  }
+}

@@ -1,0 +1,299 @@
+package io.tidemark.store.engine.rocks.db;
+
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.Refusals;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** An open RocksDB, and the gate that keeps its native handles alive while any thread uses them. */
+public final class Database implements AutoCloseable {
+  @FunctionalInterface
+  public interface Call<T extends @Nullable Object> {
+    T on(RocksDB rocks) throws RocksDBException;
+  }
+
+  @FunctionalInterface
+  public interface Action {
+    void on(RocksDB rocks) throws RocksDBException;
+  }
+
+  private static final Set<Database> OPEN = ConcurrentHashMap.newKeySet();
+
+  static {
+    Platform.prepare();
+    // RocksDB's exit handler waits for compactions, and those call into a JVM that has stopped.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> OPEN.forEach(Database::endCompactions)));
+  }
+
+  private final Path folder;
+  private final Tuning tuning;
+  private final RocksDB rocks;
+  private final Map<Column, ColumnFamilyHandle> columns = new EnumMap<>(Column.class);
+  private final Map<Column, Options> fileOptions = new EnumMap<>(Column.class);
+  private final EnvOptions fileAccess;
+
+  /** Kept, so that its memory is reused. */
+  private final WriteBatch batch = new WriteBatch();
+
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final Set<RecordReader> readings = ConcurrentHashMap.newKeySet();
+  private final StampedLock gate = new StampedLock();
+  private final RecordReader live;
+  private volatile @Nullable EngineException damage;
+  private volatile boolean compacts = true;
+  private boolean closed;
+
+  public Database(Path folder, long memoryBytes) {
+    this.folder = folder;
+    this.tuning = new Tuning(memoryBytes);
+    boolean directIo = Platform.allowsDirectIo(folder);
+    DBOptions options = tuning.database(directIo);
+    fileAccess = tuning.fileAccess(directIo);
+    List<ColumnFamilyDescriptor> wanted = new ArrayList<>();
+    for (Column column : Column.stored()) {
+      ColumnFamilyOptions own = tuning.column(column);
+      wanted.add(new ColumnFamilyDescriptor(column.storedName(), own));
+      fileOptions.put(column, tuning.file(column));
+    }
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try {
+      rocks = RocksDB.open(options, folder.toString(), wanted, handles);
+    } catch (RocksDBException e) {
+      batch.close();
+      unlogged.close();
+      tuning.close();
+      throw Failures.of(e, folder);
+    }
+    Iterator<ColumnFamilyHandle> handle = handles.iterator();
+    for (Column column : Column.stored()) {
+      columns.put(column, handle.next());
+    }
+    live = track(new ReadOptions());
+    OPEN.add(this);
+  }
+
+  public <T extends @Nullable Object> T call(Call<T> call) {
+    long stamp = gate.readLock();
+    try {
+      if (closed) {
+        throw Refusals.closed();
+      }
+      return call.on(rocks);
+    } catch (RocksDBException e) {
+      EngineException failure = Failures.of(e, folder);
+      if (failure.kind() == EngineException.Kind.DAMAGED) {
+        damage = failure;
+      }
+      throw failure;
+    } finally {
+      gate.unlockRead(stamp);
+    }
+  }
+
+  /** Damage that some call has met. */
+  public Optional<EngineException> damage() {
+    return Optional.ofNullable(damage);
+  }
+
+  public void run(Action action) {
+    call(
+        db -> {
+          action.on(db);
+          return true;
+        });
+  }
+
+  public ColumnFamilyHandle handle(Column column) {
+    return Objects.requireNonNull(columns.get(column));
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  /** Reads whatever has been written. */
+  public RecordReader live() {
+    return live;
+  }
+
+  /** Reads the present state until it is given to {@link #release}. */
+  public RecordReader snapshot() {
+    return call(db -> track(new ReadOptions().setSnapshot(db.getSnapshot())));
+  }
+
+  public void release(RecordReader reading) {
+    long stamp = gate.readLock();
+    try {
+      if (readings.remove(reading)) {
+        reading.free(rocks);
+      }
+    } finally {
+      gate.unlockRead(stamp);
+    }
+  }
+
+  /** Makes one atomic write. One thread at a time may call it. */
+  public void write(Consumer<Writes> gather) {
+    batch.clear();
+    gather.accept(
+        new Writes() {
+          @Override
+          public void put(Column column, byte[] key, ByteWriter value) {
+            run(_ -> batch.put(handle(column), key, value.toArray()));
+          }
+
+          @Override
+          public void delete(Column column, byte[] key) {
+            run(_ -> batch.delete(handle(column), key));
+          }
+        });
+    run(db -> db.write(unlogged, batch));
+  }
+
+  /** Writes one record from any thread, durably with the next flush. */
+  public void putMeta(byte[] key, ByteWriter value) {
+    run(db -> db.put(handle(Column.META), unlogged, key, value.toArray()));
+  }
+
+  /** Deletes a range, durably with the next flush. */
+  public void deleteRange(Column column, byte[] from, byte[] to) {
+    run(db -> db.deleteRange(handle(column), unlogged, from, to));
+  }
+
+  /** Throws whatever has made RocksDB stop taking writes. */
+  public void requireWritable() {
+    try (WriteBatch nothing = new WriteBatch()) {
+      run(db -> db.write(unlogged, nothing));
+    }
+  }
+
+  /** Makes all writes durable. */
+  public void flush() {
+    try (FlushOptions options = new FlushOptions().setAllowWriteStall(true)) {
+      // After a full disk this fails until RocksDB has resumed. It resumes only when its threads
+      // are idle, and each flush asked of it meanwhile would keep one busy for a second.
+      requireWritable();
+      run(db -> db.flush(options, List.copyOf(columns.values())));
+    }
+  }
+
+  /** Writes files that a column can ingest. Use and close it within one call. */
+  public SstFileWriter newFileWriter(Column column) {
+    return new SstFileWriter(fileAccess, Objects.requireNonNull(fileOptions.get(column)));
+  }
+
+  /** Moves a file into a column, durably, as its newest records. */
+  public void ingest(Column column, Path file) {
+    try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
+      run(db -> db.ingestExternalFile(handle(column), List.of(file.toString()), options));
+    }
+  }
+
+  public void paceDeletes(boolean paced) {
+    run(_ -> tuning.paceDeletes(paced));
+  }
+
+  public void checkpoint(Path target) {
+    run(
+        db -> {
+          try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(target.toString());
+          } catch (RocksDBException e) {
+            // Caught here, so that trouble with the target is not held against the state.
+            throw Failures.of(e, target);
+          }
+        });
+  }
+
+  /** One of RocksDB's numeric properties, without its prefix, summed over the columns. */
+  public long sum(String property) {
+    return call(db -> db.getAggregatedLongProperty("rocksdb." + property));
+  }
+
+  /** The memory of RocksDB's own write buffers and block cache. */
+  public long cachedBytes() {
+    return sum("size-all-mem-tables") + call(_ -> tuning.blockCacheUsage());
+  }
+
+  /** The name of each table and blob file in use, with the checksum that it was written with. */
+  public Map<String, OptionalInt> files() {
+    return call(db -> DataFiles.recorded(db, columns.values()));
+  }
+
+  /** Takes note of damage that was found without a call. */
+  public void noteDamage(EngineException found) {
+    damage = found;
+  }
+
+  /** Waits for calls in progress. RocksDB flushes as it closes, unless the disk has failed. */
+  @Override
+  public void close() {
+    long stamp = gate.writeLock();
+    try {
+      if (!closed) {
+        closed = true;
+        OPEN.remove(this);
+        readings.forEach(reading -> reading.free(rocks));
+        readings.clear();
+        rocks.close();
+        batch.close();
+        unlogged.close();
+        tuning.close();
+      }
+    } finally {
+      gate.unlockWrite(stamp);
+    }
+  }
+
+  /** False once compactions have been ended, so that nothing may wait for one. */
+  public boolean compacts() {
+    return compacts;
+  }
+
+  /** Cuts compactions short, and starts no more. Flushes go on. */
+  public void endCompactions() {
+    long stamp = gate.readLock();
+    try {
+      if (!closed) {
+        compacts = false;
+        rocks.abortAllCompactions();
+      }
+    } finally {
+      gate.unlockRead(stamp);
+    }
+  }
+
+  private RecordReader track(ReadOptions options) {
+    RecordReader reading = new RecordReader(this, options);
+    readings.add(reading);
+    return reading;
+  }
+}

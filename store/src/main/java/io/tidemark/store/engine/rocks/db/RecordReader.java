@@ -1,0 +1,104 @@
+package io.tidemark.store.engine.rocks.db;
+
+import io.tidemark.store.engine.ScanRange;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.PerfContext;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/** Gets and scans of raw records, with fixed read options. {@link Database} makes and frees it. */
+public final class RecordReader implements RecordSource {
+  private static final int SHORT_BYTES = 256;
+
+  private final Database database;
+  private final ReadOptions options;
+
+  RecordReader(Database database, ReadOptions options) {
+    this.database = database;
+    this.options = options;
+  }
+
+  public byte @Nullable [] get(Column column, byte[] key) {
+    return database.<byte @Nullable []>call(db -> db.get(database.handle(column), options, key));
+  }
+
+  @Override
+  public void scan(Column column, ScanRange range, boolean cache, Visitor visitor) {
+    database.run(
+        db -> {
+          try (Slice from = new Slice(range.from());
+              Slice to = new Slice(range.to());
+              ReadOptions bounded =
+                  new ReadOptions(options)
+                      .setIterateLowerBound(from)
+                      .setIterateUpperBound(to)
+                      .setFillCache(cache);
+              RocksIterator records = db.newIterator(database.handle(column), bounded)) {
+            walk(records, range.reverse(), db.getPerfContext(), visitor);
+            records.status();
+          }
+        });
+  }
+
+  /** The counters are this thread's own, and are what tells of the deletes that RocksDB skips. */
+  private static void walk(
+      RocksIterator records, boolean reverse, PerfContext counters, Visitor visitor) {
+    byte[] scratch = new byte[SHORT_BYTES];
+    long counted = counters.getInternalDeleteSkippedCount();
+    if (reverse) {
+      records.seekToLast();
+    } else {
+      records.seekToFirst();
+    }
+    while (true) {
+      long skipped = counters.getInternalDeleteSkippedCount() - counted;
+      if (skipped > 0) {
+        counted += skipped;
+        visitor.skipped(skipped);
+      }
+      if (!records.isValid()) {
+        return;
+      }
+      // The binding takes longer to make a short array than to fill one.
+      int length = records.key(scratch);
+      byte[] key = length <= scratch.length ? Arrays.copyOf(scratch, length) : records.key();
+      length = records.value(scratch);
+      byte[] value = length <= scratch.length ? Arrays.copyOf(scratch, length) : records.value();
+      if (!visitor.visit(key, value)) {
+        return;
+      }
+      if (reverse) {
+        records.prev();
+      } else {
+        records.next();
+      }
+    }
+  }
+
+  /** The reader of whatever has been written to the same database. */
+  public RecordReader live() {
+    return database.live();
+  }
+
+  /** Visits the records of {@link Column#META} of one kind. */
+  public void scanMeta(MetaKey kind, BiConsumer<byte[], byte[]> action) {
+    scan(
+        Column.META,
+        kind.key(),
+        kind.end(),
+        false,
+        (key, value) -> {
+          action.accept(key, value);
+          return true;
+        });
+  }
+
+  void free(RocksDB rocks) {
+    rocks.releaseSnapshot(options.snapshot());
+    options.close();
+  }
+}

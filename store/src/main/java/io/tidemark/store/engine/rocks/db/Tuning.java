@@ -1,0 +1,277 @@
+package io.tidemark.store.engine.rocks.db;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
+import org.rocksdb.Options;
+import org.rocksdb.PrepopulateBlobCache;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
+
+/** RocksDB's settings, and how one memory budget is shared out. Owns the native option objects. */
+public final class Tuning implements AutoCloseable {
+  static final int COMPACTION_THREADS = 3;
+
+  /** Values of the large layout go to files of their own from this size. */
+  public static final int SEPARATED_BYTES = 512;
+
+  private static final long MIB = 1 << 20;
+
+  /**
+   * A disk that is told of freed blocks may serve nothing else meanwhile, and the log's syncs would
+   * wait for all of a compaction's inputs. So files are cut down in steps.
+   */
+  private static final long DELETE_STEP_BYTES = 4 * MIB;
+
+  private static final long DELETED_BYTES_PER_SECOND = 128 * MIB;
+
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final long writeBufferBytes;
+  private final long largeValueCacheBytes;
+  private final Cache blockCache;
+  private final SstFileManager deletes = own(pacedDeletes());
+  private final Preloader preloader = own(new Preloader());
+
+  Tuning(long memoryBytes) {
+    writeBufferBytes = writeBufferBytes(memoryBytes);
+    largeValueCacheBytes = largeValueCacheBytes(memoryBytes);
+    long cacheBytes = remainingBytes(memoryBytes) - undatedFilterBytes(memoryBytes);
+    blockCache = own(new HyperClockCache(cacheBytes, 0, -1, false));
+  }
+
+  public static long hotCacheBytes(long memoryBytes) {
+    return memoryBytes / 3;
+  }
+
+  /** Larger write buffers would make the replay after a crash longer. */
+  public static long writeBufferBytes(long memoryBytes) {
+    return Math.min(memoryBytes / 4, 256 * MIB);
+  }
+
+  /** It spares the block cache the filters of request IDs, and so takes a share of its memory. */
+  public static long undatedFilterBytes(long memoryBytes) {
+    return remainingBytes(memoryBytes) / 4;
+  }
+
+  private static long largeValueCacheBytes(long memoryBytes) {
+    return memoryBytes / 6;
+  }
+
+  private static long remainingBytes(long memoryBytes) {
+    return memoryBytes
+        - writeBufferBytes(memoryBytes)
+        - largeValueCacheBytes(memoryBytes)
+        - hotCacheBytes(memoryBytes);
+  }
+
+  long blockCacheUsage() {
+    return blockCache.getUsage();
+  }
+
+  void paceDeletes(boolean paced) {
+    deletes.setDeleteRateBytesPerSecond(paced ? DELETED_BYTES_PER_SECOND : 0);
+  }
+
+  DBOptions database(boolean directIo) {
+    // Flushes and compactions bypass the page cache: its fresh pages are dear, and their write-back
+    // would delay the log's syncs. Other reads use it, or a scan would wait for each separated
+    // value.
+    Properties settings = new Properties();
+    settings.put("use_direct_io_for_compaction_reads", Boolean.toString(directIo));
+    settings.put("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
+    return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(settings)))
+        .setSstFileManager(deletes)
+        .setListeners(List.of(preloader))
+        .setAllowFAllocate(false)
+        .setMaxOpenFiles(openFiles(Platform.openFileLimit()))
+        .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
+        // Without a write-ahead log, only this keeps the columns and the position in step.
+        .setAtomicFlush(true)
+        .setAllowConcurrentMemtableWrite(false)
+        .setMaxBackgroundJobs(COMPACTION_THREADS + 1)
+        .setUseDirectIoForFlushAndCompaction(directIo)
+        .setAdviseRandomOnOpen(false)
+        // Without direct I/O, files are written back as they grow rather than all at once.
+        .setBytesPerSync(MIB)
+        .setStrictBytesPerSync(true)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setMaxManifestFileSize(16 * MIB)
+        .setMaxLogFileSize(8 * MIB)
+        .setKeepLogFileNum(3);
+  }
+
+  EnvOptions fileAccess(boolean directIo) {
+    return own(new EnvOptions())
+        .setUseMmapWrites(false)
+        .setUseDirectWrites(directIo)
+        .setBytesPerSync(MIB);
+  }
+
+  /**
+   * For the files that a flush writes. A look-up of a cold small key or of an undated request ID
+   * probes each of them in vain, and they are small enough for a filter in one piece, which is the
+   * cheaper to probe.
+   */
+  Options file(Column column) {
+    ColumnFamilyOptions options = column(column);
+    if (column == Column.SMALL || column == Column.UNDATED) {
+      options.setTableFormatConfig(filteredTable(4096).setPartitionFilters(false));
+    }
+    // Not the database's options, under which the writer would compute a checksum that nobody
+    // reads.
+    return own(new Options(own(new DBOptions()), options));
+  }
+
+  ColumnFamilyOptions column(Column column) {
+    ColumnFamilyOptions options =
+        own(unlisted(column))
+            // Out of reach: each write is followed by a flush.
+            .setWriteBufferSize(4 * writeBufferBytes)
+            .setArenaBlockSize(256 << 10)
+            .setMaxWriteBufferNumber(3)
+            .setMaxBytesForLevelBase(writeBufferBytes)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setLevel0FileNumCompactionTrigger(8)
+            // Out of reach too: the engine holds writes back itself.
+            .setLevel0SlowdownWritesTrigger(1 << 20)
+            .setLevel0StopWritesTrigger(1 << 20)
+            .setSoftPendingCompactionBytesLimit(0)
+            .setHardPendingCompactionBytesLimit(0)
+            // Or RocksDB would rewrite files only because they are 30 days old.
+            .setTtl(0)
+            .setPeriodicCompactionSeconds(0);
+    return switch (column) {
+      case META, YOUNG_UNDO ->
+          options
+              .setCompressionType(CompressionType.NO_COMPRESSION)
+              .setLevel0FileNumCompactionTrigger(4)
+              .setTableFormatConfig(table(4096));
+      case SMALL -> options.setTableFormatConfig(filteredTable(4096));
+      case REQUESTS -> tiered(options, 100).setTableFormatConfig(filteredTable(4096));
+      case RECORD -> options.setNumLevels(2).setTableFormatConfig(table(16 << 10));
+      case DATED -> hashes(options).setLevel0FileNumCompactionTrigger(4);
+      case UNDATED -> hashes(tiered(options, 1000));
+      case REMEMBERED ->
+          options
+              .setLevel0FileNumCompactionTrigger(4)
+              .setMaxBytesForLevelBase(8 * MIB)
+              .setTargetFileSizeBase(8 * MIB)
+              .setTableFormatConfig(filteredTable(4096));
+      case LARGE -> separated(options).setTableFormatConfig(filteredTable(4096));
+      case APPEND -> tiered(options, 400).setTableFormatConfig(filteredTable(16 << 10));
+      case UNDO ->
+          options
+              .setNumLevels(2)
+              .setLevel0FileNumCompactionTrigger(1)
+              .setTableFormatConfig(table(4096));
+    };
+  }
+
+  /**
+   * A quarter of what the process may open, since connections need the rest. Under an ample limit
+   * every file stays open, which spares each read a look-up.
+   */
+  private static int openFiles(long limit) {
+    return limit >= 1 << 18 ? -1 : (int) (limit / 4);
+  }
+
+  /** It stops pacing while more is waiting to go than is live. */
+  private static SstFileManager pacedDeletes() {
+    try {
+      return new SstFileManager(
+          Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 1, DELETE_STEP_BYTES);
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("RocksDB refuses to pace deletes", e);
+    }
+  }
+
+  /** The settings that the Java binding takes only by name. */
+  private ColumnFamilyOptions unlisted(Column column) {
+    Properties settings = new Properties();
+    // Or each file that reaches the last level would be rewritten, to zero its sequence numbers.
+    settings.put("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
+    // Or the cache would fill up with blocks of files that compaction has removed.
+    settings.put("uncache_aggressiveness", "300");
+    if (column == Column.LARGE) {
+      settings.put("blob_cache", Long.toString(largeValueCacheBytes));
+    }
+    return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(settings));
+  }
+
+  /** For rows that are mostly hashes, which do not compress. */
+  private ColumnFamilyOptions hashes(ColumnFamilyOptions options) {
+    return options
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setTableFormatConfig(filteredTable(4096));
+  }
+
+  private BlockBasedTableConfig filteredTable(int blockBytes) {
+    return table(blockBytes).setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
+  }
+
+  /**
+   * Merges runs of like size, which rewrites a key less often than levels do. What is deleted stays
+   * until a full merge, which comes once the column has grown by so much.
+   */
+  private ColumnFamilyOptions tiered(ColumnFamilyOptions options, int growthPercent) {
+    return options
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setCompactionOptionsUniversal(
+            own(new CompactionOptionsUniversal())
+                .setMinMergeWidth(4)
+                .setSizeRatio(20)
+                .setMaxSizeAmplificationPercent(growthPercent))
+        .setLevel0FileNumCompactionTrigger(16);
+  }
+
+  /** Values go to files of their own, so that compaction moves only keys. */
+  private static ColumnFamilyOptions separated(ColumnFamilyOptions options) {
+    return options
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(SEPARATED_BYTES)
+        // Its levels hold little but keys, so the first must be small to spare the last.
+        .setMaxBytesForLevelBase(8 * MIB)
+        .setTargetFileSizeBase(16 * MIB)
+        .setPrepopulateBlobCache(PrepopulateBlobCache.PREPOPULATE_BLOB_FLUSH_ONLY)
+        // A compaction keeps such a buffer for each file that it meets, and it meets thousands.
+        .setBlobCompactionReadaheadSize(0)
+        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+  }
+
+  /** Indexes and filters are paged through the cache like data, so they stay within the budget. */
+  private BlockBasedTableConfig table(int blockBytes) {
+    return new BlockBasedTableConfig()
+        .setBlockCache(blockCache)
+        .setBlockSize(blockBytes)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  private <T extends AbstractNativeReference> T own(T handle) {
+    owned.add(handle);
+    return handle;
+  }
+
+  @Override
+  public void close() {
+    owned.reversed().forEach(AbstractNativeReference::close);
+  }
+}

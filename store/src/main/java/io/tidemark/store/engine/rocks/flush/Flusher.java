@@ -1,0 +1,215 @@
+package io.tidemark.store.engine.rocks.flush;
+
+import com.google.common.primitives.Longs;
+import io.tidemark.api.TxId;
+import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.Head;
+import io.tidemark.store.engine.rocks.db.Workers;
+import io.tidemark.store.engine.rocks.read.ReadStates;
+import io.tidemark.store.engine.rocks.record.Segments;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the write buffers: one that is being filled, and at most one that its own thread is
+ * flushing. The engine's lock guards every call but {@link #flushed}, {@link #bytes} and {@link
+ * #betweenFlushes}.
+ */
+public final class Flusher implements AutoCloseable {
+  private record Running(Flush flush, Future<?> end) {}
+
+  private final ExecutorService thread = Workers.named("flush-", 1);
+  private final Set<WriteBuffer> allocated = ConcurrentHashMap.newKeySet();
+  private final Database database;
+  private final ReadStates states;
+  private final Segments segments;
+  private final Supplier<Head> written;
+  private final InstantSource clock;
+  private final long bufferBytes;
+
+  private WriteBuffer open;
+  private @Nullable Running running;
+
+  /** One that has failed. Only the flushing thread uses this. */
+  private @Nullable Flush unfinished;
+
+  private long number;
+
+  private volatile Head durable;
+
+  /** Replicas write the same bytes. Ending the first buffer early keeps their flushes apart. */
+  private double fullAt = ThreadLocalRandom.current().nextDouble(0.1, 1);
+
+  public Flusher(
+      Database database,
+      long lastNumber,
+      ReadStates states,
+      Segments segments,
+      Supplier<Head> written,
+      InstantSource clock,
+      long bufferBytes) {
+    this.database = database;
+    this.number = lastNumber;
+    this.states = states;
+    this.segments = segments;
+    this.written = written;
+    this.clock = clock;
+    this.bufferBytes = bufferBytes;
+    this.durable = written.get();
+    this.open = newBuffer();
+  }
+
+  public TxId flushed() {
+    return durable.position();
+  }
+
+  /** The oldest version that a start after a crash would offer. */
+  public TxId flushedOldest() {
+    return durable.oldest();
+  }
+
+  /** The memory of all buffers, including flushed ones that a view still reads. */
+  public long bytes() {
+    return allocated.stream().mapToLong(WriteBuffer::bytes).sum();
+  }
+
+  /** The buffer to write to. Waits if both are full. */
+  public WriteBuffer withRoom() {
+    advance();
+    return open;
+  }
+
+  /** Begins a flush if one is due. Throws what the last one met, and tries that one again. */
+  public void advance() {
+    double fullness = open.fullness(clock.millis());
+    if (fullness >= fullAt) {
+      seal();
+    } else if (running != null && running.end.isDone()) {
+      finish();
+    } else if (running != null && fullness > 0.75) {
+      running.flush.hurry();
+    }
+  }
+
+  /** Makes all that was written durable. */
+  public void flush() {
+    hurry();
+    finish();
+  }
+
+  /** Begins to make all that was written durable, as fast as it can. */
+  public void hurry() {
+    if (!open.isEmpty()) {
+      seal();
+    }
+    if (running != null) {
+      running.flush.hurry();
+    }
+  }
+
+  /** Runs a task after the flushes begun so far, while RocksDB holds whole ones only. */
+  public void betweenFlushes(Runnable task) {
+    Runnable checked =
+        () -> {
+          if (unfinished != null) {
+            run(unfinished);
+          }
+          task.run();
+        };
+    try {
+      Workers.await(thread.submit(checked));
+    } catch (RejectedExecutionException closed) {
+      throw Refusals.closed();
+    }
+  }
+
+  /**
+   * Removes the files of expired undo runs. Removal is durable at once, so it follows the flushed
+   * head: after a crash the node must not believe in history whose files are gone. RocksDB passes
+   * over files that it is merging, so each call tries again.
+   */
+  public void dropExpiredFiles() {
+    long seqno = durable.oldest().seqno();
+    if (seqno > 0) {
+      List<byte[]> range = List.of(Longs.toByteArray(0), Longs.toByteArray(seqno + 1));
+      database.run(db -> db.deleteFilesInRanges(database.handle(Column.UNDO), range, false));
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+    allocated.forEach(this::free);
+  }
+
+  private void seal() {
+    finish();
+    start(new Flush(database, segments, ++number, open, states.retain(), written.get()));
+    open = newBuffer();
+    fullAt = 1;
+  }
+
+  private void start(Flush flush) {
+    running = new Running(flush, thread.submit(() -> run(flush)));
+  }
+
+  private void run(Flush flush) {
+    if (!flush.isDone()) {
+      unfinished = flush;
+      flush.run();
+      unfinished = null;
+      states.flushed(flush.buffer(), flush.head().position(), flush.mergedRuns());
+      durable = flush.head();
+      flush.end();
+    }
+  }
+
+  private void finish() {
+    if (running != null) {
+      Flush flush = running.flush;
+      flush.hurry();
+      try {
+        Workers.await(running.end);
+        running = null;
+      } catch (RuntimeException e) {
+        // A checkpoint may have finished it since.
+        if (!flush.isDone()) {
+          start(flush);
+          throw e;
+        }
+        running = null;
+      }
+    }
+  }
+
+  private WriteBuffer newBuffer() {
+    WriteBuffer buffer = new WriteBuffer(bufferBytes, this::freeLater);
+    allocated.add(buffer);
+    return buffer;
+  }
+
+  /** Freeing waits for every running thread, which the last reader should not have to do. */
+  private void freeLater(WriteBuffer buffer) {
+    try {
+      thread.execute(() -> free(buffer));
+    } catch (RejectedExecutionException closed) {
+      // Closing frees them all.
+    }
+  }
+
+  private void free(WriteBuffer buffer) {
+    allocated.remove(buffer);
+    buffer.free();
+  }
+}

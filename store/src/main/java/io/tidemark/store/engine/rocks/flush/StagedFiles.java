@@ -1,0 +1,136 @@
+package io.tidemark.store.engine.rocks.flush;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.buffer.Layers;
+import io.tidemark.store.engine.rocks.buffer.RowMerge;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.Failures;
+import io.tidemark.store.engine.rocks.db.MetaKey;
+import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.db.Writes;
+import io.tidemark.store.engine.rocks.record.Segment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table files of one flush, on their way into RocksDB, which ingests one column at a time.
+ *
+ * <p>Invariant: the files are durable before the record that names them, which is flushed with the
+ * position, and they stay until a later flush has replaced that record. So a start after a crash
+ * ingests them all again. That does no harm, because RocksDB holds nothing newer.
+ *
+ * @param segment as it is with this flush's appended rows, if it has any and is still running
+ */
+public record StagedFiles(long number, List<Column> columns, @Nullable Segment segment) {
+  private static final String PREFIX = "staged-";
+  private static final Pattern NAME = Pattern.compile(PREFIX + "\\d+-\\w+");
+
+  /** Finishes the last flush, and returns its number. */
+  public static long recover(Database database) {
+    byte[] record = database.live().get(Column.META, MetaKey.STAGED_FILES.key());
+    StagedFiles last = record == null ? new StagedFiles(0, List.of(), null) : decode(record);
+    last.deleteOthers(database.folder());
+    last.ingest(database);
+    return last.number;
+  }
+
+  /** Writes and syncs a file for each ingested column that has rows. */
+  static StagedFiles write(
+      Database database, long number, Segment segment, Layers layers, Pace pace) {
+    List<Column> columns = new ArrayList<>();
+    StagedFiles files = new StagedFiles(number, columns, null);
+    Segment grown = null;
+    try {
+      for (Column column : Column.values()) {
+        RowMerge rows = layers.merge(column);
+        if (column.isIngested() && rows.isValid()) {
+          columns.add(column);
+          Path path = files.path(database.folder(), column);
+          if (column == Column.RECORD) {
+            grown = TableFile.append(database, segment, path, rows, pace);
+          } else {
+            TableFile.write(database, column, path, rows, pace);
+          }
+        }
+      }
+      StateFolder.sync(database.folder());
+      return new StagedFiles(number, columns, grown);
+    } catch (IOException e) {
+      throw Failures.of(e, database.folder());
+    } catch (EngineException e) {
+      // A full disk gets its space back.
+      columns.forEach(column -> files.path(database.folder(), column).toFile().delete());
+      throw e;
+    }
+  }
+
+  void put(Writes writes) {
+    ByteWriter out = new ByteWriter(16).putNumber(number).putNumber(columns.size());
+    columns.forEach(column -> out.putSized(column.storedName(), 0, column.storedName().length));
+    writes.put(Column.META, MetaKey.STAGED_FILES.key(), out);
+    if (segment != null) {
+      segment.put(writes);
+    }
+  }
+
+  /**
+   * Hands the files to RocksDB, and writes that none is left. That is durable only with the next
+   * flush, checkpoint or close.
+   */
+  void ingest(Database database) {
+    Path link = database.folder().resolve(PREFIX + "link");
+    for (Column column : columns) {
+      try {
+        // RocksDB takes away the name that it is given.
+        Files.deleteIfExists(link);
+        Files.createLink(link, path(database.folder(), column));
+      } catch (IOException e) {
+        throw Failures.of(e, database.folder());
+      }
+      database.ingest(column, link);
+    }
+    if (!columns.isEmpty()) {
+      database.write(new StagedFiles(number, List.of(), null)::put);
+    }
+  }
+
+  /** Deletes the files of all other flushes, finished or not. */
+  void deleteOthers(Path folder) {
+    List<Path> kept = columns.stream().map(column -> path(folder, column)).toList();
+    try {
+      for (Path file : MoreFiles.listFiles(folder)) {
+        if (NAME.matcher(file.getFileName().toString()).matches() && !kept.contains(file)) {
+          Files.delete(file);
+        }
+      }
+    } catch (IOException e) {
+      throw Failures.of(e, folder);
+    }
+  }
+
+  private Path path(Path folder, Column column) {
+    return folder.resolve(PREFIX + number + "-" + new String(column.storedName(), UTF_8));
+  }
+
+  private static StagedFiles decode(byte[] record) {
+    ByteReader in = new ByteReader(record);
+    long number = in.getNumber();
+    int count = in.getLength();
+    return new StagedFiles(
+        number,
+        Stream.generate(() -> Column.named(in.getBytes(in.getLength()))).limit(count).toList(),
+        null);
+  }
+}

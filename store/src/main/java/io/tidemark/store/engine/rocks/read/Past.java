@@ -1,0 +1,226 @@
+package io.tidemark.store.engine.rocks.read;
+
+import io.tidemark.api.TxId;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Revision;
+import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.rocks.undo.UndoBlock;
+import io.tidemark.store.engine.rocks.undo.UndoRun;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one earlier version, by correcting a read state with the undo runs after that version. A
+ * row that is no newer than the version is right as it is. Any other row, and any row deleted
+ * since, has its value in exactly one undo record, or did not exist yet.
+ */
+final class Past {
+  private final ReadState state;
+  private final long seqno;
+  private final boolean prunes;
+
+  Past(ReadState state, long seqno) {
+    this.state = state;
+    this.seqno = seqno;
+    this.prunes = state.takes(Shortcut.UNDO_PRUNING);
+  }
+
+  @Nullable Versioned get(byte[] key) {
+    Versioned current = state.get(key);
+    if (current != null && current.seqno() <= seqno) {
+      return current;
+    }
+    long newest = current == null ? 0 : current.seqno();
+    Deque<UndoRun> runs = new ArrayDeque<>(runsToUndo(UndoRun.spaceBit(key), newest));
+    // A busy key is found in the first runs. A quiet one is found by going back from write to
+    // write.
+    for (boolean back = true; !runs.isEmpty(); back = !back) {
+      long earliest = Long.MAX_VALUE;
+      UndoRun run = back ? runs.removeLast() : runs.removeFirst();
+      int lowest = back ? 0 : lowestBand(run);
+      // A key's earlier records are in higher bands, so none helps after one that starts too late.
+      for (int band = UndoRun.BANDS - 1;
+          band >= lowest && (earliest <= seqno || earliest == Long.MAX_VALUE);
+          band--) {
+        for (UndoBlock block = blockOf(run, band, key, seqno); block.nextOf(key); ) {
+          Versioned value = block.valueAt(seqno);
+          if (value != null) {
+            return value;
+          }
+          earliest = Math.min(earliest, block.firstSeqno());
+        }
+      }
+      if (back && prunes) {
+        dropAfter(runs, earliest);
+      }
+    }
+    return null;
+  }
+
+  ScanSlice read(ScanRange range, int mostRows) {
+    ScanSlice slice = ScanSlice.read(state, range, mostRows, seqno);
+    long spaces = spacesOf(slice.covers().from(), slice.covers().to());
+    List<UndoRun> runs = new ArrayList<>(runsToUndo(spaces, slice.newestLeftOut()));
+    // If keys were deleted in descending order, each run would displace all that the slice holds.
+    // In a random order, only a logarithmic number of them do.
+    Collections.shuffle(runs, new Random(seqno));
+    for (UndoRun run : runs) {
+      for (int band = lowestBand(run); band < UndoRun.BANDS; band++) {
+        if (run.changes(spaces, band)) {
+          collect(run, band, slice);
+        }
+      }
+    }
+    slice.sort();
+    return slice;
+  }
+
+  /**
+   * The key's revisions up to this version, newest first, from the runs after the oldest version.
+   */
+  List<Revision> revisions(byte[] key, int limit, TxId oldest) {
+    NewestRevisions found = new NewestRevisions(seqno, limit);
+    Versioned value = get(key);
+    if (value != null) {
+      found.add(new Revision(value.version(), value.bytes()));
+    }
+    List<UndoRun> runs =
+        state.runs().stream().filter(run -> run.last().seqno() > oldest.seqno()).toList();
+    for (int i = runs.size() - 1;
+        i >= 0 && !found.isCompleteFrom(runs.get(i).last().seqno());
+        i--) {
+      boolean beginsInTime = i == 0 || runs.get(i - 1).last().seqno() < seqno;
+      for (int band = 0; beginsInTime && band < UndoRun.BANDS; band++) {
+        collectRevisions(runs.get(i), band, key, found);
+      }
+    }
+    return found.newestFirst();
+  }
+
+  /** Goes back through a key's blocks in one band, until no older revision could be kept. */
+  private void collectRevisions(UndoRun run, int band, byte[] key, NewestRevisions found) {
+    long upTo = seqno;
+    while (!found.isCompleteFrom(upTo)) {
+      long earliest = Long.MAX_VALUE;
+      for (UndoBlock block = blockOf(run, band, key, upTo); block.nextOf(key); ) {
+        block.forEachRevision(found::add);
+        earliest = Math.min(earliest, block.firstSeqno());
+      }
+      if (earliest > upTo) {
+        return;
+      }
+      upTo = earliest - 1;
+    }
+  }
+
+  /** The one block of a band that can hold a key's state at a sequence number. */
+  private UndoBlock blockOf(UndoRun run, int band, byte[] key, long atSeqno) {
+    UndoBlock block = new UndoBlock();
+    if (run.changes(UndoRun.spaceBit(key), band)) {
+      run.scan(
+          state,
+          band,
+          key,
+          atSeqno,
+          (_, bytes) -> {
+            state.work().undoBytes.add(bytes.length);
+            block.open(bytes);
+            return false;
+          });
+    }
+    return block;
+  }
+
+  private int lowestBand(UndoRun run) {
+    return prunes ? run.lowestBand(seqno) : 0;
+  }
+
+  /** Drops the runs after the first one that reaches a sequence number. */
+  private static void dropAfter(Deque<UndoRun> runs, long reached) {
+    UndoRun needed = null;
+    while (!runs.isEmpty() && runs.getLast().last().seqno() >= reached) {
+      needed = runs.removeLast();
+    }
+    if (needed != null) {
+      runs.addLast(needed);
+    }
+  }
+
+  /**
+   * The runs that can matter: those up to the newest write among the rows that exist now, and, for
+   * rows that do not, those up to the last delete.
+   */
+  private List<UndoRun> runsToUndo(long spaces, long newestSeqno) {
+    List<UndoRun> needed = new ArrayList<>();
+    boolean deletesLater = false;
+    List<UndoRun> runs = state.runs();
+    for (int i = runs.size() - 1; i >= 0 && runs.get(i).last().seqno() > seqno; i--) {
+      UndoRun run = runs.get(i);
+      deletesLater |= (run.deletedSpaces() & spaces) != 0;
+      long begin = i == 0 ? 0 : runs.get(i - 1).last().seqno();
+      if (!prunes || (run.changes(spaces) && (deletesLater || begin < newestSeqno))) {
+        needed.add(run);
+      }
+    }
+    return needed.reversed();
+  }
+
+  private void collect(UndoRun run, int band, ScanSlice slice) {
+    UndoBlock block = new UndoBlock();
+    byte[] start = slice.covers().start();
+    boolean reverse = slice.covers().reverse();
+    run.scan(
+        state,
+        band,
+        start,
+        seqno,
+        (_, bytes) -> {
+          collect(block, bytes, slice);
+          return !reverse && block.compareKey(slice.covers().to()) < 0;
+        });
+    if (reverse) {
+      run.scanBefore(
+          state,
+          band,
+          start,
+          seqno,
+          (_, bytes) -> {
+            collect(block, bytes, slice);
+            return block.compareKey(slice.covers().from()) >= 0;
+          });
+    }
+  }
+
+  /** Adds a block's values to a slice, and leaves the walker on the block's last key. */
+  private void collect(UndoBlock block, byte[] bytes, ScanSlice slice) {
+    state.work().undoBytes.add(bytes.length);
+    for (block.open(bytes); block.next(); ) {
+      if (block.firstSeqno() <= seqno
+          && block.compareKey(slice.covers().from()) >= 0
+          && block.compareKey(slice.covers().to()) < 0) {
+        Versioned value = block.valueAt(seqno);
+        if (value != null) {
+          slice.addUnsorted(block.keyArray(), block.keyLength(), value);
+        }
+      }
+    }
+  }
+
+  /** The bits of the spaces that a range can touch. */
+  private static long spacesOf(byte[] from, byte[] to) {
+    for (int i = 1; i < from.length; i++) {
+      if (from[i] == 0) {
+        boolean oneSpace = Arrays.compareUnsigned(to, Space.ofKey(from).end()) <= 0;
+        return oneSpace ? UndoRun.spaceBit(from) : -1L;
+      }
+    }
+    return -1L;
+  }
+}

@@ -1,0 +1,216 @@
+package io.tidemark.store.engine.rocks.read;
+
+import io.tidemark.api.Check;
+import io.tidemark.api.TxId;
+import io.tidemark.store.data.KeyHash;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.rocks.buffer.Layers;
+import io.tidemark.store.engine.rocks.buffer.RowCursor;
+import io.tidemark.store.engine.rocks.buffer.StoredValue;
+import io.tidemark.store.engine.rocks.cache.HotCache;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.RecordReader;
+import io.tidemark.store.engine.rocks.db.RecordSource;
+import io.tidemark.store.engine.rocks.db.RefCount;
+import io.tidemark.store.engine.rocks.record.Segments;
+import io.tidemark.store.engine.rocks.requests.Frontiers;
+import io.tidemark.store.engine.rocks.undo.UndoRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state after one write: a RocksDB snapshot of the last flush, the layers written since, and
+ * the undo runs in both. All views of it share it, and the last to let go frees what only it held.
+ */
+public final class ReadState implements RecordSource {
+  /** A snapshot, which the read states between two flushes share. */
+  record Stored(RecordReader reading, Segments segments, long seqno, RefCount references) {
+    static Stored of(Database database, Segments segments, long seqno) {
+      RecordReader snapshot = database.snapshot();
+      return new Stored(snapshot, segments, seqno, new RefCount(() -> database.release(snapshot)));
+    }
+  }
+
+  /**
+   * What all read states of one open engine have in common.
+   *
+   * @param gapsFound hands gaps on to the newest state
+   * @param crowded hears of ranges in which RocksDB holds many deletes, and how many
+   */
+  record Shared(
+      Set<Shortcut> shortcuts,
+      HotCache hot,
+      Frontiers frontiers,
+      ReadWork work,
+      BiConsumer<ReadState, List<Gaps.Gap>> gapsFound,
+      ObjLongConsumer<ScanRange> crowded) {}
+
+  private final Shared shared;
+  private final HotCache hot;
+  private final Frontiers frontiers;
+  private final RecordReader snapshot;
+  private final Segments segments;
+  private final long storedSeqno;
+  private final Layers layers;
+  private final TxId position;
+  private final List<UndoRun> runs;
+  private final RefCount references;
+  private final AtomicReference<Gaps> gaps;
+
+  ReadState(
+      Shared shared, Stored stored, Layers layers, TxId position, List<UndoRun> runs, Gaps gaps) {
+    this.shared = shared;
+    this.hot = shared.hot;
+    this.frontiers = shared.frontiers;
+    this.gaps = new AtomicReference<>(gaps);
+    this.snapshot = stored.reading;
+    this.segments = stored.segments;
+    this.storedSeqno = stored.seqno;
+    this.layers = layers;
+    this.position = position;
+    this.runs = runs;
+    List<RefCount> parts = new ArrayList<>(List.of(stored.references));
+    layers.buffers().forEach(buffer -> parts.add(buffer.references()));
+    parts.forEach(
+        part -> Check.that(part.tryRetain(), "a state's parts are held", position, parts.size()));
+    this.references = new RefCount(() -> parts.forEach(RefCount::release));
+  }
+
+  public Layers layers() {
+    return layers;
+  }
+
+  public TxId position() {
+    return position;
+  }
+
+  /** Oldest first. */
+  public List<UndoRun> runs() {
+    return runs;
+  }
+
+  boolean tryRetain() {
+    return references.tryRetain();
+  }
+
+  public void release() {
+    references.release();
+  }
+
+  public @Nullable Versioned get(byte[] key) {
+    Column column = Column.ofKey(key);
+    if (column == Column.SMALL && takes(Shortcut.HOT_CACHE)) {
+      return getSmall(key);
+    }
+    if (Frontiers.covers(column) && takes(Shortcut.FRONTIERS) && frontiers.provesAbsent(key)) {
+      return null;
+    }
+    byte[] stored = read(column, key);
+    return stored == null ? null : StoredValue.decode(stored);
+  }
+
+  @Override
+  public void scan(Column column, ScanRange range, boolean cache, RecordSource.Visitor visitor) {
+    retainForRead();
+    try {
+      if (column.hasDeletes() && takes(Shortcut.GAPS) && !range.isEmpty()) {
+        scanOverGaps(column, range, cache, visitor);
+      } else {
+        layers.scan(storedOf(column), column, range, cache, visitor);
+      }
+    } finally {
+      release();
+    }
+  }
+
+  /** Visits at least the range's rows that were appended within a span of sequence numbers. */
+  void scanAppended(ScanRange range, long after, long through, RecordSource.Visitor visitor) {
+    retainForRead();
+    try {
+      Layers recent = through <= storedSeqno ? Layers.NONE : layers;
+      recent.scan(segments.in(snapshot, after, through), Column.RECORD, range, false, visitor);
+    } finally {
+      release();
+    }
+  }
+
+  boolean takes(Shortcut shortcut) {
+    return shared.shortcuts.contains(shortcut);
+  }
+
+  Gaps gaps() {
+    return gaps.get();
+  }
+
+  ReadWork work() {
+    return shared.work;
+  }
+
+  /** Takes gaps of this state or an earlier one. */
+  void remember(List<Gaps.Gap> found) {
+    var usable = found.stream().filter(gap -> gap.serial() >= layers.storedSerial()).toList();
+    gaps.updateAndGet(known -> known.with(usable));
+  }
+
+  private void scanOverGaps(
+      Column column, ScanRange range, boolean cache, RecordSource.Visitor visitor) {
+    GapScan scan = new GapScan(layers, snapshot, shared.crowded);
+    scan.run(gaps(), column, range, cache, visitor);
+    shared.work.skippedDeletes.add(scan.skipped());
+    if (!scan.found().isEmpty()) {
+      remember(scan.found());
+      shared.gapsFound.accept(this, scan.found());
+    }
+  }
+
+  private RecordSource storedOf(Column column) {
+    return switch (column) {
+      case RECORD -> segments.in(snapshot);
+      // Undo blocks never change, and a spilled run may be newer than the snapshot.
+      case UNDO -> snapshot.live();
+      default -> snapshot;
+    };
+  }
+
+  private @Nullable Versioned getSmall(byte[] key) {
+    long hash = KeyHash.of(key);
+    Versioned cached = hot.get(key, hash, position.seqno());
+    if (cached != null) {
+      return cached.seqno() == HotCache.ABSENT.seqno() ? null : cached;
+    }
+    byte[] stored = read(Column.SMALL, key);
+    if (stored == null) {
+      return null;
+    }
+    hot.fill(key, hash, stored, position.seqno());
+    return StoredValue.decode(stored);
+  }
+
+  private byte @Nullable [] read(Column column, byte[] key) {
+    retainForRead();
+    try {
+      RowCursor recent = layers.find(column, key);
+      if (recent == null) {
+        return column == Column.RECORD ? segments.get(snapshot, key) : snapshot.get(column, key);
+      }
+      return recent.isDelete() ? null : recent.copyValue();
+    } finally {
+      release();
+    }
+  }
+
+  /** Keeps the snapshot alive even if another thread closes the view in the middle of a read. */
+  private void retainForRead() {
+    if (!tryRetain()) {
+      throw Refusals.closed();
+    }
+  }
+}

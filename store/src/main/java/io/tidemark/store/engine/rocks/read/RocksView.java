@@ -1,0 +1,126 @@
+package io.tidemark.store.engine.rocks.read;
+
+import io.tidemark.api.TxId;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.FilteredRows;
+import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.Revision;
+import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.record.Expiry;
+import io.tidemark.store.engine.rocks.undo.Retention;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** One holder's use of a read state, at the read state's own position or an earlier one. */
+public final class RocksView implements View {
+  /** A slice of the past costs a seek in every undo run, whatever its size. */
+  private static final int LEAST_PAST_ROWS = 1024;
+
+  private final ReadState state;
+  private final TxId position;
+  private final Retention retention;
+  private final Expiry expiry;
+  private final PastSlices pastSlices;
+  private final Past past;
+  private final boolean isPast;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** Takes over one hold on the read state. */
+  public RocksView(
+      ReadState state, TxId position, Retention retention, Expiry expiry, PastSlices pastSlices) {
+    this.pastSlices = pastSlices;
+    this.state = state;
+    this.position = position;
+    this.retention = retention;
+    this.expiry = expiry;
+    this.past = new Past(state, position.seqno());
+    this.isPast = position.seqno() < state.position().seqno();
+  }
+
+  @Override
+  public TxId position() {
+    return position;
+  }
+
+  @Override
+  public @Nullable Versioned get(byte[] key) {
+    if (!isPast) {
+      return state.get(key);
+    }
+    Versioned value = past.get(key);
+    requireKept();
+    return value;
+  }
+
+  @Override
+  public Cursor scan(ScanRange range) {
+    return FilteredRows.kept(
+        this,
+        range.from(),
+        new SliceCursor(isPast ? this::readRecentPast : this::readPresent, range));
+  }
+
+  @Override
+  public Cursor scanAppended(ScanRange range, long after, long through) {
+    long retired = Horizon.read(this::get).retiredThrough().seqno();
+    return new AppendedCursor(
+        state,
+        range,
+        Math.max(after, retired),
+        Math.min(through, position.seqno()),
+        isPast ? this::requireKept : () -> {});
+  }
+
+  @Override
+  public List<Revision> revisions(byte[] key, int limit) {
+    // Runs go oldest first and are read newest first, so reclaiming can only shorten the list.
+    List<Revision> revisions = past.revisions(key, limit, retention.oldest());
+    requireKept();
+    return revisions;
+  }
+
+  @Override
+  public Horizon latestHorizon() {
+    return expiry.horizon();
+  }
+
+  @Override
+  public long requestFloorMillis() {
+    return expiry.frozenFloorMillis();
+  }
+
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      state.release();
+    }
+  }
+
+  private ScanSlice readPresent(ScanRange range, int mostRows) {
+    return ScanSlice.read(state, range, mostRows, Long.MAX_VALUE);
+  }
+
+  private ScanSlice readRecentPast(ScanRange range, int mostRows) {
+    if (!state.takes(Shortcut.PAST_SLICES)) {
+      return readPast(range, mostRows);
+    }
+    requireKept();
+    return pastSlices.read(
+        position.seqno(), range, Math.max(mostRows, LEAST_PAST_ROWS), this::readPast);
+  }
+
+  private ScanSlice readPast(ScanRange range, int mostRows) {
+    ScanSlice slice = past.read(range, mostRows);
+    requireKept();
+    return slice;
+  }
+
+  /** Checked after reading, because reclaimed files vanish even from under a snapshot. */
+  private void requireKept() {
+    Refusals.requireKept(position, retention.oldest());
+  }
+}

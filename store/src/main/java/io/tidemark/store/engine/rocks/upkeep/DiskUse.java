@@ -1,0 +1,219 @@
+package io.tidemark.store.engine.rocks.upkeep;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
+import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.DiskUsage;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.MetaKey;
+import io.tidemark.store.engine.rocks.db.Tuning;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Range;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+
+/** Estimates the disk that each table takes, from RocksDB's indexes, and follows the total. */
+public final class DiskUse {
+  private record Sample(Instant time, long bytes) {}
+
+  private static final Duration INTERVAL = Duration.ofMinutes(1);
+  private static final Duration TREND = Duration.ofDays(1);
+
+  /** Compactions make the total swing, so a shorter trend says little. */
+  private static final Duration LEAST_TREND = Duration.ofMinutes(10);
+
+  private static final int LISTED_TABLES = 32;
+
+  /** Members may make any number of tables. Those past this many in a column count as others. */
+  private static final int MEASURED_TABLES = 1000;
+
+  private static final int SAMPLED_ROWS = 16;
+  private static final int SAMPLED_SEGMENTS = 16;
+  private static final String OTHERS = "(other tables)";
+  private static final byte[] NO_PREFIX = {};
+
+  private final Database database;
+  private final InstantSource clock;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private DiskUsage last = DiskUsage.NONE;
+  private long measuredBytes;
+
+  public DiskUse(Database database, InstantSource clock) {
+    this.database = database;
+    this.clock = clock;
+  }
+
+  /**
+   * Measures afresh if a minute has passed, or if the parts would add up to more than the whole.
+   */
+  public synchronized DiskUsage sample() {
+    Instant now = clock.instant();
+    samples.removeIf(old -> old.time.isAfter(now) || old.time.isBefore(now.minus(TREND)));
+    long history = bytesOf(Column.UNDO);
+    long whole = Column.stored().stream().mapToLong(this::bytesOf).sum();
+    boolean due = samples.isEmpty() || !samples.getLast().time.plus(INTERVAL).isAfter(now);
+    if (due) {
+      // History has a budget of its own, and its growth after a start ends within the retention.
+      samples.add(new Sample(now, whole - history));
+    }
+    if (due || whole < measuredBytes) {
+      measuredBytes = whole;
+      last = new DiskUsage(tableBytes(history), growthPerDay());
+    }
+    return last;
+  }
+
+  private OptionalLong growthPerDay() {
+    Duration span = Duration.between(samples.getFirst().time, samples.getLast().time);
+    double grown = (double) samples.getLast().bytes - samples.getFirst().bytes;
+    return span.compareTo(LEAST_TREND) < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.round(grown * Duration.ofDays(1).toMillis() / span.toMillis()));
+  }
+
+  private Map<String, Long> tableBytes(long history) {
+    Map<String, Long> tables = new HashMap<>();
+    for (Column column : List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.RECORD)) {
+      Map<String, Double> weights = new HashMap<>();
+      prefixesOf(column).forEach(prefix -> weigh(column, prefix, weights));
+      double total = weights.values().stream().mapToDouble(Double::doubleValue).sum();
+      long bytes = bytesOf(column);
+      weights.forEach(
+          (name, weight) -> tables.merge(name, Math.round(bytes * weight / total), Long::sum));
+    }
+    tables.put("(history)", history);
+    tables.put("(remembered keys)", bytesOf(Column.REMEMBERED));
+    long itemised = addUndatedByCaller(tables);
+    long requests = bytesOf(Column.REQUESTS) + bytesOf(Column.DATED) + bytesOf(Column.UNDATED);
+    tables.put("(request IDs)", requests - itemised);
+    Map<String, Long> listed = new LinkedHashMap<>();
+    tables.entrySet().stream()
+        .filter(table -> table.getValue() > 0)
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .forEach(
+            table ->
+                listed.merge(
+                    listed.size() < LISTED_TABLES ? table.getKey() : OTHERS,
+                    table.getValue(),
+                    Long::sum));
+    return Collections.unmodifiableMap(listed);
+  }
+
+  /** Adds the callers whose IDs, which are kept for good, take a megabyte. Returns their sum. */
+  private long addUndatedByCaller(Map<String, Long> tables) {
+    Space space = RequestKeys.UNDATED;
+    byte[] from = space.start();
+    long sum = 0;
+    for (int count = 0; count < MEASURED_TABLES; count++) {
+      byte[] first = firstKey(Column.UNDATED, from, space.end());
+      if (first == null) {
+        break;
+      }
+      int slash = Bytes.indexOf(first, (byte) '/');
+      from = Arrays.copyOf(first, slash + 1);
+      from[slash]++;
+      long bytes = approximateBytes(Column.UNDATED, first, from);
+      if (bytes >= 1 << 20) {
+        String caller = Space.userKey(Arrays.copyOf(first, slash)).asUtf8();
+        tables.put(DiskUsage.UNDATED_OF + caller + ")", bytes);
+        sum += bytes;
+      }
+    }
+    return sum;
+  }
+
+  private byte @Nullable [] firstKey(Column column, byte[] from, byte[] to) {
+    List<byte[]> first = new ArrayList<>();
+    database.live().scan(column, from, to, false, (key, _) -> !first.add(key));
+    return first.isEmpty() ? null : first.getFirst();
+  }
+
+  /** What comes before a table's name in a column's keys: in the record, some segments' numbers. */
+  private List<byte[]> prefixesOf(Column column) {
+    if (column != Column.RECORD) {
+      return List.of(NO_PREFIX);
+    }
+    List<byte[]> numbers = new ArrayList<>();
+    database
+        .live()
+        .scanMeta(MetaKey.SEGMENT, (key, _) -> numbers.add(Arrays.copyOfRange(key, 1, key.length)));
+    return Lists.partition(numbers, numbers.size() / SAMPLED_SEGMENTS + 1).stream()
+        .map(List::getFirst)
+        .toList();
+  }
+
+  /** Goes from table to table, and adds a number that is in proportion to each one's bytes. */
+  private void weigh(Column column, byte[] prefix, Map<String, Double> weights) {
+    byte[] from = Bytes.concat(prefix, new byte[] {0});
+    byte[] to = Bytes.concat(prefix, new byte[] {-1});
+    for (int count = 0; count < MEASURED_TABLES; count++) {
+      byte[] first = firstKey(column, from, to);
+      if (first == null) {
+        return;
+      }
+      Space space = Space.ofKey(Arrays.copyOfRange(first, prefix.length, first.length));
+      byte[] start = Bytes.concat(prefix, space.start());
+      from = Bytes.concat(prefix, space.end());
+      // A table within one block measures zero.
+      double weight =
+          (1.0 + approximateBytes(column, start, from)) * separatedFactor(column, first, from);
+      weights.merge(space.name(), weight, Double::sum);
+    }
+    weights.merge(OTHERS, (double) approximateBytes(column, from, to), Double::sum);
+  }
+
+  /** By its first rows, how many times larger a table is than its part of the table files. */
+  private double separatedFactor(Column column, byte[] from, byte[] to) {
+    if (column != Column.LARGE) {
+      return 1;
+    }
+    var whole = new LongSummaryStatistics();
+    var inline = new LongSummaryStatistics();
+    database
+        .live()
+        .scan(
+            column,
+            from,
+            to,
+            false,
+            (key, value) -> {
+              whole.accept(key.length + value.length);
+              inline.accept(
+                  key.length + (value.length < Tuning.SEPARATED_BYTES ? value.length : 0));
+              return whole.getCount() < SAMPLED_ROWS;
+            });
+    return (whole.getSum() + 1.0) / (inline.getSum() + 1.0);
+  }
+
+  private long approximateBytes(Column column, byte[] from, byte[] to) {
+    try (Slice start = new Slice(from);
+        Slice end = new Slice(to)) {
+      List<Range> range = List.of(new Range(start, end));
+      return database.call(
+          db ->
+              db.getApproximateSizes(
+                      database.handle(column), range, SizeApproximationFlag.INCLUDE_FILES)[0]);
+    }
+  }
+
+  private long bytesOf(Column column) {
+    return new ColumnFiles(database, column).bytes();
+  }
+}

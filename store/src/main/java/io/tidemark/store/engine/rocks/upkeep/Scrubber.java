@@ -1,0 +1,121 @@
+package io.tidemark.store.engine.rocks.upkeep;
+
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.db.DataFiles;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.Workers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks every data file against its checksum, slowly and over and over. A bad block in a file that
+ * nobody reads is then found and repaired while the other replicas still have theirs.
+ */
+public final class Scrubber implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
+  /** A pass over 400 GB takes 13 hours. */
+  private static final long BYTES_PER_SECOND = 8 << 20;
+
+  /** A younger file was checked as it was written, and is probably still in the page cache. */
+  private static final Duration COLD = Duration.ofHours(1);
+
+  private static final Duration BETWEEN_PASSES = Duration.ofHours(12);
+
+  /** Before the first pass, a node that has just started gets its disk to itself. */
+  private static final Duration BEFORE_FIRST_PASS = Duration.ofMinutes(10);
+
+  private final ExecutorService thread = Workers.yielding("scrub-");
+  private final LongAdder checkedBytes = new LongAdder();
+  private final Database database;
+  private final InstantSource clock;
+  private Future<?> pass = CompletableFuture.completedFuture(true);
+  private Instant nextPass;
+
+  public Scrubber(Database database, InstantSource clock) {
+    this.database = database;
+    this.clock = clock;
+    this.nextPass = clock.instant().plus(BEFORE_FIRST_PASS);
+  }
+
+  /** Drain thread: begins a pass if one is due. */
+  public void advance() {
+    if (pass.isDone() && clock.instant().isAfter(nextPass)) {
+      nextPass = clock.instant().plus(BETWEEN_PASSES);
+      pass = thread.submit(this::checkAll);
+    }
+  }
+
+  /** Drain thread: waits for the end of any pass. */
+  public void awaitPass() {
+    Workers.await(pass);
+  }
+
+  public long checkedBytes() {
+    return checkedBytes.sum();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    thread.close();
+  }
+
+  /** In a random order, so that a node that restarts often still comes to every file. */
+  private void checkAll() {
+    List<Map.Entry<String, OptionalInt>> files = new ArrayList<>(database.files().entrySet());
+    Collections.shuffle(files);
+    for (Map.Entry<String, OptionalInt> file : files) {
+      if (Thread.currentThread().isInterrupted() || database.damage().isPresent()) {
+        return;
+      }
+      check(file.getKey(), file.getValue());
+    }
+  }
+
+  private void check(String name, OptionalInt checksum) {
+    Path path = database.folder().resolve(name);
+    try {
+      if (path.toFile().lastModified() < clock.instant().minus(COLD).toEpochMilli()) {
+        DataFiles.check(path, checksum, this::pace);
+      }
+    } catch (EngineException e) {
+      // A file that compaction has replaced meanwhile is cut down as it is deleted.
+      if (Thread.currentThread().isInterrupted() || !database.files().containsKey(name)) {
+        return;
+      }
+      if (e.kind() == EngineException.Kind.DAMAGED) {
+        database.noteDamage(e);
+      } else if (String.valueOf(e.getMessage()).contains("Input/output error")) {
+        // A sector that cannot be read is as lost as one that reads wrongly.
+        database.noteDamage(
+            new EngineException(EngineException.Kind.DAMAGED, path + " cannot be read", e));
+      } else {
+        LOG.error("A file of the state cannot be checked: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void pace(long bytes) {
+    checkedBytes.add(bytes);
+    try {
+      Thread.sleep(Duration.ofSeconds(bytes).dividedBy(BYTES_PER_SECOND));
+    } catch (InterruptedException closing) {
+      // The next read from the file fails for it.
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.tidemark.store.period;
+
+import io.tidemark.api.Limits;
+import io.tidemark.api.Row;
+import io.tidemark.store.Catalog;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts rows by table, and has their applications add them up. */
+final class Tally {
+  private static final Logger LOG = LoggerFactory.getLogger(Tally.class);
+  private static final int MOST_NAMES = 10_000;
+
+  private final Map<String, Long> rows = new TreeMap<>();
+  private final Map<String, Map<String, Long>> totals = new HashMap<>();
+  private final Set<String> failed = new HashSet<>();
+
+  /** An application that fails costs its table's totals, and never holds up a retirement. */
+  void add(String table, Row row, Catalog catalog) {
+    rows.merge(table, 1L, Long::sum);
+    if (!failed.contains(table)) {
+      Map<String, Long> sums = sumsOf(table);
+      try {
+        catalog
+            .applicationOf(table)
+            .orElseThrow(() -> new IllegalStateException("this node runs no application for it"))
+            .total(
+                catalog.table(table), row, (name, amount) -> sums.merge(name, amount, Long::sum));
+        Limits.require("the number of totals", sums.size(), MOST_NAMES);
+      } catch (RuntimeException | LinkageError | StackOverflowError e) {
+        LOG.warn("A period gets no totals for table {}: {}", table, e.toString());
+        failed.add(table);
+      }
+    }
+  }
+
+  void addAll(Tally other) {
+    other.rows.forEach((table, count) -> rows.merge(table, count, Long::sum));
+    failed.addAll(other.failed);
+    other.totals.forEach(
+        (table, sums) -> {
+          if (!failed.contains(table)) {
+            sums.forEach((name, amount) -> sumsOf(table).merge(name, amount, Long::sum));
+          }
+          if (sumsOf(table).size() > MOST_NAMES) {
+            failed.add(table);
+          }
+        });
+  }
+
+  Map<String, Long> rows() {
+    return rows;
+  }
+
+  Map<String, Map<String, Long>> totals() {
+    Map<String, Map<String, Long>> sorted = new TreeMap<>();
+    totals.forEach((table, sums) -> sorted.put(table, new TreeMap<>(sums)));
+    sorted.keySet().removeAll(failed);
+    return sorted;
+  }
+
+  private Map<String, Long> sumsOf(String table) {
+    return totals.computeIfAbsent(table, _ -> new HashMap<>());
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.store.txn;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.RequestRow;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.window.StoredKey;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transaction that a request ID already belongs to.
+ *
+ * @param state reads the state that its row was found in
+ */
+record EarlierAttempt(Versioned stored, Function<StoredKey, @Nullable Versioned> state) {
+  /** Looks under the request's key, and where release 0.1.0 would have put it. */
+  static @Nullable EarlierAttempt find(
+      Function<StoredKey, @Nullable Versioned> state, StoredKey key, Principal caller, Bytes id) {
+    Versioned row = state.apply(key);
+    if (row == null) {
+      row = state.apply(new StoredKey(RequestKeys.frozen(caller.name(), id)));
+    }
+    return row == null ? null : new EarlierAttempt(row, state);
+  }
+
+  TxId id() {
+    return stored.version();
+  }
+
+  RequestRow row() {
+    return new RequestRow(stored.bytes());
+  }
+
+  /** Its outcome as a duplicate's, or a refusal with this code if its result has been retired. */
+  Outcome outcome(ErrorCode ifRetired) {
+    RequestRow row = row();
+    Bytes body = row.body();
+    byte[] bodyKey = row.bodyKey();
+    if (bodyKey != null) {
+      Versioned apart = state.apply(new StoredKey(bodyKey));
+      if (apart == null) {
+        String message =
+            "this request ran as %s, and its result is only in the archive now; follow the feed from just before that ID"
+                .formatted(id());
+        return new Outcome.Refused(TidemarkException.about(ifRetired, id(), message));
+      }
+      body = apart.bytes();
+    }
+    return new Outcome.Applied(id(), Result.of(row.verdict(), body), true);
+  }
+}

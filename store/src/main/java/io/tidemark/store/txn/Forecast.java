@@ -1,0 +1,87 @@
+package io.tidemark.store.txn;
+
+import io.tidemark.api.Order;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.VersionNotYetKnown;
+import io.tidemark.api.procedure.Decline;
+import io.tidemark.store.OverlayCursor;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.window.Span;
+import io.tidemark.store.window.StoredKey;
+import io.tidemark.store.window.WindowView;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The writes that the runs so far in a {@link Rerun} will make, if they all get through. */
+final class Forecast {
+  /** For a run that has none ahead of it. Nothing is ever added to it. */
+  static final Forecast NONE = new Forecast();
+
+  private final Map<StoredKey, Access> writes = new HashMap<>();
+
+  /** The writes again, in order, from the first scan on. */
+  private @Nullable NavigableMap<byte[], Access> sorted;
+
+  /** How a forecast write is shown to a reader. */
+  static Versioned shown(byte @Nullable [] value) {
+    return value == null ? WindowView.DELETED : new Versioned(0, VersionNotYetKnown.SEQNO, value);
+  }
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  /** The last write to the key, with its value in {@link Access#resolved}. */
+  @Nullable Access find(StoredKey key) {
+    return writes.isEmpty() ? null : writes.get(key);
+  }
+
+  /** Adds the run's writes, or returns false if one of its adds is going to break a bound. */
+  boolean add(Prepared<?> run) {
+    List<Access> written = run.accesses.stream().filter(Access::isWrite).toList();
+    try {
+      written.forEach(write -> write.resolve(write.seen));
+    } catch (Decline | TidemarkException writesNothing) {
+      return false;
+    }
+    for (Access write : written) {
+      writes.put(write.key, write);
+      if (sorted != null) {
+        sorted.put(write.key.bytes(), write);
+      }
+    }
+    return true;
+  }
+
+  /** The span's rows as they will be, given a cursor over them as they are. */
+  Cursor over(Cursor rows, Span span, Order order) {
+    if (writes.isEmpty()) {
+      return rows;
+    }
+    NavigableMap<byte[], Access> inSpan =
+        sorted().subMap(span.from().array(), true, span.to().array(), false);
+    return new OverlayCursor(
+        rows,
+        OverlayCursor.keysOf(inSpan, order),
+        order,
+        key -> {
+          Access write = inSpan.get(key);
+          return write == null ? null : shown(write.resolved);
+        });
+  }
+
+  private NavigableMap<byte[], Access> sorted() {
+    if (sorted == null) {
+      NavigableMap<byte[], Access> all = new TreeMap<>(Arrays::compareUnsigned);
+      writes.forEach((key, write) -> all.put(key.bytes(), write));
+      sorted = all;
+    }
+    return sorted;
+  }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.store.txn;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
+import io.tidemark.api.RequestId;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.store.Snapshot;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * Decides whether a request ID that was not found is really new.
+ *
+ * <p>The store forgets only what its horizon names: old dated IDs, and some callers' undated ones.
+ * That is a committed fact, so no clock and no setting can let a forgotten ID run again. The
+ * retention refuses a little sooner than the horizon does, so that callers see a limit which they
+ * can predict.
+ */
+record RequestAge(Duration retention) {
+  /** How far ahead of the cluster's a client's clock may be when it states its first attempt. */
+  private static final long CLOCK_SKEW_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  /** Refuses an attempt to run a request that may have run before. */
+  void requireNew(Request request, Bytes id, long nowMillis, Snapshot snapshot) {
+    boolean cancels = request.operation() instanceof Operation.Cancel;
+    ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
+    long dateMillis = RequestId.dateMillis(id);
+    if (dateMillis != RequestId.UNDATED) {
+      requireKept(dateMillis, nowMillis, snapshot, code);
+      return;
+    }
+    requireNotForgotten(request.caller(), snapshot, code);
+    // The stated time proves nothing, as a resend may state another. But it is all that speaks for
+    // an undated ID which release 0.1.0 forgot.
+    long firstMillis = request.firstAttemptMillis();
+    if (firstMillis > nowMillis + CLOCK_SKEW_MILLIS) {
+      throw TidemarkException.badRequest(
+          "the first attempt is dated in the future; check the client's clock");
+    }
+    long oldestMillis = Math.max(nowMillis - retention.toMillis(), frozenFloor(snapshot));
+    if (firstMillis != 0 && firstMillis <= oldestMillis) {
+      throw tooOld(ErrorCode.REQUEST_EXPIRED, "the first attempt", firstMillis, oldestMillis);
+    }
+  }
+
+  /** Throws unless the store would still have this ID if it had run. */
+  void requireRemembered(Principal caller, Bytes id, long nowMillis, Snapshot snapshot) {
+    long dateMillis = RequestId.dateMillis(id);
+    if (dateMillis != RequestId.UNDATED) {
+      requireKept(dateMillis, nowMillis, snapshot, ErrorCode.TOO_OLD);
+    } else {
+      requireNotForgotten(caller, snapshot, ErrorCode.TOO_OLD);
+    }
+  }
+
+  private static void requireNotForgotten(Principal caller, Snapshot snapshot, ErrorCode code) {
+    if (snapshot.latestHorizon().hasForgotten(caller.name())) {
+      throw new TidemarkException(
+          code,
+          "an admin has had the undated request IDs of %s forgotten. If this one was sent before, it may have taken effect. A new request needs a UUIDv7, or an ID that starts with YYYY-MM-DD/"
+              .formatted(caller.name()));
+    }
+  }
+
+  private void requireKept(long dateMillis, long nowMillis, Snapshot snapshot, ErrorCode code) {
+    long floorMillis =
+        Math.max(snapshot.latestHorizon().forgottenBeforeMs(), frozenFloor(snapshot));
+    long oldestMillis = Math.max(nowMillis - retention.toMillis(), floorMillis);
+    if (dateMillis < oldestMillis) {
+      throw tooOld(code, "the request ID", dateMillis, oldestMillis);
+    }
+  }
+
+  /** Release 0.1.0 forgot by the time of the transaction, and a client's clock may be ahead. */
+  private static long frozenFloor(Snapshot snapshot) {
+    long floorMillis = snapshot.requestFloorMillis();
+    return floorMillis == 0 ? 0 : floorMillis + CLOCK_SKEW_MILLIS;
+  }
+
+  private static TidemarkException tooOld(ErrorCode code, String what, long millis, long oldest) {
+    return new TidemarkException(
+        code,
+        "%s is dated %s, and only requests since %s are accepted. If it was sent before, it may have taken effect"
+            .formatted(what, Instant.ofEpochMilli(millis), Instant.ofEpochMilli(oldest)));
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.store.txn;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.store.engine.EngineException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides what the caller is told of a run that threw, and logs what is not the caller's fault. */
+final class RunFailures {
+  private static final Logger LOG = LoggerFactory.getLogger(RunFailures.class);
+
+  /** A line a second for each procedure, so that one which keeps failing hides no other. */
+  private final Cache<String, RateLimiter> logRates =
+      Caffeine.newBuilder().maximumSize(1024).executor(Runnable::run).build();
+
+  /** How messages and logs name what a request runs. */
+  static String nameOf(Request request) {
+    return request.operation() instanceof Operation.Call call
+        ? "procedure " + Bytes.utf8(call.procedure())
+        : "the transaction";
+  }
+
+  TidemarkException refusal(Request request, Footprint read, Throwable thrown) {
+    String what = nameOf(request);
+    String fault = "threw " + thrown.getClass().getName();
+    if (thrown instanceof TidemarkException refusal && refusal.code() != ErrorCode.UNKNOWN) {
+      if (refusal.malformedInput().filter(read::showed).isPresent()) {
+        fault = "could not decode a stored row";
+      } else {
+        if (refusal.code() == ErrorCode.PROCEDURE_FAILED) {
+          log(request, refusal);
+        }
+        return refusal;
+      }
+    }
+    log(request, thrown);
+    // The exception's own message stays in the log: it may hold what the caller must not read.
+    TidemarkException refusal =
+        thrown instanceof EngineException
+            ? TidemarkException.unavailable("this node could not read its disk")
+            : new TidemarkException(
+                ErrorCode.PROCEDURE_FAILED,
+                "%s %s; the leader's log has the details".formatted(what, fault));
+    return refusal.withCause(thrown);
+  }
+
+  private void log(Request request, Throwable thrown) {
+    String what = nameOf(request);
+    if (logRates.get(what, _ -> RateLimiter.create(1)).tryAcquire()) {
+      LOG.warn("{} failed for {}", what, request.caller().name(), thrown);
+    }
+  }
+}

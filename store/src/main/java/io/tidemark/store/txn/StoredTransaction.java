@@ -1,0 +1,22 @@
+package io.tidemark.store.txn;
+
+import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.StoredReader;
+import io.tidemark.store.window.StoredKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction that can also reach stored keys, past the catalog. The body of an {@link
+ * Operation.Inline} is given one, so that the store can maintain its own indexes.
+ */
+public interface StoredTransaction extends Transaction {
+  /** The catalog that it runs under. */
+  Catalog catalog();
+
+  /** Reads stored keys and ranges, on which the transaction then depends. */
+  StoredReader stored();
+
+  /** Puts a value, or deletes the key if it is null. */
+  void set(StoredKey key, byte @Nullable [] value);
+}

@@ -1,0 +1,80 @@
+package io.tidemark.store.watch;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Principal;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a procedure, while it lasts. */
+public final class RunningCall {
+  /** Why it runs. */
+  public enum Kind {
+    FIRST_RUN,
+    RERUN,
+    QUERY
+  }
+
+  private final String procedure;
+  private final Bytes arguments;
+  private final Principal caller;
+  private final @Nullable Bytes requestId;
+  private final Kind kind;
+  private final Thread thread = Thread.currentThread();
+  private boolean isOver;
+  private boolean wasInterrupted;
+
+  /** Make it on the thread that runs the procedure. */
+  public RunningCall(
+      String procedure, Bytes arguments, Principal caller, @Nullable Bytes requestId, Kind kind) {
+    this.procedure = procedure;
+    this.arguments = arguments;
+    this.caller = caller;
+    this.requestId = requestId;
+    this.kind = kind;
+  }
+
+  public String procedure() {
+    return procedure;
+  }
+
+  public Principal caller() {
+    return caller;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public long threadId() {
+    return thread.threadId();
+  }
+
+  /** The procedure, a space, and a hash that is equal for every resend of the call, on any node. */
+  public String fingerprint() {
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    Bytes id = Objects.requireNonNullElse(requestId, Bytes.EMPTY);
+    hasher
+        .putString(caller.name(), StandardCharsets.UTF_8)
+        .putInt(id.length())
+        .putBytes(id.array());
+    return procedure + " " + hasher.putBytes(arguments.array()).hash();
+  }
+
+  /** Interrupts its thread, unless that has gone on to other work. */
+  public synchronized void interrupt() {
+    if (!isOver) {
+      wasInterrupted = true;
+      thread.interrupt();
+    }
+  }
+
+  synchronized void end() {
+    isOver = true;
+    if (wasInterrupted) {
+      var _ = Thread.interrupted();
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.tidemark.store.engine.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.DiskUsage;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.history.StateDigest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UpkeepTest {
+  private static final Space DETAILS = Rig.SPACES.get(2);
+  private static final Space PAYMENTS = Rig.SPACES.get(3);
+  private static final int VALUE_BYTES = 100_000;
+
+  @TempDir Path temp;
+  private final Random random = new Random(1);
+  private Rig rig;
+
+  @BeforeEach
+  void open() {
+    rig = new Rig(temp, Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @Test
+  void flushesOfAscendingKeysLeaveFewFiles() throws IOException {
+    for (int flush = 0; flush < 100; flush++) {
+      String key = "bank/" + (1000 + flush);
+      rig.commit(
+          writer ->
+              Rig.SPACES.stream()
+                  .skip(1)
+                  .forEach(space -> writer.write(Rig.key(space, key), new byte[8])));
+      rig.engine.flush();
+    }
+    rig.settle();
+    rig.restart();
+
+    assertThat(files(".sst")).hasSizeLessThan(70);
+    assertReadsAsTheModel();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LARGE, false", "LARGE, true", "SMALL, false", "APPEND, false"})
+  void deletedValuesGiveTheirDiskBack(Family family, boolean mixedWithLiveOnes) {
+    Space space = new Space(family, "t");
+    IntPredicate lives = key -> mixedWithLiveOnes ? key % 3 == 0 : key < 100;
+    IntStream.range(0, 300).forEach(key -> put(space, key));
+    rig.settle();
+    IntStream.range(0, 300)
+        .filter(lives.negate())
+        .forEach(key -> rig.commit(writer -> writer.write(Rig.key(space, "k" + key), null)));
+    // What has died is remembered over a restart.
+    rig.restart();
+    rig.settle();
+    rig.settle();
+
+    assertThat(rig.engine.stats().diskBytes()).isLessThan(100L * VALUE_BYTES * 4 / 3);
+    assertReadsAsTheModel();
+  }
+
+  @Test
+  void largeValuesAreNotMovedWhileFewHaveDied() throws IOException {
+    IntStream.range(0, 200).forEach(key -> put(DETAILS, key));
+    rig.settle();
+    List<Path> before = files(".blob");
+    IntStream.range(0, 20).forEach(key -> put(DETAILS, 10 * key));
+    rig.settle();
+
+    assertThat(files(".blob")).containsAll(before);
+  }
+
+  @Test
+  void aTieredColumnThatCannotBeMergedWholeIsMergedInPartsThatFit() {
+    rig.freeBytes = 33 << 20;
+    for (int flush = 0; flush < 300; flush++) {
+      for (int i = 0; i < 4; i++) {
+        put(PAYMENTS, i * 1000 + flush);
+      }
+      rig.engine.flush();
+      if (flush % 10 == 0) {
+        rig.settle();
+      }
+      if (flush == 100) {
+        rig.restart();
+      }
+    }
+
+    var levels = new ColumnFiles(rig.engine.state().database(), Column.APPEND).levels();
+    assertThat(levels.stream().flatMap(List::stream))
+        .hasSizeLessThan(40)
+        .allMatch(file -> file.size() < rig.freeBytes);
+    assertReadsAsTheModel();
+  }
+
+  /** The merge of a tier may last for hours, and its files stay in level 0 until it ends. */
+  @Test
+  void filesThatPileUpBehindALongMergeOfATierAreCountedAndHoldNoWriteBack() {
+    ColumnFiles tiers = new ColumnFiles(rig.engine.state().database(), Column.APPEND);
+    tiers.set(options -> options.setDisableAutoCompactions(true));
+    for (int flush = 0; flush < 100; flush++) {
+      rig.put(PAYMENTS, "bank/1", "flush " + flush);
+      rig.engine.flush();
+    }
+    assertThat(rig.engine.stats().level0Files()).isGreaterThan(90);
+    assertThat(tiers.property("is-write-stopped") + tiers.property("actual-delayed-write-rate"))
+        .isZero();
+  }
+
+  @Test
+  void writesThatWaitForACompactionWithNoRoomAreRefusedAndDoNotBlock() {
+    ColumnFiles small = new ColumnFiles(rig.engine.state().database(), Column.SMALL);
+    small.set(options -> options.setDisableAutoCompactions(true));
+    while (small.property("num-files-at-level0") < 60) {
+      IntStream.range(0, 4).forEach(key -> put(Rig.BALANCES, key));
+      rig.engine.flush();
+    }
+    rig.freeBytes = 33 << 20;
+    Batch batch = rig.prepare(writer -> writer.write(Rig.key(Rig.BALANCES, "a"), new byte[1]));
+
+    assertThatThrownBy(() -> rig.engine.apply(List.of(batch)))
+        .isInstanceOfSatisfying(
+            EngineException.class,
+            e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DISK_FULL));
+    rig.freeBytes = Long.MAX_VALUE;
+    small.set(options -> options.setDisableAutoCompactions(false));
+    rig.engine.apply(List.of(batch));
+    assertReadsAsTheModel();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".blob"})
+  void aFlippedBitInAFileThatNobodyReadsIsFound(String ending) throws IOException {
+    rig.nowMillis = System.currentTimeMillis();
+    put(DETAILS, 1);
+    put(PAYMENTS, 1);
+    rig.restart();
+    rig.pass(Duration.ofHours(2));
+    rig.engine.state().scrubber().awaitPass();
+    assertThat(rig.engine.damage()).isEmpty();
+    assertThat(rig.engine.stats().scrubbedBytes()).isGreaterThan(2L * VALUE_BYTES);
+
+    Path file =
+        Collections.max(files(ending), Comparator.comparingLong(each -> each.toFile().length()));
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    rig.pass(Duration.ofDays(1));
+    rig.engine.state().scrubber().awaitPass();
+
+    assertThat(rig.engine.damage().orElseThrow()).hasMessageContaining(file.toString());
+  }
+
+  @Test
+  void theDiskIsAccountedForByTableAndItsGrowthIsFollowed() {
+    assertThat(rig.engine.diskUsage().daysLeft(1 << 30)).isEmpty();
+    Map<Space, Integer> valueBytes =
+        Map.of(
+            Rig.BALANCES,
+            100,
+            DETAILS,
+            2000,
+            new Space(Family.LARGE, "notes"),
+            400,
+            new Space(Family.RECORD, "journal"),
+            1000);
+    valueBytes.forEach(
+        (space, bytes) -> {
+          long seqno = rig.model.position().seqno() + 1;
+          rig.commit(
+              writer -> {
+                for (int row = 0; row < 5000; row++) {
+                  byte[] value = new byte[bytes];
+                  random.nextBytes(value);
+                  writer.insert(space.key(RecordKey.of(Bytes.utf8("bank"), seqno, row)), value);
+                }
+              });
+        });
+    rig.commit(
+        writer ->
+            IntStream.range(0, 100_000)
+                .forEach(
+                    id ->
+                        writer.insert(
+                            RequestKeys.UNDATED.key(
+                                Bytes.utf8("north/").concat(Bytes.ofLong(random.nextLong()))),
+                            new byte[0])));
+    rig.pass(Duration.ofHours(12));
+
+    DiskUsage usage = rig.engine.diskUsage();
+    valueBytes.forEach(
+        (space, bytes) ->
+            assertThat(usage.tableBytes().get(space.name()))
+                .as("%s", space)
+                .isBetween(5000L * bytes / 2, 5000L * bytes * 2));
+    assertThat(usage.tableBytes().keySet()).first().isEqualTo("details");
+    assertThat(usage.tableBytes().get("(undated request IDs of north)"))
+        .isBetween(1_000_000L, 3_000_000L);
+    assertThat(usage.daysLeft(390_000_000).orElseThrow()).isBetween(9.0, 11.0);
+  }
+
+  private void put(Space space, int key) {
+    byte[] value = new byte[VALUE_BYTES];
+    random.nextBytes(value);
+    rig.commit(writer -> writer.write(Rig.key(space, "k" + key), value));
+  }
+
+  private List<Path> files(String ending) throws IOException {
+    return MoreFiles.listFiles(temp.resolve("db")).stream()
+        .filter(file -> file.toString().endsWith(ending))
+        .toList();
+  }
+
+  private void assertReadsAsTheModel() {
+    try (View real = rig.engine.view()) {
+      assertThat(StateDigest.of(real)).isEqualTo(StateDigest.of(rig.model.view()));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.store.engine.rocks.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.store.data.KeyHash;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.Rig;
+import io.tidemark.store.engine.rocks.db.Database;
+import java.nio.file.Path;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeySurveyTest {
+  private static final int KEYS = 120_000;
+
+  @Test
+  void noKeyGoesMissingWhileOrAfterARestartedEngineSurveysThem(@TempDir Path folder) {
+    try (Rig rig = new Rig(folder, Rig.SMALLEST)) {
+      rig.commit(
+          writer -> IntStream.range(0, KEYS).forEach(i -> writer.insert(key(i), new byte[8])));
+      rig.engine.flush();
+      rig.restart();
+      for (int step = 0; step < 4; step++) {
+        int deleted = KEYS - 1 - step;
+        try (View before = rig.engine.view()) {
+          rig.commit(writer -> writer.write(key(deleted), null));
+          rig.engine.maintain();
+          // Other keys at each step, since a read puts its key in the cache.
+          IntStream unread = IntStream.iterate(step, i -> i < deleted, i -> i + 4);
+          assertThat(unread.filter(i -> before.get(key(i)) == null)).isEmpty();
+          assertThat(before.get(key(deleted))).isNotNull();
+        }
+        try (View after = rig.engine.view()) {
+          assertThat(after.get(key(deleted))).isNull();
+        }
+      }
+    }
+  }
+
+  @Test
+  void onlyTheLastSliceLetsTheCacheCallAKeyAbsentAndNeverAStoredOne(@TempDir Path folder) {
+    try (Rig rig = new Rig(folder, Rig.SMALLEST)) {
+      rig.commit(
+          writer -> IntStream.range(0, KEYS).forEach(i -> writer.insert(key(i), new byte[8])));
+    }
+    try (var database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
+        var hot = new HotCache(8 << 20, 1);
+        var survey = new KeySurvey(database.live(), hot)) {
+      IntPredicate absent = i -> hot.get(key(i), KeyHash.of(key(i)), 1) != null;
+      int slices = 1;
+      for (; survey.step(); slices++) {
+        assertThat(IntStream.range(0, 2 * KEYS).filter(absent).count()).isZero();
+      }
+
+      assertThat(slices).isGreaterThan(1);
+      assertThat(IntStream.range(0, KEYS).filter(absent).count()).isZero();
+      assertThat(IntStream.range(KEYS, 2 * KEYS).filter(absent).count()).isGreaterThan(KEYS / 2);
+    }
+  }
+
+  private static byte[] key(int number) {
+    return Rig.key(Rig.BALANCES, "k" + number);
+  }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.store.engine.rocks.db;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidemark.store.engine.EngineException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class DatabaseTest {
+  @TempDir Path temporary;
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aFlushThatIsRetriedEagerlySucceedsOnceAFullDiskHasRoom() throws Exception {
+    Path folder = Files.createDirectory(temporary.resolve("db"));
+    // Turns direct I/O off, which /dev/full does not take.
+    Files.createDirectories(temporary.resolve("direct-io-probe/taken"));
+    try (var database = new Database(folder, 64 << 20)) {
+      database.write(writes -> writes.delete(Column.LARGE, new byte[] {1}));
+      List<Path> full = sendNextFilesToAFullDevice(folder);
+      assertThat(catchThrowableOfType(EngineException.class, database::flush).kind())
+          .isEqualTo(EngineException.Kind.DISK_FULL);
+
+      for (Path link : full) {
+        Files.deleteIfExists(link);
+      }
+      while (!flushes(database)) {
+        Thread.sleep(10);
+      }
+      assertThat(folder).isDirectoryContaining("glob:**.sst");
+    }
+  }
+
+  private static List<Path> sendNextFilesToAFullDevice(Path folder) throws IOException {
+    var links = new ArrayList<Path>();
+    for (int number = 0; number < 100; number++) {
+      Path file = folder.resolve("%06d.sst".formatted(number));
+      links.add(Files.createSymbolicLink(file, Path.of("/dev/full")));
+    }
+    return links;
+  }
+
+  private static boolean flushes(Database database) {
+    try {
+      database.flush();
+      return true;
+    } catch (EngineException e) {
+      assertThat(e.kind()).isEqualTo(EngineException.Kind.DISK_FULL);
+      return false;
+    }
+  }
+}

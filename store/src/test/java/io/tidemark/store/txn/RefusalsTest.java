@@ -1,0 +1,171 @@
+package io.tidemark.store.txn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.txn.Leader.Reply;
+import io.tidemark.store.window.WindowLimits;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+
+/** A refusal names the right culprit, and rests on nothing that may be undone. */
+class RefusalsTest {
+  private static final Index ALL = Index.of("all", (_, _) -> Bytes.EMPTY);
+  private static final Table ROWS = Table.of("rows", Table.Layout.SMALL).withIndex(ALL);
+  private static final Bytes KEY = Bytes.utf8("key");
+
+  record Stored(long amount) {}
+
+  record Dated(Instant at) {}
+
+  private BiFunction<Transaction, String, Object> body = (_, _) -> null;
+  private final Leader leader =
+      new Leader(
+          new WindowLimits(1 << 20, 1 << 30, 1 << 16),
+          new Leader.App(
+              "app",
+              List.of(ROWS),
+              List.of(new Procedure<>("work", String.class, (tx, text) -> body.apply(tx, text)))));
+
+  private static Request request(Operation operation) {
+    return new Request(Leader.ADMIN, Bytes.utf8("id"), 0, operation);
+  }
+
+  private static TidemarkException refusal(Reply reply) {
+    return ((Outcome.Refused) reply.outcome).error();
+  }
+
+  private Reply call(String argument, BiFunction<Transaction, String, Object> work) {
+    body = work;
+    return leader.execute(Leader.call("work", argument));
+  }
+
+  private void put(int from, int to, String value) {
+    leader.execute(
+        new Operation.Inline(
+            tx -> {
+              for (int i = from; i < to; i++) {
+                tx.put(ROWS, Bytes.ofLong(i), Bytes.utf8(value));
+              }
+            }));
+  }
+
+  @Test
+  void aReusedIdIsReportedOnlyOnceItsFirstUseIsCommitted() {
+    leader.commitsByItself = true;
+    TxId first = leader.execute(request(Leader.call("work", "one"))).applied().id();
+    Reply other = leader.execute(request(Leader.call("work", "two")));
+    assertThat(other.outcome).isNull();
+
+    leader.store.commit(first);
+    leader.finishReruns();
+    assertThat(refusal(other).code()).isEqualTo(ErrorCode.REQUEST_ID_REUSED);
+  }
+
+  @Test
+  void aRefusalThatRestedOnAnInvalidWriteBecomesOneToRetry() {
+    leader.commitsByItself = true;
+    leader.execute(request(Leader.call("work", "one")));
+    Reply resend = leader.execute(request(Leader.call("work", "two")));
+    put(0, 1, "withdrawn");
+    Reply forbidden =
+        call(
+            "",
+            (tx, _) -> {
+              throw TidemarkException.forbidden(tx.get(ROWS, Bytes.ofLong(0)).asUtf8());
+            });
+    leader.newTerm(TxId.ZERO);
+
+    assertThat(List.of(resend, forbidden))
+        .allMatch(reply -> refusal(reply).code() == ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void theSameWritesAfterOtherReadsAreNoDuplicate() {
+    List<Mutation> writes = List.of(new Mutation.Put("locks", KEY, Bytes.utf8("alice")));
+    var sawNobody = List.of(new Operation.Read("locks", KEY, null));
+    var sawBob = List.of(new Operation.Read("locks", KEY, new TxId(1, 7)));
+    Request first = request(new Operation.Commit(sawNobody, List.of(), writes));
+    leader.execute(first);
+
+    Reply second = leader.execute(request(new Operation.Commit(sawBob, List.of(), writes)));
+    assertThat(refusal(second).code()).isEqualTo(ErrorCode.REQUEST_ID_REUSED);
+    assertThat(leader.execute(first).applied().duplicate()).isTrue();
+  }
+
+  @Test
+  void aRowThatCannotBeDecodedIsNotTheCallersFault() {
+    put(0, 1, "{\"amount\":1,\"secret\":2}");
+    Bytes key = Bytes.ofLong(0);
+    List<Reply> replies =
+        List.of(
+            call("", (tx, _) -> Json.read(tx.get(ROWS, key), Stored.class)),
+            call("", (tx, _) -> tx.get(ROWS, key).asLong()),
+            call(
+                "",
+                (tx, _) -> Json.read(tx.scan(ROWS, KeyRange.ALL, 1).get(0).value(), int.class)));
+    for (Reply reply : replies) {
+      assertThat(refusal(reply).code()).isEqualTo(ErrorCode.PROCEDURE_FAILED);
+      assertThat(refusal(reply)).hasMessageContaining("work").hasMessageNotContaining("secret");
+    }
+
+    Reply lenient = call("", (tx, _) -> Json.readStored(tx.get(ROWS, key), Stored.class));
+    assertThat(lenient.applied().result().json().asUtf8()).isEqualTo("{\"amount\":1}");
+  }
+
+  @Test
+  void badJsonInsideAnArgumentStillIs() {
+    put(0, 1, "{\"amount\":1}");
+    Reply reply =
+        call(
+            "{\"amout\":1}",
+            (tx, text) ->
+                List.of(tx.get(ROWS, Bytes.ofLong(0)), Json.read(Bytes.utf8(text), Stored.class)));
+    assertThat(refusal(reply).code()).isEqualTo(ErrorCode.BAD_REQUEST);
+  }
+
+  @Test
+  void aProcedureThatRunsOutOfTimeIsNamed() {
+    Reply reply = call("", (_, _) -> leader.nanos += Duration.ofSeconds(6).toNanos());
+    assertThat(refusal(reply)).hasMessageContainingAll("work", "past its limit");
+  }
+
+  @Test
+  void aKeyCountsOnceHoweverItIsRead() {
+    for (int from = 0; from < Limits.TRANSACTION_KEYS; from += 10_000) {
+      put(from, from + 10_000, "");
+    }
+    BiFunction<Transaction, String, Object> readAll =
+        (tx, _) -> {
+          tx.scan(ROWS, KeyRange.ALL, Integer.MAX_VALUE).forEach(row -> tx.get(ROWS, row.key()));
+          return tx.lookup(ROWS, ALL, Bytes.EMPTY, Integer.MAX_VALUE).size();
+        };
+    assertThat(call("", readAll).outcome).isInstanceOf(Outcome.Applied.class);
+
+    put(-1, 0, "");
+    assertThat(refusal(call("", readAll)).code()).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void aTimeCanBeAnArgumentAndAResult() {
+    String json = "{\"at\":\"2030-01-31T16:00:00Z\"}";
+    Reply echo = call(json, (_, text) -> Json.read(Bytes.utf8(text), Dated.class));
+    assertThat(echo.applied().result().json().asUtf8()).isEqualTo(json);
+
+    Reply number = call("{\"at\":17}", (_, text) -> Json.read(Bytes.utf8(text), Dated.class));
+    assertThat(refusal(number)).hasMessageContaining("a time such as");
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidemark.store.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Order;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Space;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What the model tests of the store are too small to meet. */
+class WindowTest {
+  private static final Space TABLE = new Space(Family.SMALL, "t");
+
+  private final Window window = new Window(new TxId(1, 0), 1024);
+
+  @Test
+  void keysWithOneHashKeepTheirOwnVersions() {
+    List<StoredKey> keys = twoWithOneHash();
+    StoredKey odd = keys.getFirst();
+    StoredKey even = keys.getLast();
+    for (int seqno = 1; seqno <= 5; seqno++) {
+      window.write(1, seqno, seqno % 2 == 1 ? odd : even, new byte[] {(byte) seqno});
+    }
+    window.advance(new Batch(1, 1, 5, new byte[0]));
+    WindowView view = window.view();
+
+    assertThat(view.find(even, 0, 5).seqno()).isEqualTo(4);
+    assertThat(view.find(odd, 0, 4).seqno()).isEqualTo(3);
+    assertThat(view.find(even, 0, 1)).isNull();
+    assertThat(window.findAbove(even, 4)).isNull();
+    List<Long> revisions = new ArrayList<>();
+    view.forEachRevision(odd, 0, 5, revision -> revisions.add(revision.version().seqno()));
+    assertThat(revisions).containsExactly(5L, 3L, 1L);
+    assertThat(view.keys(Span.of(TABLE), Order.FORWARD, 0, 5))
+        .toIterable()
+        .containsExactlyInAnyOrder(odd.bytes(), even.bytes());
+  }
+
+  @Test
+  void aRowThatTheOpenBatchAppendedIsFound() {
+    var key = new StoredKey(new Space(Family.RECORD, "r").key(RecordKey.of(Bytes.EMPTY, 1, 0)));
+    window.write(1, 1, key, new byte[1]);
+    assertThat(window.findAbove(key, 0)).isNotNull();
+  }
+
+  private static List<StoredKey> twoWithOneHash() {
+    Map<Integer, StoredKey> seen = new HashMap<>();
+    for (long number = 0; ; number++) {
+      StoredKey key = new StoredKey(TABLE.key(Bytes.ofLong(number)));
+      StoredKey other = seen.put(key.hashCode(), key);
+      if (other != null) {
+        return List.of(other, key);
+      }
+    }
+  }
+}

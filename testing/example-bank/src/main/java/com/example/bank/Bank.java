@@ -1,0 +1,190 @@
+package com.example.bank;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Decline;
+import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Table.Layout;
+import io.tidemark.api.procedure.Transaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Accounts named {@code BANK/NAME} in one currency, with transfers, holds and nettings. */
+public final class Bank implements Application {
+  public record Opening(String account, long balance, String details) {}
+
+  public record Open(List<Opening> accounts) {}
+
+  public record Details(String account, String details) {}
+
+  public record Amend(List<Details> changes) {}
+
+  public record Transfer(String from, String to, long amount, String message) {}
+
+  public record Hold(String hold, String from, String to, long amount) {}
+
+  /** Pays {@code amount} of a hold, which may be nothing, and frees the rest. */
+  public record Close(String hold, long amount, String message) {}
+
+  public record Leg(String account, long amount) {}
+
+  public record Netting(List<Leg> legs, String message) {}
+
+  record Account(long revision, String details) {}
+
+  private static final Table ACCOUNTS = Table.of("bank.accounts", Layout.LARGE);
+  private static final Table AVAILABLE = Table.of("bank.available", Layout.SMALL);
+  private static final Table HELD = Table.of("bank.held", Layout.SMALL);
+  private static final Table POSITIONS = Table.of("bank.positions", Layout.SMALL);
+  private static final Table HOLDS =
+      Table.of("bank.holds", Layout.SMALL)
+          .withIndex(
+              Index.of(
+                  "bank.holds_by_payee",
+                  (_, value) -> key(bankOf(Json.read(value, Hold.class).to()))));
+  private static final Table PAYMENTS = Table.of("bank.payments", Layout.APPEND);
+  private static final Table LEGS = Table.of("bank.legs", Layout.APPEND);
+  private static final Table NETTINGS = Table.of("bank.nettings", Layout.APPEND);
+
+  private static final Bound FUNDED =
+      Bound.atLeast(0, new Decline("insufficient_funds")).mustExist(new Decline("no_such_account"));
+
+  @Override
+  public String name() {
+    return "bank";
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(ACCOUNTS, AVAILABLE, HELD, POSITIONS, HOLDS, PAYMENTS, LEGS, NETTINGS);
+  }
+
+  @Override
+  public List<Procedure<?>> procedures() {
+    return List.of(
+        new Procedure<>("bank.open", Open.class, Bank::open),
+        new Procedure<>("bank.amend", Amend.class, Bank::amend),
+        new Procedure<>("bank.transfer", Transfer.class, Bank::transfer),
+        new Procedure<>("bank.hold", Hold.class, Bank::hold),
+        new Procedure<>("bank.close", Close.class, Bank::close),
+        new Procedure<>("bank.net", Netting.class, Bank::net));
+  }
+
+  private static @Nullable Object open(Transaction tx, Open open) {
+    require(tx.caller().role() == Role.ADMIN, "only an admin opens accounts");
+    for (Opening opening : open.accounts()) {
+      Bytes account = key(opening.account());
+      if (tx.get(ACCOUNTS, account) == null) {
+        tx.put(ACCOUNTS, account, Json.write(new Account(1, opening.details())));
+        tx.put(AVAILABLE, account, Bytes.ofLong(opening.balance()));
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Object amend(Transaction tx, Amend amend) {
+    for (Details change : amend.changes()) {
+      Bytes account = owned(tx, change.account());
+      long revision = read(tx, ACCOUNTS, account, Account.class).revision();
+      tx.put(ACCOUNTS, account, Json.write(new Account(revision + 1, change.details())));
+    }
+    return null;
+  }
+
+  private static @Nullable Object transfer(Transaction tx, Transfer transfer) {
+    tx.add(AVAILABLE, owned(tx, transfer.from()), -positive(transfer.amount()), FUNDED);
+    pay(tx, transfer);
+    return null;
+  }
+
+  private static @Nullable Object hold(Transaction tx, Hold hold) {
+    Bytes name = owned(tx, hold.hold());
+    if (tx.get(HOLDS, name) != null) {
+      throw new Decline("hold_exists");
+    }
+    tx.add(AVAILABLE, owned(tx, hold.from()), -positive(hold.amount()), FUNDED);
+    tx.add(HELD, key(hold.from()), hold.amount(), Bound.NONE);
+    tx.put(HOLDS, name, Json.write(hold));
+    return null;
+  }
+
+  private static @Nullable Object close(Transaction tx, Close close) {
+    Bytes name = owned(tx, close.hold());
+    Hold hold = read(tx, HOLDS, name, Hold.class);
+    if (close.amount() < 0 || close.amount() > hold.amount()) {
+      throw new Decline("exceeds_hold");
+    }
+    tx.delete(HOLDS, name);
+    tx.add(HELD, key(hold.from()), -hold.amount(), Bound.NONE);
+    tx.add(AVAILABLE, key(hold.from()), hold.amount() - close.amount(), FUNDED);
+    if (close.amount() > 0) {
+      pay(tx, new Transfer(hold.from(), hold.to(), close.amount(), close.message()));
+    }
+    return null;
+  }
+
+  private static @Nullable Object net(Transaction tx, Netting netting) {
+    require(tx.caller().role() == Role.OPERATOR, "only an operator nets");
+    if (netting.legs().stream().mapToLong(Leg::amount).reduce(0, Math::addExact) != 0) {
+      throw TidemarkException.badRequest("the legs must sum to zero");
+    }
+    for (Leg leg : netting.legs()) {
+      tx.add(AVAILABLE, key(leg.account()), leg.amount(), FUNDED);
+      tx.add(POSITIONS, key(bankOf(leg.account())), leg.amount(), Bound.NONE);
+      tx.put(LEGS, key(leg.account() + "/").concat(tx.requestId()), Json.write(leg));
+    }
+    tx.put(NETTINGS, key(tx.caller().name() + "/").concat(tx.requestId()), key(netting.message()));
+    return null;
+  }
+
+  /** Credits and records a payment whose payer has been debited. */
+  private static void pay(Transaction tx, Transfer paid) {
+    String payer = bankOf(paid.from());
+    String payee = bankOf(paid.to());
+    tx.add(AVAILABLE, key(paid.to()), paid.amount(), FUNDED);
+    tx.add(POSITIONS, key(payer), -paid.amount(), Bound.NONE);
+    tx.add(POSITIONS, key(payee), paid.amount(), Bound.NONE);
+    tx.put(PAYMENTS, key(payer + payee).concat(tx.requestId()), Json.write(paid));
+  }
+
+  private static <T> T read(Transaction tx, Table table, Bytes key, Class<T> type) {
+    Bytes value = tx.get(table, key);
+    if (value == null) {
+      throw new Decline("not_found");
+    }
+    return Json.read(value, type);
+  }
+
+  /** The bank in {@code BANK/NAME}, with the slash. */
+  private static String bankOf(String name) {
+    return name.substring(0, name.indexOf('/') + 1);
+  }
+
+  private static Bytes key(String text) {
+    return Bytes.utf8(text);
+  }
+
+  private static Bytes owned(Transaction tx, String name) {
+    require(tx.caller().owns(key(name)), "that is another bank's");
+    return key(name);
+  }
+
+  private static long positive(long amount) {
+    if (amount <= 0) {
+      throw TidemarkException.badRequest("an amount must be above zero");
+    }
+    return amount;
+  }
+
+  private static void require(boolean allowed, String otherwise) {
+    if (!allowed) {
+      throw TidemarkException.forbidden(otherwise);
+    }
+  }
+}

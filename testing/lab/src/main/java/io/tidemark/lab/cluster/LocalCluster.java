@@ -1,0 +1,239 @@
+package io.tidemark.lab.cluster;
+
+import io.tidemark.admin.Await;
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Nodes;
+import io.tidemark.consensus.Settings;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.store.os.Trees;
+import io.tidemark.wire.v1.TransferLeaderRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A cluster of real node processes on this machine, behind emulated links. As a JUnit fixture:
+ *
+ * {@snippet :
+ * @AutoClose static LocalCluster cluster;
+ *
+ * @BeforeAll
+ * static void start() throws IOException {
+ *   cluster = LocalCluster.options().voters(3).small().start();
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration STARTUP = Duration.ofMinutes(3);
+
+  private final ClusterOptions options;
+  private final FolderClaim claim;
+  private final ClusterFolder folder;
+  private final List<Machine> machines;
+  private final Network network;
+  private final Map<String, NodeProcess> processes = new LinkedHashMap<>();
+  private final Nodes nodes;
+  private volatile ClusterFile file;
+  private boolean closed;
+
+  private LocalCluster(ClusterOptions options) throws IOException {
+    this.options = options;
+    machines = Machine.place(options);
+    Path root = options.folder == null ? Files.createTempDirectory("tidemark-") : options.folder;
+    claim = new FolderClaim(root, machines.stream().map(Machine::name).toList());
+    folder = ClusterFolder.openOrCreate(root);
+    Files.deleteIfExists(folder.clusterFile());
+    network = new Network(options, machines);
+    file = writeConfigurations();
+    Path library = options.faultyDisks ? FaultyDisk.compile(folder.root()) : null;
+    for (Inventory.Node node : file.nodes()) {
+      FaultyDisk disk = library == null ? null : new FaultyDisk(library, Path.of(node.data()));
+      processes.put(
+          node.name(), new NodeProcess(node.name(), folder.configFile(node.name()), options, disk));
+    }
+    nodes = new Nodes(this::file);
+  }
+
+  /** Describes a cluster, which {@link ClusterOptions#start} then starts. */
+  public static ClusterOptions options() {
+    return new ClusterOptions();
+  }
+
+  static LocalCluster start(ClusterOptions options) throws IOException {
+    var cluster = new LocalCluster(options);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-nodes"));
+    try {
+      List<String> all = cluster.file.names();
+      cluster.start(all);
+      cluster.await("the cluster to take writes", all, () -> cluster.nodes.isHealthy(all));
+      if (options.lease.compareTo(Settings.DEFAULT_LEASE) > 0) {
+        cluster.pinLeader();
+      }
+      if (options.announce) {
+        cluster.announce();
+      }
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Writes {@code cluster.json}, by which other processes learn that the cluster is ready. */
+  public void announce() throws IOException {
+    file.write(folder.clusterFile());
+  }
+
+  /** The cluster's description. */
+  public ClusterFile file() {
+    return file;
+  }
+
+  /** The folder of certificates, configurations, data and logs. */
+  public ClusterFolder folder() {
+    return folder;
+  }
+
+  /** The links between the nodes, and their faults. */
+  public Network network() {
+    return network;
+  }
+
+  /** The administrator's line to each node. */
+  public Nodes nodes() {
+    return nodes;
+  }
+
+  /** One node's process, to kill, stop, pause or resume. */
+  public NodeProcess process(String node) {
+    return Objects.requireNonNull(processes.get(file.node(node).name()));
+  }
+
+  /** Starts those of the nodes that are down, and waits until each answers, confirmed or not. */
+  public void start(Collection<String> names) throws IOException {
+    synchronized (this) {
+      for (String name : names) {
+        if (closed) {
+          throw new IllegalStateException("the cluster is closed");
+        }
+        if (process(name).isPaused()) {
+          throw new IllegalStateException(name + " is paused, not down; resume it");
+        }
+        process(name).launch();
+      }
+    }
+    await(names + " to answer", names, () -> nodes.statuses(names).size() == names.size());
+  }
+
+  /** Kills a node and wipes what it kept in memory-backed storage, as a reboot would. */
+  public void powerOff(String node) throws IOException {
+    process(node).kill();
+    delete(NodeConfig.defaultWitness(file.cluster(), node));
+  }
+
+  /**
+   * Swaps a node's machine for an empty one with a new address and certificate, and tells the other
+   * nodes through their configuration files. The new machine is not started.
+   */
+  public synchronized void replaceMachine(String node) throws IOException {
+    powerOff(node);
+    delete(Path.of(file.node(node).data()));
+    int index = file.names().indexOf(node);
+    machines.set(index, machines.get(index).moved());
+    folder.certify(node, machines.get(index).listen().client().host());
+    file = writeConfigurations();
+    announce();
+  }
+
+  /** Kills every node, which loses nothing Committed, and deletes a temporary folder. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    nodes.close();
+    processes.values().forEach(NodeProcess::kill);
+    network.close();
+    try {
+      for (String name : file.names()) {
+        powerOff(name);
+      }
+      Files.deleteIfExists(folder.clusterFile());
+      claim.close();
+      if (options.folder == null) {
+        delete(folder.root());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether the nodes have been stopped for good, as they are when this JVM begins to exit. */
+  public synchronized boolean isClosed() {
+    return closed;
+  }
+
+  /** Deletes a file or a whole folder, if it exists. */
+  public static void delete(Path path) throws IOException {
+    Trees.delete(path);
+  }
+
+  private ClusterFile writeConfigurations() throws IOException {
+    var entries = new ArrayList<Inventory.Node>();
+    for (Machine machine : machines) {
+      List<NodeConfig.Member> members = machines.stream().map(to -> member(machine, to)).toList();
+      NodeConfig config =
+          folder.configure(
+              machine.name(), machine.listen(), members, options.applications, options.budget);
+      if (options.archive != null) {
+        config =
+            config.withHistory(
+                0, options.archive.apply(folder.root()).withKey(folder.archiveKey(machine.name())));
+      }
+      folder.write(config);
+      entries.add(ClusterFolder.entry(config, network.clientUrls(machine)));
+    }
+    return new ClusterFile(folder.describe(entries, options.roundTrips));
+  }
+
+  private NodeConfig.Member member(Machine from, Machine to) {
+    return new NodeConfig.Member(
+        to.name(),
+        to.region(),
+        network.peerAddress(from.name(), to),
+        to.listen().client().httpsUrl());
+  }
+
+  /** Leadership that an operator has put somewhere stays, though another node is better placed. */
+  private void pinLeader() {
+    String leader = nodes.awaitLeader();
+    var request = TransferLeaderRequest.newBuilder().setTo(leader).build();
+    var _ = nodes.stub(leader, STARTUP).transferLeader(request);
+  }
+
+  /** Waits for a condition, but not for a node that has died. */
+  private void await(String what, Collection<String> needed, BooleanSupplier condition) {
+    Await.until(
+        what,
+        STARTUP,
+        () -> {
+          for (String name : needed) {
+            if (!process(name).isAlive()) {
+              throw new IllegalStateException(name + " ended:\n" + process(name).logTail());
+            }
+          }
+          return condition.getAsBoolean();
+        });
+  }
+}

@@ -1,0 +1,200 @@
+package io.tidemark.lab.cluster;
+
+import com.google.common.collect.Maps;
+import io.tidemark.admin.Await;
+import io.tidemark.consensus.Settings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's operating-system process, across its restarts. Its output goes to {@code node.log}.
+ */
+public final class NodeProcess {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final String MAIN = LocalNode.class.getName();
+  private static final List<String> OPTION_FILES = List.of("java.options", "node.options");
+
+  /** Nodes that share a machine size their thread pools as if each had one of this size. */
+  private static final int CORES_PER_NODE = 8;
+
+  private final String name;
+  private final Path configFile;
+  private final ClusterOptions options;
+  private final @Nullable FaultyDisk disk;
+  private @Nullable Process process;
+  private boolean paused;
+  private boolean wanted;
+
+  NodeProcess(String name, Path configFile, ClusterOptions options, @Nullable FaultyDisk disk) {
+    this.disk = disk;
+    this.name = name;
+    this.configFile = configFile;
+    this.options = options;
+  }
+
+  /** The file that collects the output of all this node's runs. */
+  public Path log() {
+    return configFile.resolveSibling("node.log");
+  }
+
+  /** The node's disk, if the cluster was started with {@link ClusterOptions#faultyDisks}. */
+  public Optional<FaultyDisk> disk() {
+    return Optional.ofNullable(disk);
+  }
+
+  /** The ID of the process, while there is one. */
+  public synchronized OptionalLong pid() {
+    return process != null && process.isAlive()
+        ? OptionalLong.of(process.pid())
+        : OptionalLong.empty();
+  }
+
+  public boolean isAlive() {
+    return pid().isPresent();
+  }
+
+  public synchronized boolean isPaused() {
+    return paused && isAlive();
+  }
+
+  /** The exit code, if the node ended without being told to. */
+  public synchronized OptionalInt crash() {
+    return wanted && process != null && !process.isAlive()
+        ? OptionalInt.of(process.exitValue())
+        : OptionalInt.empty();
+  }
+
+  /** Starts the process unless it runs, and does not wait for it to answer. */
+  public synchronized void launch() throws IOException {
+    if (!isAlive()) {
+      var builder =
+          new ProcessBuilder(command())
+              .directory(configFile.resolveSibling("").toFile())
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()));
+      environment().forEach(builder.environment()::putIfAbsent);
+      disk().ifPresent(faulty -> builder.environment().putAll(faulty.environment()));
+      process = builder.start();
+      paused = false;
+      wanted = true;
+    }
+  }
+
+  /** Ends the process with SIGKILL. */
+  public synchronized void kill() {
+    wanted = false;
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Asks the process to end with SIGTERM, and waits until it has. */
+  public synchronized void stop() {
+    if (process != null && process.isAlive()) {
+      resume();
+      wanted = false;
+      // Through the handle, because Process.destroy also closes the node's lifeline.
+      process.toHandle().destroy();
+      Await.until(name + " to stop", PATIENCE, () -> !isAlive());
+    }
+  }
+
+  /** Freezes the process with SIGSTOP. Its connections stay open and fall silent. */
+  public synchronized void pause() {
+    long pid = signal("STOP");
+    Await.until(name + " to freeze", PATIENCE, () -> isFrozen(pid));
+    paused = true;
+  }
+
+  /** Lets a frozen process go on. */
+  public synchronized void resume() {
+    signal("CONT");
+    paused = false;
+  }
+
+  /** The last lines of {@link #log}, for an error message. */
+  public String logTail() {
+    try {
+      List<String> lines =
+          Files.readAllLines(log()).stream()
+              .filter(line -> !line.matches("\\s+at (io.netty|java|com).*"))
+              .toList();
+      return String.join("\n", lines.subList(Math.max(0, lines.size() - 20), lines.size()));
+    } catch (IOException e) {
+      return "(" + log() + " cannot be read: " + e + ")";
+    }
+  }
+
+  private long signal(String signal) {
+    long pid = pid().orElseThrow(() -> new IllegalStateException(name + " is not running"));
+    try {
+      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().onExit().join();
+      return pid;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isFrozen(long pid) {
+    try {
+      return Files.readString(Path.of("/proc/" + pid + "/status")).contains("State:\tT");
+    } catch (IOException gone) {
+      return true;
+    }
+  }
+
+  private List<String> command() throws IOException {
+    int cores = Math.min(CORES_PER_NODE, Runtime.getRuntime().availableProcessors());
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    for (String file : OPTION_FILES) {
+      Path copy = configFile.resolveSibling(file);
+      try (InputStream in = shipped(file)) {
+        Files.copy(in, copy, StandardCopyOption.REPLACE_EXISTING);
+      }
+      command.add("@" + copy);
+    }
+    command.addAll(List.of("-Xmx" + options.heapBytes, "-XX:ActiveProcessorCount=" + cores));
+    command.add("-D" + Settings.LEASE_PROPERTY + "=" + options.lease.toMillis());
+    options.jvmOptions.forEach(option -> command.add(option.replace("{node}", name)));
+    String patch = options.patches == null ? "" : options.patches.resolve(name) + ":";
+    command.addAll(List.of("-cp", patch + classPath(), MAIN, configFile.toString()));
+    return command;
+  }
+
+  private static Map<String, String> environment() throws IOException {
+    var variables = new Properties();
+    try (InputStream in = shipped("node.env")) {
+      variables.load(in);
+    }
+    return Maps.fromProperties(variables);
+  }
+
+  /** One of the files in {@code conf/}, from which the launcher starts a node too. */
+  private static InputStream shipped(String file) {
+    return Objects.requireNonNull(NodeProcess.class.getResourceAsStream(file), file);
+  }
+
+  /** This process's class path, made absolute because the node runs in its own folder. */
+  private static String classPath() {
+    return String.join(
+        ":",
+        List.of(System.getProperty("java.class.path").split(":", -1)).stream()
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .toList());
+  }
+}

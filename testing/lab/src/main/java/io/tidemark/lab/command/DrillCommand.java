@@ -1,0 +1,123 @@
+package io.tidemark.lab.command;
+
+import io.tidemark.admin.Verb;
+import io.tidemark.lab.drill.Drill;
+import io.tidemark.lab.drill.Settings;
+import io.tidemark.lab.load.report.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Runs one drill and prints its report. */
+@Command(
+    name = "drill",
+    description =
+        "Break a cluster under load, and check every answer. Exits with 1 if any was wrong.",
+    footer = {
+      "",
+      "  failover     the leader is frozen, cut off and killed",
+      "  rollback     the leader's region runs far ahead, and is deposed",
+      "  region-loss  the largest region is lost, and returns",
+      "  no-majority  a majority is cut off, and then killed",
+      "  old-disk     nodes return with empty, restored, torn and bit-flipped disks",
+      "  chaos        random faults of every kind",
+      "  grey         slow and full disks, and lossy, one-way and half-broken links",
+      "  operations   hand-over, rolling restart, and replacing a machine",
+      "  observe      no faults of its own: judges the cluster in --cluster"
+    })
+public final class DrillCommand implements Verb, Callable<Integer> {
+  private static final String OBSERVE = "observe";
+
+  @Spec CommandSpec spec = CommandSpec.create();
+  @Mixin Report.Output output = new Report.Output();
+
+  @Parameters(paramLabel = "DRILL")
+  String name = "";
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description =
+          "For observe: a running cluster's cluster.json. The drill adds accounts and payments to it.")
+  @Nullable Path cluster;
+
+  @Option(
+      names = "--rate",
+      description = "Writes a second. Default: 90000 for failover, else 40000.")
+  @Nullable Integer rate;
+
+  @Option(
+      names = "--seconds",
+      description = "About how long the faults go on. Default: ${DEFAULT-VALUE}.")
+  int seconds = 45;
+
+  @Option(names = "--accounts", description = "Default: ${DEFAULT-VALUE}.")
+  int accounts = 200_000;
+
+  @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
+  int nodes = 7;
+
+  @Option(
+      names = "--depth",
+      description = "For rollback: the versions to undo. Default: ${DEFAULT-VALUE}.")
+  int depth = 60_000;
+
+  @Option(names = "--seed", description = "Of the traffic and the faults. Default: a new one.")
+  long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--evidence",
+      paramLabel = "FOLDER",
+      description = "Where the record and the logs go after a violation. Default: out/DRILL-SEED.")
+  @Nullable Path evidence;
+
+  @Override
+  public Integer call() throws IOException {
+    if (name.equals(OBSERVE) != (cluster != null)) {
+      throw new IllegalArgumentException(
+          "observe needs --cluster, and the other drills start their own");
+    }
+    Report report =
+        cluster != null
+            ? Drill.observe(cluster, settings(Drill.CHAOS))
+            : drill().run(settings(drill()));
+    return report.publish(output, spec.commandLine().getOut());
+  }
+
+  private Drill drill() {
+    return Arrays.stream(Drill.values())
+        .filter(drill -> drill.toString().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "no drill '"
+                        + name
+                        + "'; there are "
+                        + Arrays.toString(Drill.values())
+                        + " and "
+                        + OBSERVE));
+  }
+
+  private Settings settings(Drill like) {
+    return new Settings(
+        rate == null ? like.usualRate() : rate,
+        Duration.ofSeconds(seconds),
+        accounts,
+        nodes,
+        depth,
+        seed,
+        evidence == null ? Path.of("out", name + "-" + seed) : evidence,
+        System.err::println);
+  }
+}

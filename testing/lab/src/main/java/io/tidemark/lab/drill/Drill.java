@@ -1,0 +1,134 @@
+package io.tidemark.lab.drill;
+
+import static io.tidemark.consensus.Settings.chosenLease;
+
+import io.grpc.StatusRuntimeException;
+import io.tidemark.admin.Await;
+import io.tidemark.admin.Nodes;
+import io.tidemark.admin.RoundTrips;
+import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.lab.cluster.FaultyDisk;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.load.report.Report;
+import io.tidemark.lab.load.traffic.Traffic;
+import io.tidemark.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+
+/** The drills, each with the load under which it is judged. */
+public enum Drill {
+  FAILOVER(90_000),
+  ROLLBACK(40_000),
+  REGION_LOSS(40_000),
+  NO_MAJORITY(40_000),
+  OLD_DISK(40_000),
+  CHAOS(40_000),
+  GREY(40_000),
+  OPERATIONS(40_000);
+
+  /** So little that a node which was away for long, or is empty, needs a checkpoint. */
+  private static final long SHORT_LOG_BYTES = 16L << 20;
+
+  /** Up to this rate, nodes sized for tests will do. */
+  private static final int LIGHT_RATE = 2_000;
+
+  private final int usualRate;
+
+  Drill(int usualRate) {
+    this.usualRate = usualRate;
+  }
+
+  public int usualRate() {
+    return usualRate;
+  }
+
+  /** Runs the drill on a cluster of its own. */
+  public Report run(Settings settings) throws IOException {
+    settings.progress().accept("starting " + settings.voters() + " nodes");
+    try (LocalCluster cluster = cluster(settings).start();
+        var trial =
+            new Trial(toString(), cluster::file, cluster.nodes(), traffic(settings), settings);
+        var stage = new Stage(cluster, trial, settings)) {
+      try {
+        play(stage);
+      } catch (IllegalStateException | StatusRuntimeException e) {
+        trial.fail("the drill could not go on: " + e.getMessage() + stage.describeNodes());
+      }
+      stage.mend();
+      try {
+        stage.awaitHealthy();
+      } catch (Await.Timeout e) {
+        trial.fail("the cluster did not recover: " + e.getMessage() + stage.describeNodes());
+      }
+      Report report = trial.finish();
+      if (!trial.isClean()) {
+        stage.keepLogs();
+      }
+      return report;
+    }
+  }
+
+  /**
+   * Loads and judges a running cluster for a time, while someone else causes the faults. Every node
+   * must be back by the end, at the address that the file then has.
+   */
+  public static Report observe(Path clusterFile, Settings settings) throws IOException {
+    Supplier<ClusterFile> cluster = ClusterFile.follow(clusterFile);
+    try (var nodes = new Nodes(cluster);
+        var trial = new Trial("observe", cluster, nodes, new Traffic(), settings)) {
+      trial.note(
+          "ready: faults may begin, and should be over in " + settings.length().toSeconds() + " s");
+      Await.sleep(settings.length());
+      try {
+        nodes.awaitHealthy(nodes.names());
+      } catch (Await.Timeout e) {
+        trial.fail(String.valueOf(e.getMessage()));
+      }
+      return trial.finish();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private void play(Stage stage) throws IOException {
+    switch (this) {
+      case FAILOVER -> Failover.play(stage);
+      case ROLLBACK -> Rollback.play(stage);
+      case REGION_LOSS -> RegionLoss.play(stage);
+      case NO_MAJORITY -> NoMajority.play(stage);
+      case OLD_DISK -> OldDisk.play(stage);
+      case CHAOS -> new Chaos(stage).play();
+      case GREY -> new Grey(stage).play();
+      case OPERATIONS -> Operations.play(stage);
+    }
+  }
+
+  private Traffic traffic(Settings settings) {
+    var traffic = new Traffic();
+    if (this == GREY) {
+      settings.progress().accept("traffic of " + traffic.vary(settings.seed(), _ -> false));
+    }
+    return traffic;
+  }
+
+  private ClusterOptions cluster(Settings settings) {
+    ClusterOptions options = LocalCluster.options().voters(settings.voters()).seed(settings.seed());
+    NodeConfig.Budget budget = ClusterOptions.BUDGET.withMemory(1L << 30);
+    boolean losesDisks = this == OLD_DISK || this == CHAOS || this == OPERATIONS;
+    options
+        .budget(losesDisks ? budget.withLogDisk(SHORT_LOG_BYTES) : budget)
+        .faultyDisks((this == CHAOS || this == GREY) && FaultyDisk.isAvailable());
+    if (this == GREY) {
+      options.regions(List.of("east", "central", "west"), RoundTrips.FAR).loss(0.0002);
+    }
+    // A drill is about what real nodes do in a fault, so even a light one keeps their lease.
+    return (settings.rate() <= LIGHT_RATE ? options.small() : options).lease(chosenLease());
+  }
+}

@@ -1,0 +1,163 @@
+package io.tidemark.lab.drill;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.admin.Await;
+import io.tidemark.admin.Nodes;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.lab.history.Event;
+import io.tidemark.lab.history.History;
+import io.tidemark.lab.history.check.Checker;
+import io.tidemark.lab.history.check.Violation;
+import io.tidemark.lab.history.probe.Probes;
+import io.tidemark.lab.load.Load;
+import io.tidemark.lab.load.drive.Drive;
+import io.tidemark.lab.load.drive.Schedule;
+import io.tidemark.lab.load.measure.Tally;
+import io.tidemark.lab.load.measure.Timeline;
+import io.tidemark.lab.load.report.Figures;
+import io.tidemark.lab.load.report.Report;
+import io.tidemark.lab.load.traffic.Traffic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Bank traffic and probes on one cluster, from a warm start to the verdict on all they saw. */
+final class Trial implements AutoCloseable {
+  /** Long enough to see whether the last backlog clears. */
+  private static final Duration COOL_DOWN = Duration.ofSeconds(2);
+
+  /** A connection for every twenty writes a second, as 2,000 are for 40,000. */
+  private static final int WRITES_PER_CONNECTION = 20;
+
+  private static final Duration BACKLOG_PATIENCE = Duration.ofSeconds(20);
+  private static final int MOST_CONNECTIONS = 2_000;
+
+  final History history = new History();
+  final Probes probes;
+
+  private final Settings settings;
+  private final Load load;
+  private final Drive drive;
+  private final Report report;
+  private final CommitSampler sampler = new CommitSampler(history);
+  private final List<Consumer<Timeline>> measurements = new ArrayList<>();
+  private final long startNanos;
+
+  /** Returns once the accounts are open and the load is warm. */
+  Trial(String name, Supplier<ClusterFile> cluster, Nodes nodes, Traffic traffic, Settings settings)
+      throws IOException {
+    this.settings = settings;
+    int connections = Math.min(MOST_CONNECTIONS, settings.rate() / WRITES_PER_CONNECTION);
+    traffic.accounts = settings.accounts();
+    traffic.banks = Math.clamp(connections / nodes.names().size(), 20, traffic.banks);
+    load = Load.connect(cluster.get(), traffic, settings.seed(), connections);
+    report = new Report(name, "tidemark", settings.seed(), load.violations());
+    figures()
+        .put("voters", nodes.names().size())
+        .put("accounts", settings.accounts())
+        .put("rate", settings.rate());
+    load.openAccounts(settings.progress());
+    load.markStart();
+    probes = new Probes(cluster, nodes, history, settings.seed());
+    probes.start();
+    Duration warmUp = Duration.ofSeconds(Math.clamp(settings.rate() / 3_000, 2, 24));
+    drive =
+        load.start(
+            Schedule.warmUp(settings.rate(), warmUp).then(settings.rate(), Duration.ofDays(1)),
+            sampler);
+    note("warming up to " + settings.rate() + " writes a second");
+    Await.sleep(warmUp);
+    startNanos = now();
+  }
+
+  /** The time on the scale of the load's timeline. */
+  long now() {
+    return drive.elapsedNanos();
+  }
+
+  /** Gives an earlier fault's backlog time to clear, so that it is not charged to the next one. */
+  void letBacklogClear() {
+    try {
+      Await.until(
+          "the backlog to clear",
+          BACKLOG_PATIENCE,
+          () -> drive.sample().unanswered() < settings.rate() / 4 + 10);
+    } catch (Await.Timeout e) {
+      note("going on with a backlog of " + drive.sample().unanswered() + " writes");
+    }
+  }
+
+  /** The report's fields. */
+  ObjectNode figures() {
+    return report.summary();
+  }
+
+  /** Takes a figure from the load's timeline, once that is complete. */
+  void measure(Consumer<Timeline> measurement) {
+    measurements.add(measurement);
+  }
+
+  void note(String what) {
+    history.add(new Event.Note(history.instant(""), what));
+    settings.progress().accept("%6.1f s  %s".formatted(history.now() / 1e9, what));
+  }
+
+  /** Counts a violation that the record cannot show, such as a crash. */
+  void fail(String what) {
+    note("VIOLATION: " + what);
+    load.violations().add(what);
+  }
+
+  boolean isClean() {
+    return load.violations().found().count() == 0;
+  }
+
+  /** Stops the load, settles what is open on every node, and judges. */
+  Report finish() throws IOException {
+    Await.sleep(COOL_DOWN);
+    long endNanos = now();
+    note("stopping the load");
+    drive.stop();
+    Tally tally = drive.await();
+    sampler.flush();
+    note("settling what the probes left open");
+    probes.settle();
+    note("checking the books");
+    try {
+      load.checkBooks(tally);
+    } catch (TidemarkException e) {
+      fail("the books could not be read: " + e.getMessage());
+    }
+    note("checking the record");
+    List<Event> events = history.events();
+    List<Violation> violations = Checker.check(events);
+    violations.forEach(violation -> load.violations().add(violation.toString()));
+    Findings.describeLoad(tally, startNanos, endNanos, figures());
+    measurements.forEach(measurement -> measurement.accept(tally.timeline()));
+    Findings.describeRecord(events, violations, figures());
+    report.details().set("timeline", Figures.timeline(tally, endNanos));
+    if (!isClean()) {
+      keepEvidence(violations);
+    }
+    return report;
+  }
+
+  @Override
+  public void close() {
+    probes.close();
+    load.close();
+  }
+
+  private void keepEvidence(List<Violation> violations) throws IOException {
+    history.write(Files.createDirectories(settings.evidence()).resolve("history.txt"));
+    Files.write(
+        settings.evidence().resolve("violations.txt"),
+        violations.stream().map(Violation::toString).toList());
+    figures().put("evidence", settings.evidence().toAbsolutePath().toString());
+  }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.lab.load;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
+import io.tidemark.client.Outcome;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
+import io.tidemark.client.Write;
+import io.tidemark.lab.load.traffic.Account;
+import io.tidemark.lab.load.traffic.Generator;
+import io.tidemark.lab.load.traffic.Population;
+import io.tidemark.lab.load.traffic.Traffic.ApplicationName;
+import io.tidemark.ledger.Tables;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * Opens the accounts that a cluster lacks. A note in the store says how far each bank was loaded,
+ * and opening is harmless to repeat, so a load that was cut short can simply be run again.
+ */
+final class AccountLoader {
+  private static final Bytes DISPOSABLE = Bytes.utf8("disposable");
+  private static final int BATCH_BYTES = 512 << 10;
+  private static final int BYTES_BESIDE_DETAILS = 128;
+  private static final int BATCHES_IN_FLIGHT = 32;
+  private static final long PROGRESS_NANOS = 5_000_000_000L;
+
+  private final TidemarkClient admin;
+  private final Generator.Shared shared;
+  private final Bytes note;
+
+  /** How many accounts each bank has, and the mean size of the details of the latest. */
+  private record Loaded(List<Integer> accounts, int detailsBytes) {
+    int of(int bank) {
+      return bank < accounts.size() ? accounts.get(bank) : 0;
+    }
+  }
+
+  private record Batch(int bank, int from, int to) {}
+
+  AccountLoader(TidemarkClient admin, Generator.Shared shared) {
+    this.admin = admin;
+    this.shared = shared;
+    note =
+        Bytes.utf8(
+            shared.traffic().application == ApplicationName.LEDGER
+                ? "accounts"
+                : "example-accounts");
+  }
+
+  /** Returns how many accounts were missing. */
+  long load(Consumer<String> progress) {
+    int detailsBytes = shared.traffic().detailsBytes;
+    requireDisposable();
+    Loaded loaded =
+        admin
+            .get(Load.NOTES_TABLE, note, View.LINEARIZABLE)
+            .value()
+            .map(row -> Json.read(row.value(), Loaded.class))
+            .orElse(new Loaded(List.of(), detailsBytes));
+    if (loaded.detailsBytes() != detailsBytes) {
+      progress.accept(
+          "Note: accounts that are open already keep details of %d B, not %d B"
+              .formatted(loaded.detailsBytes(), detailsBytes));
+    }
+    List<Batch> batches = missing(loaded);
+    long wanted = batches.stream().mapToLong(batch -> batch.to() - batch.from()).sum();
+    if (wanted == 0) {
+      return 0;
+    }
+    progress.accept("Opening %,d accounts".formatted(wanted));
+    long done = 0;
+    long lastShown = System.nanoTime();
+    var opened =
+        batches.stream().gather(Gatherers.mapConcurrent(BATCHES_IN_FLIGHT, this::open)).iterator();
+    while (opened.hasNext()) {
+      done += opened.next();
+      if (System.nanoTime() - lastShown > PROGRESS_NANOS) {
+        lastShown = System.nanoTime();
+        progress.accept("Opened %,d of %,d accounts".formatted(done, wanted));
+      }
+    }
+    admin.write(Write.put(Load.NOTES_TABLE, note, Json.write(after(loaded))));
+    return wanted;
+  }
+
+  /** The load creates money, so it stays out of a ledger that has some of its own. */
+  private void requireDisposable() {
+    if (hasNote(DISPOSABLE) || hasNote(note)) {
+      return;
+    }
+    for (Row supply : admin.scan(Tables.SUPPLY.name(), KeyRange.ALL, View.LINEARIZABLE)) {
+      String code = supply.key().asUtf8();
+      if (Currency.availableCurrencies().anyMatch(real -> real.getCurrencyCode().equals(code))) {
+        throw new IllegalArgumentException(
+            "this cluster has accounts in %s, and a load would create money among them. If it is only for tests, say so: tidemark put %s disposable yes"
+                .formatted(code, Load.NOTES_TABLE));
+      }
+    }
+    admin.write(Write.put(Load.NOTES_TABLE, DISPOSABLE, Bytes.utf8("yes")));
+  }
+
+  private boolean hasNote(Bytes key) {
+    return admin.get(Load.NOTES_TABLE, key, View.LINEARIZABLE).value().isPresent();
+  }
+
+  private List<Batch> missing(Loaded loaded) {
+    int size = BATCH_BYTES / (shared.traffic().detailsBytes + BYTES_BESIDE_DETAILS);
+    List<Batch> batches = new ArrayList<>();
+    for (int bank : shared.population().allBanks()) {
+      int end = shared.population().accounts(bank);
+      for (int from = loaded.of(bank); from < end; from += size) {
+        batches.add(new Batch(bank, from, Math.min(end, from + size)));
+      }
+    }
+    return batches;
+  }
+
+  private Loaded after(Loaded before) {
+    Population population = shared.population();
+    return new Loaded(
+        IntStream.range(0, Math.max(population.banks(), before.accounts().size()))
+            .mapToObj(
+                bank ->
+                    Math.max(
+                        before.of(bank), bank < population.banks() ? population.accounts(bank) : 0))
+            .toList(),
+        shared.traffic().detailsBytes);
+  }
+
+  private int open(Batch batch) {
+    var random = new SplittableRandom(shared.seed() + new Account(batch.bank(), batch.from()).id());
+    var accounts = new LinkedHashMap<Account, String>();
+    for (int number = batch.from(); number < batch.to(); number++) {
+      accounts.put(new Account(batch.bank(), number), shared.texts().details(random));
+    }
+    Outcome outcome = admin.write(Application.of(shared.traffic()).open(accounts).toWrite());
+    if (outcome.declined()) {
+      throw new IllegalStateException(
+          "cannot open the accounts from %s on: %s"
+              .formatted(
+                  accounts.firstEntry().getKey().name(), outcome.declineReason().orElseThrow()));
+    }
+    return accounts.size();
+  }
+}

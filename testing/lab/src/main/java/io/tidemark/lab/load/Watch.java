@@ -1,0 +1,90 @@
+package io.tidemark.lab.load;
+
+import io.tidemark.admin.Nodes;
+import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.wire.v1.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Asks every node for its status several times a second, and so knows the floor of a wait. */
+public final class Watch implements AutoCloseable {
+  private static final Duration PERIOD = Duration.ofMillis(100);
+
+  private final ClusterFile cluster;
+  private final List<Thread> threads;
+  private final List<Consumer<NodeStatus>> listeners = new CopyOnWriteArrayList<>();
+  private volatile Reign reign;
+
+  /** A leader, and the floor that it gives a bank in each region. */
+  private record Reign(long term, String leader, Map<String, Long> floorNanos) {}
+
+  Watch(ClusterFile cluster, Nodes nodes) {
+    this.cluster = cluster;
+    reign = reignOf(0, nodes.awaitLeader());
+    threads =
+        cluster.names().stream()
+            .map(node -> Thread.ofVirtual().name("watch-" + node).start(() -> poll(nodes, node)))
+            .toList();
+  }
+
+  /** The last node that was seen to lead. */
+  public String leader() {
+    return reign.leader();
+  }
+
+  /** Passes on every status from now on, one at a time. */
+  public void listen(Consumer<NodeStatus> listener) {
+    listeners.add(listener);
+  }
+
+  long floorNanos(String region) {
+    return reign.floorNanos().getOrDefault(region, 0L);
+  }
+
+  /** The round trip from a region to the leader, plus the leader's to its nearest majority. */
+  static Duration floor(ClusterFile cluster, String leader, String region) {
+    String home = cluster.node(leader).region();
+    List<Duration> toMembers =
+        cluster.nodes().stream()
+            .map(node -> cluster.roundTripsMs().between(home, node.region()))
+            .sorted()
+            .toList();
+    return cluster.roundTripsMs().between(region, home).plus(toMembers.get(toMembers.size() / 2));
+  }
+
+  private Reign reignOf(long term, String leader) {
+    Function<String, Long> floor = region -> floor(cluster, leader, region).toNanos();
+    return new Reign(
+        term,
+        leader,
+        cluster.regions().stream().collect(Collectors.toMap(region -> region, floor)));
+  }
+
+  private void poll(Nodes nodes, String node) {
+    try {
+      while (true) {
+        nodes.status(node).ifPresent(this::heard);
+        Thread.sleep(PERIOD);
+      }
+    } catch (InterruptedException _) {
+      // Closed.
+    }
+  }
+
+  private synchronized void heard(NodeStatus status) {
+    if (status.getTerm() > reign.term() && cluster.names().contains(status.getLeader())) {
+      reign = reignOf(status.getTerm(), status.getLeader());
+    }
+    listeners.forEach(listener -> listener.accept(status));
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+}

@@ -1,0 +1,84 @@
+package io.tidemark.lab.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.RoundTrips;
+import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.lab.load.traffic.Population;
+import io.tidemark.lab.load.traffic.Traffic;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GeographyTest {
+  private static final URI URL = URI.create("https://localhost:1");
+
+  /** Seven nodes on real links. */
+  private static final ClusterFile CLUSTER =
+      new ClusterFile(
+          new Inventory(
+              new Inventory.Fields(
+                  1,
+                  "test",
+                  "ca",
+                  "key",
+                  new Inventory.KeyFiles("cert", "key"),
+                  Stream.of(
+                          "east-1",
+                          "east-2",
+                          "east-3",
+                          "central-1",
+                          "central-2",
+                          "west-1",
+                          "west-2")
+                      .map(
+                          name ->
+                              new Inventory.Node(
+                                  name, name.split("-", 2)[0], URL, URL, "", Map.of()))
+                      .toList(),
+                  RoundTrips.REFERENCE)));
+
+  @ParameterizedTest
+  @CsvSource({
+    "east-1, east, 20",
+    "east-1, central, 40",
+    "east-1, west, 84",
+    "central-2, east, 40",
+    "west-1, west, 48",
+    "west-1, east, 112"
+  })
+  void theFloorIsTheTripToTheLeaderPlusItsTripToAMajority(String leader, String bank, int millis) {
+    assertThat(Watch.floor(CLUSTER, leader, bank)).isEqualTo(Duration.ofMillis(millis));
+  }
+
+  @Test
+  void onRealLinksNoBankGetsTheFloorOfARegionThatHasNoDriver() {
+    assertThat(Placement.ALONE.bankRegions(CLUSTER)).containsExactly("east");
+    assertThat(new Placement(List.of("west", "central"), 0).bankRegions(CLUSTER))
+        .containsExactly("central", "west");
+  }
+
+  @Test
+  void everyBankHasOneDriverAndThatIsInItsRegion() {
+    List<String> drivers = List.of("east", "central", "east", "west");
+    var population = new Population(new Traffic(), CLUSTER.regions());
+    List<List<Integer>> banks =
+        IntStream.range(0, 4).mapToObj(i -> new Placement(drivers, i).banks(population)).toList();
+
+    assertThat(banks.stream().flatMap(List::stream))
+        .containsExactlyInAnyOrderElementsOf(population.allBanks());
+    for (int i = 0; i < 4; i++) {
+      assertThat(banks.get(i))
+          .hasSize(45)
+          .extracting(population::region)
+          .containsOnly(drivers.get(i));
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package io.tidemark.sim;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Decline;
+import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
+import io.tidemark.log.Entry;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.BatchReader;
+import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.Result;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The simulated application, beside the model that it is checked against. A move reads and writes
+ * two of a few accounts, so transactions race; it may decline, and it changes an index and a
+ * counter.
+ */
+final class Bank implements Application {
+  static final int ACCOUNTS = 4;
+
+  static final int BULK_BYTES = 256 << 10;
+  private static final String BLOCK = "sim.block";
+  private static final long OPENING_BALANCE = 100;
+  private static final Decline TOO_LITTLE = new Decline("insufficient-funds");
+  private static final List<Principal> CALLERS =
+      List.of(new Principal("north", Role.MEMBER), new Principal("south", Role.MEMBER));
+  private static final String NAME_PREFIX = "move-";
+  private static final Bytes ODD = Bytes.utf8("odd");
+  private static final Bytes MOVES = Bytes.utf8("moves");
+  private static final Index ODD_BALANCES =
+      Index.of("odd", (_, balance) -> balance.asLong() % 2 == 1 ? ODD : null);
+  private static final Table BALANCES =
+      Table.of("sim.balances", Table.Layout.SMALL).withIndex(ODD_BALANCES);
+  private static final Table COUNTERS = Table.of("sim.counters", Table.Layout.SMALL);
+  private static final Table MARKS = Table.of("sim.marks", Table.Layout.SMALL);
+
+  /** What a move does besides moving money. */
+  public enum Kind {
+    PLAIN,
+    /** Reads a range, so that only the leader's run of it counts. */
+    SCANS,
+    /** Writes {@link #BULK_BYTES}, though its request is tiny. */
+    BULKY,
+    /** Calls a procedure whose executor never comes back. */
+    BLOCKS
+  }
+
+  /**
+   * One request. A move of nothing reads nothing, and so cannot lose a race.
+   *
+   * @param anonymous it has no request ID, so it leaves a mark by which the log shows it. Such
+   *     moves come from a second identity
+   */
+  public record Move(int number, int from, int to, long amount, boolean anonymous, Kind kind) {
+    Move as(boolean noId, long newAmount, Kind newKind) {
+      return new Move(number, from, to, newAmount, noId, newKind);
+    }
+
+    Request request() {
+      var call = new Operation.Call(kind == Kind.BLOCKS ? BLOCK : "sim.move", Json.write(this));
+      return new Request(caller(), anonymous ? null : name(), 0, call);
+    }
+
+    private Principal caller() {
+      return CALLERS.get(anonymous ? 1 : 0);
+    }
+
+    private Bytes name() {
+      return Bytes.utf8(NAME_PREFIX + number);
+    }
+  }
+
+  /** All that a reader can see at one version. */
+  record State(List<Long> balances, List<Integer> oddAccounts, long moves) {
+    static final State OPENING = of(Collections.nCopies(ACCOUNTS, OPENING_BALANCE), 0);
+
+    private static State of(List<Long> balances, long moves) {
+      var odd = new ArrayList<Integer>();
+      for (int account = 0; account < ACCOUNTS; account++) {
+        if (balances.get(account) % 2 == 1) {
+          odd.add(account);
+        }
+      }
+      return new State(balances, odd, moves);
+    }
+
+    Result resultOf(Move move) {
+      long left = move.amount() == 0 ? 0 : balances.get(move.from()) - move.amount();
+      return left < 0 && !move.anonymous()
+          ? new Result.Declined(TOO_LITTLE.reason())
+          : new Result.Returned(Bytes.utf8(Long.toString(left)));
+    }
+
+    State after(Move move) {
+      if (balances.get(move.from()) < move.amount()) {
+        return this;
+      }
+      var next = new ArrayList<>(balances);
+      next.set(move.from(), next.get(move.from()) - move.amount());
+      next.set(move.to(), next.get(move.to()) + move.amount());
+      return of(next, moves + 1);
+    }
+  }
+
+  @Override
+  public String name() {
+    return "sim";
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(BALANCES, COUNTERS, MARKS);
+  }
+
+  @Override
+  public List<Procedure<?>> procedures() {
+    return List.of(new Procedure<>("sim.move", Move.class, Bank::move));
+  }
+
+  static boolean blocks(Request request) {
+    return request.operation() instanceof Operation.Call call && call.procedure().equals(BLOCK);
+  }
+
+  /** Reads the state by a scan, an index and a single key. */
+  static State read(Reader reader) {
+    var balances = new ArrayList<>(State.OPENING.balances());
+    for (Row row : reader.scan(BALANCES, KeyRange.ALL, 2 * ACCOUNTS)) {
+      balances.set((int) row.key().asLong(), row.value().asLong());
+    }
+    var odd = new ArrayList<Integer>();
+    for (Row row : reader.lookup(BALANCES, ODD_BALANCES, ODD, 2 * ACCOUNTS)) {
+      odd.add((int) row.key().asLong());
+    }
+    Bytes moves = reader.get(COUNTERS, MOVES);
+    return new State(balances, odd, moves == null ? 0 : moves.asLong());
+  }
+
+  /** The number of the move that each transaction of a log entry made, by sequence number. */
+  static Map<Long, Integer> movesIn(Entry entry) {
+    var moves = new TreeMap<Long, Integer>();
+    var batch = new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload());
+    for (var reader = new BatchReader().open(batch); reader.nextTransaction(); ) {
+      var names = new ArrayList<Bytes>();
+      Optional.ofNullable(reader.envelope()).map(Envelope::requestId).ifPresent(names::add);
+      while (reader.nextWrite()) {
+        names.add(Space.userKey(reader.copyKey()));
+      }
+      names.stream()
+          .map(Bytes::asUtf8)
+          .filter(name -> name.startsWith(NAME_PREFIX))
+          .forEach(
+              name ->
+                  moves.put(
+                      reader.seqno(), Integer.parseInt(name.substring(NAME_PREFIX.length()))));
+    }
+    return moves;
+  }
+
+  /** Whether a transaction of a log entry is this application's, and not another's or a seal. */
+  static boolean isMove(Entry entry, TxId id) {
+    var reader =
+        new BatchReader()
+            .open(new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
+    while (reader.nextTransaction() && reader.seqno() < id.seqno()) {
+      // Goes to that transaction.
+    }
+    Envelope envelope = reader.envelope();
+    return envelope == null || envelope.procedure().equals("sim.move");
+  }
+
+  private static Long move(Transaction tx, Move move) {
+    if (move.anonymous()) {
+      tx.put(MARKS, move.name(), Bytes.EMPTY);
+    }
+    if (move.kind() == Kind.BULKY) {
+      tx.put(MARKS, Bytes.ofLong(move.number()), Bytes.wrap(new byte[BULK_BYTES]));
+    }
+    if (move.kind() == Kind.SCANS) {
+      var _ = tx.scan(BALANCES, KeyRange.ALL, 1);
+    }
+    if (move.amount() == 0) {
+      tx.add(COUNTERS, MOVES, 1, Bound.NONE);
+      return 0L;
+    }
+    long left = balance(tx, move.from()) - move.amount();
+    if (left < 0 && move.anonymous()) {
+      return left;
+    }
+    if (left < 0) {
+      throw TOO_LITTLE;
+    }
+    tx.put(BALANCES, Bytes.ofLong(move.from()), Bytes.ofLong(left));
+    tx.put(BALANCES, Bytes.ofLong(move.to()), Bytes.ofLong(balance(tx, move.to()) + move.amount()));
+    tx.add(COUNTERS, MOVES, 1, Bound.NONE);
+    return left;
+  }
+
+  private static long balance(Reader reader, int account) {
+    Bytes value = reader.get(BALANCES, Bytes.ofLong(account));
+    return value == null ? OPENING_BALANCE : value.asLong();
+  }
+}

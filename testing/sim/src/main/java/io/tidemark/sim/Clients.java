@@ -1,0 +1,120 @@
+package io.tidemark.sim;
+
+import io.tidemark.api.TxId;
+import io.tidemark.server.replica.View;
+import io.tidemark.server.replica.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The traffic: writes, some of them sent again, reads in every view, and status polls. */
+final class Clients {
+  private static final List<View> VIEWS = List.of(View.values());
+
+  private static final List<Write.Wait> WAITS = List.of(Write.Wait.values());
+
+  private final Cluster cluster;
+  private final World world;
+  private final List<Attempt> attempts = new ArrayList<>();
+  private int requests;
+  private boolean running;
+
+  Clients(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+  }
+
+  List<Attempt> attempts() {
+    return attempts;
+  }
+
+  /** Does something at random about every so often, until stopped. */
+  void start(long meanGapNanos) {
+    running = true;
+    act(meanGapNanos);
+  }
+
+  void stop() {
+    running = false;
+  }
+
+  Bank.Move newMove() {
+    RandomGenerator random = world.random();
+    int from = random.nextInt(Bank.ACCOUNTS);
+    int to = (from + random.nextInt(1, Bank.ACCOUNTS)) % Bank.ACCOUNTS;
+    return new Bank.Move(++requests, from, to, random.nextInt(1, 70), false, Bank.Kind.PLAIN);
+  }
+
+  /** A move of any of the kinds that take different ways to the sequencer. */
+  private Bank.Move variedMove() {
+    Bank.Move plain = newMove();
+    long amount = world.chance(0.3) ? 0 : plain.amount();
+    boolean anonymous = world.chance(0.3);
+    return plain.as(anonymous, amount, world.chance(0.1) ? Bank.Kind.SCANS : Bank.Kind.PLAIN);
+  }
+
+  Attempt write(Node node) {
+    return write(node, List.of(newMove())).getFirst();
+  }
+
+  List<Attempt> write(Node node, List<Bank.Move> moves) {
+    return write(node, moves, Write.Wait.PENDING);
+  }
+
+  List<Attempt> write(Node node, List<Bank.Move> moves, Write.Wait wait) {
+    List<Attempt> batch =
+        moves.stream().map(move -> new Attempt(cluster, node, move, wait)).toList();
+    attempts.addAll(batch);
+    node.now(() -> node.reception().submit(batch));
+    return batch;
+  }
+
+  private void act(long meanGapNanos) {
+    if (!running) {
+      return;
+    }
+    world.after(world.random().nextLong(2 * meanGapNanos), () -> act(meanGapNanos));
+    List<Node> nodes = cluster.nodes();
+    if (nodes.isEmpty()) {
+      return;
+    }
+    // A deposed leader that does not know it yet is as likely to be asked as its successor.
+    List<Node> leaders = cluster.leaders();
+    Node leader = world.pick(leaders.isEmpty() ? nodes : leaders);
+    Node any = world.chance(0.3) ? leader : world.pick(nodes);
+    switch (world.random().nextInt(5)) {
+      case 0 -> Question.read(cluster, any, world.pick(VIEWS), world.chance(0.5) ? someId() : null);
+      case 1 -> Question.status(cluster, any, world.chance(0.9) ? someId() : madeUpId());
+      default ->
+          write(
+              world.chance(0.3) ? leader : any,
+              Stream.generate(this::someMove).limit(batchSize()).toList(),
+              world.pick(WAITS));
+    }
+  }
+
+  private int batchSize() {
+    return world.chance(0.7) ? 1 : world.random().nextInt(2, 5);
+  }
+
+  private Bank.Move someMove() {
+    Bank.Move again = attempts.isEmpty() || world.chance(0.7) ? null : recent(attempts).move();
+    return again == null || again.anonymous() ? variedMove() : again;
+  }
+
+  private TxId someId() {
+    List<TxId> issued = cluster.history().issued();
+    return issued.isEmpty() ? TxId.ZERO : recent(issued);
+  }
+
+  private TxId madeUpId() {
+    TxId near = someId();
+    return new TxId(near.term() + world.random().nextInt(2), near.seqno() + 1);
+  }
+
+  private <T> T recent(List<T> all) {
+    int reach = world.chance(0.8) ? Math.min(all.size(), 6) : all.size();
+    return all.get(all.size() - 1 - world.random().nextInt(reach));
+  }
+}

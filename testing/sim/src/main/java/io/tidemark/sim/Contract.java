@@ -1,0 +1,156 @@
+package io.tidemark.sim;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.log.Entry;
+import io.tidemark.log.Log;
+import io.tidemark.log.WitnessState;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.sim.Violation.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks after every step what each node <em>would</em> answer, whether or not a client is asking:
+ * a published standing is as good as an answer, since any thread may be about to send one from it.
+ */
+final class Contract {
+  /** How far one machine's process has been looked at, and what all of its processes served. */
+  private static final class Seen {
+    private @Nullable Node node;
+    private TxId last = TxId.ZERO;
+    private TxId durable = TxId.ZERO;
+    private TxId committed = TxId.ZERO;
+    private TxId served = TxId.ZERO;
+  }
+
+  private final Cluster cluster;
+  private final History history;
+  private final Map<Machine, Seen> seen = new HashMap<>();
+  private final Map<Long, Node> leaders = new HashMap<>();
+  private final List<Machine> ignored = new ArrayList<>();
+  private final List<Runnable> answers = new ArrayList<>();
+
+  Contract(Cluster cluster, History history) {
+    this.cluster = cluster;
+    this.history = history;
+  }
+
+  /** Judges an answer at the end of the running step, once the history includes that step. */
+  void judge(Runnable answer) {
+    answers.add(answer);
+  }
+
+  /** Leaves out a machine that a scenario has given another history. */
+  void ignore(Machine stranger) {
+    ignored.add(stranger);
+  }
+
+  void afterStep(Node node) {
+    if (ignored.contains(node.machine())) {
+      return;
+    }
+    Standing standing = node.standing();
+    Seen before = seen.computeIfAbsent(node.machine(), _ -> new Seen());
+    if (!node.equals(before.node)) {
+      before.node = node;
+      before.last = node.storage().log().durable();
+      before.committed = TxId.ZERO;
+    }
+    readLog(node, before);
+    if (standing.leading() && !node.equals(leaders.get(standing.term()))) {
+      checkElection(node);
+    }
+    TxId committed = standing.committed();
+    if (!committed.equals(before.committed)) {
+      boolean rose = committed.seqno() > before.committed.seqno();
+      Violation.unless(rose, Rule.COMMITTED_FOR_GOOD, node, "falls back to", committed);
+      before.committed = committed;
+      if (history.commit(committed, node)) {
+        cluster.nodes().forEach(this::checkStanding);
+      }
+    }
+    if (standing.serving()) {
+      boolean kept = committed.seqno() >= before.served.seqno();
+      Violation.unless(kept, Rule.WATERMARK_FALLS, node, committed, "after", before.served);
+      before.served = committed;
+    }
+    checkStanding(node);
+    runAll(answers);
+  }
+
+  /** A new leader dooms whatever its log lacks, so by now no earlier lease may cover that. */
+  private void checkElection(Node elected) {
+    long term = elected.standing().term();
+    Node rival = leaders.put(term, elected);
+    Violation.unless(rival == null, Rule.UNIQUE_IDS, rival, "and", elected, "lead term", term);
+    History.Version head = history.version(elected.storage().log().last());
+    for (Node node : cluster.nodes()) {
+      Standing standing = node.standing();
+      TxId applied = standing.applied();
+      if (standing.term() < term
+          && standing.mayShow(applied, node.machine().clock())
+          && history.status(applied) != TxStatus.COMMITTED) {
+        Violation.unless(
+            head.includes(applied),
+            Rule.LEASE_OUTLIVES_TERM,
+            node,
+            "shows",
+            applied,
+            "under",
+            elected);
+      }
+    }
+  }
+
+  private void readLog(Node node, Seen before) {
+    Log log = node.storage().log();
+    TxId durable = log.durable();
+    if (!log.last().equals(before.last)) {
+      // Whatever this step appended cannot be durable yet.
+      long seqno = before.last.seqno();
+      boolean kept = seqno <= log.last().seqno() && log.terms().termAt(seqno) == before.last.term();
+      seqno = Math.max(kept ? seqno : durable.seqno(), log.memoryBase());
+      for (Entry entry : log.entriesAfter(seqno, Integer.MAX_VALUE)) {
+        long previous = entry.firstSeqno() - 1;
+        history.appended(entry, new TxId(log.terms().termAt(previous), previous));
+      }
+      before.last = log.last();
+    }
+    // Only a confirmed node writes its witness, and only confirmed nodes count.
+    WitnessState witness = node.machine().witness();
+    if (!durable.equals(before.durable) && witness != null && witness.durable().equals(durable)) {
+      before.durable = durable;
+      history.synced(node.machine(), durable);
+    }
+  }
+
+  private void checkStanding(Node node) {
+    Standing standing = node.standing();
+    long now = node.machine().clock();
+    TxId applied = standing.applied();
+    if (history.status(applied) == TxStatus.INVALID && standing.mayShow(applied, now)) {
+      throw new Violation(Rule.INVALID_IS_GONE, node + " would show " + applied);
+    }
+    TxId watermark = history.watermark();
+    if (standing.leading() && !watermark.equals(standing.committed())) {
+      try {
+        TxStatus status = standing.status(watermark, now);
+        Violation.unless(status == null, Rule.STATUS_MOVES_FORWARD, node, watermark, status);
+      } catch (TidemarkException notIssued) {
+        throw new Violation(Rule.STATUS_MOVES_FORWARD, node + " would deny " + watermark);
+      }
+    }
+  }
+
+  private static void runAll(List<Runnable> actions) {
+    for (int i = 0; i < actions.size(); i++) {
+      actions.get(i).run();
+    }
+    actions.clear();
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidemark.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
+import io.tidemark.log.WitnessState;
+import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.server.replica.Replica;
+import io.tidemark.store.app.Library;
+import io.tidemark.store.engine.MemoryEngine;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What outlives a node's process: its disk, its witness and its clock. */
+final class Machine {
+  /** The data folder: the log's files, the engine, and where an installed checkpoint stood. */
+  record Folder(SimulatedDisk disk, MemoryEngine engine, LogPosition checkpoint) {
+    Folder copy() {
+      return new Folder(disk.copy(), engine.afterCrash(), checkpoint);
+    }
+  }
+
+  private static final double MAX_DRIFT = 0.01;
+
+  private final Cluster cluster;
+  private final World world;
+  private final NodeId id;
+  private final int index;
+  private final double clockRate;
+  private long clockOffset;
+  private Folder folder;
+  private Folder backup;
+  private @Nullable WitnessState witness;
+  private @Nullable Node node;
+  private @Nullable Library jars;
+  private boolean diskStalled;
+  private boolean engineStalled;
+  private boolean forgetful;
+  private boolean permit;
+  private int protocol = Membership.FIRST_PROTOCOL;
+
+  Machine(Cluster cluster, NodeId id, int index) {
+    this.cluster = cluster;
+    this.id = id;
+    permit = id.generation() == 0;
+    this.index = index;
+    world = cluster.world();
+    clockRate = 1 + MAX_DRIFT * world.random().nextInt(-1, 2);
+    resetClock();
+    folder = emptyFolder();
+    backup = emptyFolder();
+  }
+
+  NodeId id() {
+    return id;
+  }
+
+  /** Whether it has its founding permit still. */
+  boolean mayFound() {
+    return permit;
+  }
+
+  void spendPermit() {
+    permit = false;
+  }
+
+  int protocol() {
+    return protocol;
+  }
+
+  /** Restarts it with a release whose newest version of the peer protocol is this. */
+  void install(int newest) {
+    kill();
+    protocol = newest;
+    start();
+  }
+
+  String name() {
+    return id.name();
+  }
+
+  int index() {
+    return index;
+  }
+
+  long clock() {
+    return clockOffset + (long) (world.now() * clockRate);
+  }
+
+  /** When this machine's clock shows the reading, unless it is rebooted first. */
+  long trueTimeAt(long reading) {
+    return (long) ((reading - clockOffset) / clockRate);
+  }
+
+  Folder folder() {
+    return folder;
+  }
+
+  /** The running process, paused or not. */
+  @Nullable Node node() {
+    return node;
+  }
+
+  Node running() {
+    return requireNonNull(node, id + " is down");
+  }
+
+  @Nullable WitnessState witness() {
+    return witness;
+  }
+
+  void witness(WitnessState state) {
+    witness = state;
+    forgetful = false; // Only a confirmed node writes its witness.
+  }
+
+  void clearWitness() {
+    witness = null;
+  }
+
+  /**
+   * Whether it has lost synced data and not been confirmed since, or is a founder that has none.
+   */
+  boolean forgetful() {
+    return forgetful || permit;
+  }
+
+  boolean diskStalled() {
+    return diskStalled;
+  }
+
+  void deliver(Consumer<Replica> input) {
+    if (node != null) {
+      node.deliver(input);
+    }
+  }
+
+  void start() {
+    if (node == null) {
+      world.trace(this, "starts");
+      node = new Node(cluster, this);
+    }
+  }
+
+  /** Gives the next process these versions of applications, beside the built-in bank. */
+  void install(Library installed) {
+    jars = installed;
+  }
+
+  @Nullable Library jars() {
+    return jars;
+  }
+
+  /** Ends the process. What it wrote stays in the page cache, and the witness stays too. */
+  void kill() {
+    if (node != null) {
+      world.trace(this, "is killed");
+      node.stop();
+      node = null;
+      folder.disk().failAfter(-1);
+      folder = new Folder(folder.disk(), folder.engine().afterCrash(), folder.checkpoint());
+    }
+  }
+
+  /** Cuts the power, perhaps in the middle of a write. */
+  void powerOff() {
+    if (node != null && !diskStalled) {
+      node.storage().writePartly();
+    }
+    kill();
+    world.trace(this, "loses power");
+    folder.disk().crash();
+    clearWitness();
+    resetClock();
+  }
+
+  void backUp() {
+    backup = folder.copy();
+  }
+
+  void restoreBackup() {
+    loseData("gets its old disk back");
+    folder = backup.copy();
+  }
+
+  void wipe() {
+    loseData("gets an empty disk");
+    folder = emptyFolder();
+  }
+
+  void flipBit() {
+    loseData("has a bit flipped");
+    folder.disk().flipBit();
+  }
+
+  void stallDisk(boolean stalled) {
+    diskStalled = stalled;
+  }
+
+  /** Stops the drain alone, as when the disk has room for the log's spare files and no more. */
+  void stallEngine(boolean stalled) {
+    engineStalled = stalled;
+  }
+
+  boolean engineStalled() {
+    return engineStalled || diskStalled;
+  }
+
+  void fillDisk(boolean full) {
+    folder.disk().setFull(full);
+  }
+
+  void replaceEngine(MemoryEngine engine, LogPosition checkpoint) {
+    folder = new Folder(folder.disk(), engine, checkpoint);
+  }
+
+  private void loseData(String how) {
+    kill();
+    world.trace(this, how);
+    folder.disk().syncFolder();
+    forgetful = true;
+  }
+
+  private Folder emptyFolder() {
+    return new Folder(new SimulatedDisk(world.random()), new MemoryEngine(), LogPosition.ORIGIN);
+  }
+
+  private void resetClock() {
+    clockOffset = world.random().nextLong(-100_000 * World.MS, 100_000 * World.MS);
+  }
+
+  @Override
+  public String toString() {
+    return id.toString();
+  }
+}

@@ -1,0 +1,342 @@
+package io.tidemark.sim;
+
+import io.tidemark.consensus.Host;
+import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.message.Route;
+import io.tidemark.log.Membership;
+import io.tidemark.log.WitnessState;
+import io.tidemark.server.replica.Core;
+import io.tidemark.server.replica.Delegated;
+import io.tidemark.server.replica.Environment;
+import io.tidemark.server.replica.Proposal;
+import io.tidemark.server.replica.Proposer;
+import io.tidemark.server.replica.ReadIndex;
+import io.tidemark.server.replica.Reception;
+import io.tidemark.server.replica.Replica;
+import io.tidemark.server.replica.Sequenced;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.app.DeployedCatalogs;
+import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.Library;
+import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.TransactionOptions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process: the real replica, with events in place of its threads. */
+final class Node implements Core {
+  private static final Catalog CATALOG = Catalog.of(List.of(new Bank()));
+  private static final Instant EPOCH = Instant.parse("2030-01-01T00:00:00Z");
+  private static final long REAL_TICK_NANOS = 5 * World.MS;
+
+  private final Cluster cluster;
+  private final World world;
+  private final Machine machine;
+  private final Storage storage;
+  private final Replica replica;
+  private final Reception reception;
+  private final Proposer proposer;
+  private final @Nullable Deploying deploying;
+  private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final List<Runnable> frozen = new ArrayList<>();
+  private final Runnable timer = this::onTimer;
+
+  private boolean alive = true;
+  private boolean paused;
+  private boolean stepping;
+  private boolean midStep;
+  private @Nullable Runnable interruption;
+  private long stepAt = Long.MAX_VALUE;
+  private long timerAt = Long.MAX_VALUE;
+
+  Node(Cluster cluster, Machine machine) {
+    this.cluster = cluster;
+    this.machine = machine;
+    world = cluster.world();
+    Profile profile = cluster.profile();
+    storage = new Storage(cluster, machine, this);
+    var settings =
+        new Settings(
+            machine.id(),
+            Profile.regionOf(machine.name()),
+            machine.protocol(),
+            Membership.founders(cluster.configuredNames()),
+            machine.mayFound(),
+            Settings.DEFAULT_LEASE,
+            profile.inFlightBytes(),
+            profile.hubs());
+    var clocks =
+        TransactionOptions.DEFAULT.withClocks(() -> EPOCH.plusNanos(world.now()), machine::clock);
+    Library jars = machine.jars();
+    var deployed =
+        jars == null ? null : new DeployedCatalogs(storage.store(), List.of(new Bank()), jars);
+    var preparer =
+        world
+            .preparerFor(this)
+            .orElseGet(() -> new Preparer(deployed == null ? CATALOG : deployed, clocks));
+    replica =
+        new Replica(
+            settings,
+            storage.log(),
+            storage.store(),
+            machine.witness(),
+            new NodeEnvironment(),
+            this::coreClock,
+            world.random());
+    var proposing = new Proposing(cluster, this);
+    proposer =
+        new Proposer(
+            replica,
+            storage.store(),
+            preparer,
+            this,
+            proposing,
+            machine::clock,
+            world.random().nextLong());
+    reception = new Reception(replica, storage.store(), proposer, this, machine::clock);
+    afterStep(proposer::noticeStanding);
+    deploying = deployed == null ? null : new Deploying(cluster, this, deployed);
+    proposing.wake();
+    stepWithin(0);
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  void hear(Machine from, Holdings holdings) {
+    if (deploying != null) {
+      deploying.hear(from, holdings);
+    }
+  }
+
+  Storage storage() {
+    return storage;
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Reception reception() {
+    return reception;
+  }
+
+  Standing standing() {
+    return replica.standing();
+  }
+
+  boolean alive() {
+    return alive;
+  }
+
+  boolean paused() {
+    return paused;
+  }
+
+  void stop() {
+    alive = false;
+  }
+
+  /** Freezes every thread. The machine's clock goes on. */
+  void pause() {
+    paused = true;
+  }
+
+  /**
+   * Pauses the process in the middle of a step, beside one of its readings of the clock. The rest
+   * of the world goes on, and {@code onWaking} gets to run before the step does.
+   */
+  void pauseMidStep(Duration duration, Runnable onWaking) {
+    interruption =
+        () -> {
+          cluster.afterStep(this);
+          pause();
+          midStep = true;
+          world.trace(this, "is paused in the middle of a step");
+          world.run(duration);
+          midStep = false;
+          resume();
+          onWaking.run();
+        };
+  }
+
+  /** Whether a step of this node is on the simulator's stack, so that it cannot be ended. */
+  boolean midStep() {
+    return midStep;
+  }
+
+  private long coreClock() {
+    long before = machine.clock();
+    Runnable due = interruption;
+    if (due == null || !stepping || !world.chance(0.1)) {
+      return before;
+    }
+    interruption = null;
+    due.run();
+    return world.chance(0.7) ? before : machine.clock();
+  }
+
+  /** Wakes the threads in any order, so a request may be answered before the core has run. */
+  void resume() {
+    if (midStep) {
+      return;
+    }
+    paused = false;
+    List<Runnable> woken = List.copyOf(frozen);
+    frozen.clear();
+    woken.forEach(action -> later(world.random().nextLong(World.MS), action));
+  }
+
+  /**
+   * Runs an action on one of this process's threads: not while paused, and never once it is dead.
+   */
+  void later(long nanos, Runnable action) {
+    world.after(nanos, () -> now(action));
+  }
+
+  void now(Runnable action) {
+    if (paused) {
+      frozen.add(action);
+    } else if (alive) {
+      action.run();
+    }
+  }
+
+  /** Takes another node's proposal, as a peer thread does. */
+  void receive(String from, Proposal arrived) {
+    Proposal proposal = proposer.unpack(arrived);
+    if (proposal != null) {
+      deliver(core -> core.receive(from, proposal));
+    }
+  }
+
+  void deliver(Consumer<Replica> input) {
+    execute(() -> input.accept(replica));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    inbox.add(task);
+    // Usually at once; sometimes late enough for several inputs to meet in one step.
+    stepWithin(world.chance(0.2) ? world.random().nextLong(2 * World.MS) : 0);
+  }
+
+  @Override
+  public void wakeIfIdle() {
+    stepWithin(0);
+  }
+
+  @Override
+  public void afterStep(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  private void stepWithin(long nanos) {
+    stepAt = Math.min(stepAt, world.now() + nanos);
+    if (stepAt < timerAt) {
+      timerAt = stepAt;
+      later(Math.max(0, stepAt - world.now()), timer);
+    }
+  }
+
+  private void onTimer() {
+    if (world.now() >= timerAt) {
+      timerAt = Long.MAX_VALUE;
+      if (world.now() >= stepAt) {
+        step();
+      } else {
+        stepWithin(stepAt - world.now());
+      }
+    }
+  }
+
+  private void step() {
+    stepAt = Long.MAX_VALUE;
+    stepping = true;
+    while (!inbox.isEmpty()) {
+      inbox.remove().run();
+    }
+    long idleNanos = replica.step();
+    stepping = false;
+    listeners.forEach(Runnable::run);
+    storage.afterStep();
+    cluster.afterStep(this);
+    stepWithin(idleNanos >= REAL_TICK_NANOS ? cluster.profile().tickNanos() : idleNanos + 1000);
+  }
+
+  @Override
+  public String toString() {
+    return machine.toString();
+  }
+
+  private final class NodeEnvironment implements Environment {
+    @Override
+    public void send(String to, Message.Control message) {
+      cluster.send(machine, to, message);
+    }
+
+    @Override
+    public void sendBulk(Route route, Message.Bulk message) {
+      cluster.passOn(machine, route, message);
+    }
+
+    @Override
+    public void send(String to, ReadIndex message) {
+      cluster.network().send(machine, cluster.machine(to), message);
+    }
+
+    @Override
+    public void send(String to, Sequenced message) {
+      if (to.equals(machine.name())) {
+        later(0, () -> proposer.receive(message));
+      } else {
+        cluster.network().send(machine, cluster.machine(to), message);
+      }
+    }
+
+    @Override
+    public void delegate(List<Delegated> requests) {
+      world.tally().count("run at the leader");
+      later(0, () -> proposer.runForOthers(requests));
+    }
+
+    @Override
+    public void witness(WitnessState state) {
+      machine.witness(state);
+    }
+
+    @Override
+    public void readLog(Host.LogRead read) {
+      storage.read(read);
+    }
+
+    @Override
+    public void checkpointNeeded(String source, long throughSeqno) {
+      storage.fetchCheckpoint(throughSeqno);
+    }
+
+    @Override
+    public void note(String event) {
+      cluster.note(machine, event);
+    }
+
+    @Override
+    public void offload(Runnable work, Runnable then) {
+      later(
+          world.millis(0.1, 20),
+          () -> {
+            work.run();
+            execute(then);
+          });
+    }
+  }
+}

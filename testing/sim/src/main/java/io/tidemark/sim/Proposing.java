@@ -1,0 +1,105 @@
+package io.tidemark.sim;
+
+import io.tidemark.server.replica.Proposal;
+import io.tidemark.server.replica.Proposer;
+import io.tidemark.server.replica.Runner;
+import io.tidemark.sim.Violation.Rule;
+
+/** The threads and links around one process's real proposer, as events. */
+final class Proposing implements Proposer.Host {
+  private static final int EXECUTORS = 4;
+
+  private final Cluster cluster;
+  private final World world;
+  private final Node node;
+
+  /** Counts the timers set, of which only the last is wanted. */
+  private long timers;
+
+  private boolean firstIsAwake;
+
+  Proposing(Cluster cluster, Node node) {
+    this.cluster = cluster;
+    this.node = node;
+    world = cluster.world();
+  }
+
+  @Override
+  public int executors() {
+    return EXECUTORS;
+  }
+
+  @Override
+  public int firstExecutors() {
+    return 1;
+  }
+
+  @Override
+  public boolean runsBlock() {
+    return true;
+  }
+
+  @Override
+  public void startExecutor() {
+    boolean spare = firstIsAwake;
+    firstIsAwake = true;
+    node.later(moment(), () -> work(proposer().newRunner(spare, () -> {}), spare));
+  }
+
+  @Override
+  public void send(String leader, Proposal proposal) {
+    Machine machine = node.machine();
+    if (leader.equals(machine.name())) {
+      node.deliver(replica -> replica.receive(leader, proposal));
+    } else {
+      cluster.network().send(machine, cluster.machine(leader), proposal);
+    }
+  }
+
+  @Override
+  public void wake() {
+    advanceAfter(0);
+  }
+
+  @Override
+  public void note(String event) {
+    cluster.note(node.machine(), event);
+  }
+
+  private void advanceAfter(long nanos) {
+    long timer = ++timers;
+    node.later(
+        nanos,
+        () -> {
+          if (timer == timers) {
+            long sleepNanos = proposer().advance();
+            Violation.unless(timer == timers, Rule.PROGRESS, node, "wakes itself, and so spins");
+            advanceAfter(sleepNanos + 1000);
+          }
+        });
+  }
+
+  /** The world may move on between taking a write, running it, and handing the run in. */
+  private void work(Runner runner, boolean spare) {
+    if (!runner.next()) {
+      firstIsAwake &= spare;
+    } else if (!Bank.blocks(runner.request())) {
+      node.later(
+          moment(),
+          () -> {
+            runner.run();
+            world.tally().count("run");
+            node.later(moment(), () -> work(runner, spare));
+          });
+    }
+  }
+
+  /** Usually next to nothing, and now and then as long as an election. */
+  private long moment() {
+    return world.chance(cluster.profile().slowRuns()) ? world.millis(1, 900) : World.MS / 100;
+  }
+
+  private Proposer proposer() {
+    return node.reception().proposer();
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidemark.sim;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.server.replica.View;
+import io.tidemark.sim.Violation.Rule;
+import io.tidemark.store.Snapshot;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read or status poll on one node, asked as the front end would, and judged against what was
+ * final anywhere when it began. Its thread may be held up between any two calls.
+ */
+final class Question {
+  private final World world;
+  private final History history;
+  private final Node node;
+  private final TxId watermarkAtStart;
+  private @Nullable TxId version;
+  private @Nullable TxStatus status;
+  private @Nullable ErrorCode error;
+
+  private Question(Cluster cluster, Node node) {
+    this.node = node;
+    world = cluster.world();
+    history = cluster.history();
+    watermarkAtStart = history.watermark();
+  }
+
+  static Question status(Cluster cluster, Node node, TxId id) {
+    var question = new Question(cluster, node);
+    boolean issued = cluster.history().isIssued(id);
+    node.now(
+        () -> question.then(node.reception().status(id), s -> question.told(id, s), id, issued));
+    return question;
+  }
+
+  static Question read(Cluster cluster, Node node, View view, @Nullable TxId after) {
+    var question = new Question(cluster, node);
+    node.now(
+        () ->
+            question.then(
+                node.reception().prepareRead(view, after),
+                _ -> question.open(view, after),
+                after,
+                after == null || cluster.history().isIssued(after)));
+    return question;
+  }
+
+  boolean answered() {
+    return version != null || status != null || error != null;
+  }
+
+  /** The version that a read saw. */
+  @Nullable TxId version() {
+    return version;
+  }
+
+  /** The status that a poll was told. */
+  @Nullable TxStatus answer() {
+    return status;
+  }
+
+  @Nullable ErrorCode error() {
+    return error;
+  }
+
+  /** Goes on from a future as an event of its own, where what a check throws is not swallowed. */
+  private <T> void then(
+      CompletableFuture<T> future, Consumer<T> next, @Nullable TxId about, boolean issued) {
+    var _ =
+        future.whenComplete(
+            (value, thrown) ->
+                soon(
+                    () -> {
+                      if (thrown == null) {
+                        next.accept(value);
+                      } else {
+                        failed(thrown, about, issued);
+                      }
+                    }));
+  }
+
+  private void soon(Runnable next) {
+    node.later(world.chance(0.1) ? world.millis(5, 1500) : 0, next);
+  }
+
+  private void told(TxId id, TxStatus told) {
+    TxStatus truth =
+        history.status(id, told == TxStatus.PENDING ? watermarkAtStart : history.watermark());
+    Violation.unless(told == truth, Rule.STATUS_MOVES_FORWARD, node, id, told, "but is", truth);
+    status = told;
+    world.tally().count("status " + told);
+  }
+
+  private void open(View view, @Nullable TxId after) {
+    Snapshot snapshot;
+    try {
+      snapshot = node.reception().open(view, after);
+    } catch (TidemarkException refused) {
+      failedInStore(refused);
+      return;
+    }
+    soon(() -> read(snapshot, view, after));
+  }
+
+  private void read(Snapshot snapshot, View view, @Nullable TxId after) {
+    Bank.State state;
+    try (snapshot) {
+      state = Bank.read(snapshot);
+    } catch (TidemarkException refused) {
+      failedInStore(refused);
+      return;
+    }
+    soon(() -> vouch(snapshot.version(), state, view, after));
+  }
+
+  private void vouch(TxId seen, Bank.State state, View view, @Nullable TxId after) {
+    boolean committed;
+    try {
+      committed = node.reception().vouch(seen);
+    } catch (TidemarkException refused) {
+      failed(refused, seen, true);
+      return;
+    }
+    Bank.State expected = history.version(seen).state();
+    Violation.unless(state.equals(expected), Rule.READS_ONE_VERSION, node, seen, state, expected);
+    TxStatus truth = history.status(seen);
+    Violation.unless(truth != TxStatus.INVALID, Rule.INVALID_IS_GONE, node, "shows", seen);
+    boolean claimed = committed || view != View.CURRENT;
+    Violation.unless(!claimed || truth == TxStatus.COMMITTED, Rule.COMMITTED_READS, node, seen);
+    boolean fresh = view != View.LINEARIZABLE || seen.seqno() >= watermarkAtStart.seqno();
+    Violation.unless(fresh, Rule.COMMITTED_READS, node, seen, "lacks", watermarkAtStart);
+    boolean own = after == null || history.version(seen).includes(after);
+    Violation.unless(own, Rule.OWN_WRITES, node, "shows", seen, "without", after);
+    version = seen;
+    world.tally().count("read " + view + (committed ? "" : ", uncommitted"));
+  }
+
+  /** The store's "rolled back" only means undone on this node, so it claims no status. */
+  private void failedInStore(TidemarkException refused) {
+    error = refused.code();
+    world.tally().count("error " + error);
+  }
+
+  private void failed(Throwable thrown, @Nullable TxId about, boolean issued) {
+    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    if (!(cause instanceof TidemarkException refused)) {
+      throw new IllegalStateException("a question failed", thrown);
+    }
+    failedInStore(refused);
+    if (about == null) {
+      return;
+    }
+    boolean invalid = history.status(about) == TxStatus.INVALID;
+    Violation.unless(
+        error != ErrorCode.ROLLED_BACK || invalid, Rule.STATUS_MOVES_FORWARD, node, about, error);
+    Violation.unless(
+        error != ErrorCode.NOT_FOUND || !issued || !history.isIssued(about),
+        Rule.STATUS_MOVES_FORWARD,
+        node,
+        about,
+        error);
+  }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.sim;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a few seconds of faults under traffic, and then the checks of progress. */
+final class Simulation {
+  /**
+   * How a seed ended.
+   *
+   * @param fingerprint the same whenever the seed is run on the same code
+   */
+  record Verdict(long seed, @Nullable Violation violation, Tally tally, long fingerprint) {
+    /** What went wrong, and the command that shows it again. */
+    String describe() {
+      return violation == null
+          ? "seed " + seed + " passes"
+          : "seed %d: %s%n  replay: bin/simulate --seed %d --trace"
+              .formatted(seed, violation.getMessage(), seed);
+    }
+  }
+
+  private Simulation() {}
+
+  static Verdict run(long seed, @Nullable Consumer<String> trace) {
+    var world = new World(seed, trace);
+    Violation violation = null;
+    try {
+      run(world, seed % 2 == 1);
+    } catch (Violation broken) {
+      violation = broken;
+    } catch (RuntimeException thrown) {
+      violation = new Violation(thrown);
+    }
+    return new Verdict(seed, violation, world.tally(), world.fingerprint());
+  }
+
+  private static void run(World world, boolean withJavaClient) {
+    Profile profile = Profile.random(world);
+    world.trace("profile", profile);
+    world.tally().count("runs with " + profile.voters() + " voters");
+    var cluster = new Cluster(world, profile);
+    cluster.machines().forEach(Machine::start);
+    var clients = new Clients(cluster);
+    clients.start(world.millis(15, 120));
+    JavaClient javaClient = withJavaClient ? new JavaClient(cluster, clients) : null;
+    var nemesis = new Nemesis(cluster, clients);
+
+    world.run(Duration.ofNanos(world.millis(2500, 7000)));
+
+    nemesis.stop();
+    clients.stop();
+    if (javaClient != null) {
+      javaClient.stop();
+    }
+    var progress = new Progress(cluster, clients);
+    if (world.chance(0.5)) {
+      progress.requireOfMajority();
+    }
+    progress.requireOfAll();
+    if (javaClient != null) {
+      javaClient.judge();
+    }
+  }
+}

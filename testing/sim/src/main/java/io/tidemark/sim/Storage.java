@@ -1,0 +1,194 @@
+package io.tidemark.sim;
+
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.Host;
+import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.Entry;
+import io.tidemark.log.Log;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.LogWriter;
+import io.tidemark.log.SegmentedLog;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.server.replica.CheckpointInstall;
+import io.tidemark.store.Store;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.engine.MemoryEngine;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/** A node's threads that wait for the disk: log writer, log reader, drain and checkpoint fetch. */
+final class Storage {
+  private final Cluster cluster;
+  private final World world;
+  private final Machine machine;
+  private final Node node;
+  private final SegmentedLog files;
+  private final Store store;
+  private LongSupplier archivedSeqno = () -> Long.MAX_VALUE;
+  private boolean writing;
+  private boolean fetching;
+  private boolean replacing;
+
+  Storage(Cluster cluster, Machine machine, Node node) {
+    this.cluster = cluster;
+    this.machine = machine;
+    this.node = node;
+    world = cluster.world();
+    files = open();
+    if (files.isIntact()) {
+      machine.spendPermit();
+    }
+    store = new Store(engine(), cluster.profile().window());
+    world.after(world.millis(20, 300), () -> node.now(this::drain));
+  }
+
+  /** A real node waits for space if it must write, and sets data aside that it cannot use. */
+  private SegmentedLog open() {
+    Machine.Folder folder = machine.folder();
+    TxId position = engine().position();
+    try {
+      var opened =
+          SegmentedLog.open(
+              folder.disk(), cluster.profile().log(), world.random(), position.seqno());
+      opened.continueFrom(position, () -> Optional.of(folder.checkpoint()));
+      return opened;
+    } catch (DiskFullException full) {
+      machine.fillDisk(false);
+    } catch (DamagedLogException unusable) {
+      Violation.unless(machine.forgetful(), Violation.Rule.NODE_STOPPED, machine, unusable);
+      machine.clearWitness();
+      machine.wipe();
+    }
+    return open();
+  }
+
+  Log log() {
+    return files.log();
+  }
+
+  LogReader reader() {
+    return files.reader();
+  }
+
+  /** Stops all trimming at this point, as an archive does. */
+  void keepLogAfter(LongSupplier seqno) {
+    archivedSeqno = seqno;
+  }
+
+  Store store() {
+    return store;
+  }
+
+  void afterStep() {
+    if (!writing && log().durableTicket() < log().ticket()) {
+      writing = true;
+      node.later(world.chance(0.05) ? world.millis(3, 100) : world.millis(0.3, 3), this::write);
+    }
+  }
+
+  private void write() {
+    if (machine.diskStalled() || files.writer().step() == LogWriter.Step.DISK_FULL) {
+      node.later(world.millis(20, 60), this::write);
+    } else {
+      writing = false;
+      if (files.isIntact()) {
+        machine.spendPermit();
+      }
+      node.wakeIfIdle();
+    }
+  }
+
+  /** Gets some way through what is queued, as the power goes. */
+  void writePartly() {
+    machine.folder().disk().failAfter(world.random().nextInt(5));
+    try {
+      files.writer().step();
+    } catch (UncheckedIOException cutShort) {
+      world.tally().count("write cut short");
+    }
+  }
+
+  void read(Host.LogRead read) {
+    node.later(
+        world.millis(0.1, 20),
+        () -> {
+          try {
+            List<Entry> entries = files.reader().read(read.afterSeqno(), read.maxBytes());
+            world.tally().count("log read from disk");
+            node.later(world.millis(0.1, 20), () -> node.deliver(r -> r.logRead(read, entries)));
+          } catch (TrimmedException | DamagedLogException unreadable) {
+            world.trace(machine, unreadable);
+          }
+        });
+  }
+
+  private void drain() {
+    if (!machine.engineStalled() && !replacing) {
+      store.drain();
+      if (world.chance(0.5)) {
+        engine().flush();
+      }
+      // A real node stops keeping entries for its followers when its disk budget runs out.
+      long needed = world.chance(0.2) ? Long.MAX_VALUE : node.replica().logNeededAfter();
+      files.writer().maintain(engine().flushed().seqno(), needed, archivedSeqno.getAsLong());
+    }
+    node.later(world.millis(50, 400), this::drain);
+  }
+
+  void fetchCheckpoint(long throughSeqno) {
+    List<Storage> sources =
+        cluster.nodes().stream()
+            .filter(other -> !other.equals(node) && !other.paused())
+            .filter(other -> cluster.network().connects(other.machine(), machine))
+            .map(Node::storage)
+            .filter(other -> !other.replacing && other.engine().position().seqno() >= throughSeqno)
+            .toList();
+    if (fetching || sources.isEmpty()) {
+      return;
+    }
+    Storage source = world.pick(sources);
+    LogPosition position;
+    try {
+      position = source.files.reader().positionAt(source.engine().flush().seqno());
+    } catch (TrimmedException | DamagedLogException | IllegalArgumentException notOnDisk) {
+      return; // As when the source has only just installed one itself. The node asks again.
+    }
+    if (!position.id().equals(source.engine().position())) {
+      return; // Its disk still has the log from before that. A real source refuses likewise.
+    }
+    List<Batch> state = source.engine().durableBatches();
+    fetching = true;
+    node.later(world.millis(10, 600), () -> install(state, position));
+  }
+
+  private void install(List<Batch> state, LogPosition position) {
+    Executor core = task -> node.later(world.millis(1, 300), () -> node.execute(task));
+    Executor drain = task -> node.later(world.millis(1, 300), task);
+    Runnable replaceEngine =
+        () -> {
+          replacing = true;
+          engine().replaceWith(state);
+          machine.replaceEngine(engine(), position);
+        };
+    var _ =
+        new CheckpointInstall(node.replica(), store, core, drain)
+            .run(position, replaceEngine)
+            .thenAccept(
+                installed -> {
+                  if (installed) {
+                    world.tally().count("checkpoint installed");
+                  }
+                  replacing = false;
+                  fetching = false;
+                });
+  }
+
+  private MemoryEngine engine() {
+    return machine.folder().engine();
+  }
+}

@@ -1,0 +1,109 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.TermHistory;
+import io.tidemark.store.data.Batch;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** More disks are lost than the cluster can survive, and it must not go on as if none were. */
+class LostDisksTest {
+  @ParameterizedTest
+  @CsvSource({"3, 2", "3, 3", "7, 4", "7, 7", "1, 1"})
+  void withEmptyDisksOnAMajorityItWaitsAndSaysWhy(int voters, int lost) {
+    var s = new Scenario(voters);
+    s.commit(s.leader());
+    List<Machine> wiped = s.cluster.machines().subList(0, lost);
+    wiped.forEach(Machine::wipe);
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+    // Nor does it forget why, though its disks now hold a term and a vote.
+    s.cluster.machines().forEach(Machine::powerOff);
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThat(s.limitedBy(wiped.getFirst())).contains("empty or damaged", wiped.getLast().name());
+  }
+
+  @Test
+  void soItDoesWhenTheWitnessesShowThatAMajorityOfDisksIsOld() {
+    var s = new Scenario(3);
+    List<Machine> restored = s.allBut(s.leader());
+    restored.forEach(Machine::backUp);
+    s.commit(s.leader());
+    s.run(ofSeconds(1));
+    s.leader().kill();
+    restored.forEach(Machine::restoreBackup);
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThat(s.limitedBy(restored.getFirst())).contains("empty or damaged");
+  }
+
+  @Test
+  void notEvenAnOperatorCanFoundItAgain() {
+    var s = new Scenario(3);
+    s.cluster.machines().forEach(Machine::wipe);
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(2));
+
+    s.cluster.nodes().forEach(node -> assertThat(node.reception().recover()).isNotNull());
+    s.run(ofSeconds(5));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThat(s.limitedBy(s.machine("east-1"))).contains("restore a backup");
+  }
+
+  @Test
+  void anOperatorCanAcceptTheLossAndWhatOneDiskKeptSurvives() {
+    var s = new Scenario(3);
+    Machine survivor = s.leader();
+    TxId id = s.commit(survivor);
+    s.allBut(survivor).forEach(Machine::wipe);
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(3));
+
+    var done = s.allBut(survivor).getFirst().running().reception().recover();
+
+    s.await("all serve", () -> s.cluster.nodes().stream().allMatch(n -> n.standing().serving()));
+    assertThat(done).isCompletedWithValue("the roll call goes on with the disks as they are");
+    s.assertEverywhere(id, TxStatus.COMMITTED);
+    assertThat(survivor.running().standing().terms().isLost(new TxId(id.term(), id.seqno() + 50)))
+        .isTrue();
+  }
+
+  @Test
+  void aNodeThatWasRestoredIntoARunningClusterIsNamedAndNeitherCountsNorIsOverwritten() {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    Machine stranger = s.allBut(leader).getFirst();
+    stranger.wipe();
+    var mark = new TxId(5000, 1);
+    Machine.Folder folder = stranger.folder();
+    folder.engine().apply(List.of(Batch.empty(mark)));
+    var terms = TermHistory.EMPTY.afterGap(TermHistory.Gap.RESTORE, mark.term(), mark.seqno());
+    stranger.replaceEngine(folder.engine(), new LogPosition(folder.engine().flush(), 0, terms));
+
+    // It is kept out of the contract's sight, which knows of one history only.
+    s.cluster.contract().ignore(stranger);
+    stranger.start();
+    s.run(ofSeconds(3));
+
+    s.commit(leader);
+    assertThat(s.term()).isLessThan(mark.term());
+    assertThat(leader.running().replica().report().failuresSurvivable()).isZero();
+    assertThat(stranger.running().storage().log().last()).isEqualTo(mark);
+    assertThat(s.limitedBy(stranger)).contains("another history");
+  }
+}

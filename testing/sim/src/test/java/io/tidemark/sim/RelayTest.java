@@ -1,0 +1,245 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.message.Message;
+import io.tidemark.log.LogOptions;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What relays save the leader, and what their faults cost a commit, in simulated time. The east
+ * leads, so an entry takes at least 10 ms to reach a majority. Disks are left out, as they stall at
+ * random. Run with {@code -Dfigures=true} to see each case's figures.
+ */
+class RelayTest {
+  private static final Profile SEVEN =
+      Profile.reference(7)
+          .withInFlightBytes(Settings.DEFAULT_IN_FLIGHT_BYTES)
+          .withLog(new LogOptions(1 << 20, 1 << 26, 1 << 30));
+
+  /**
+   * The leader's copies of each entry, and how many milliseconds entries took to reach a majority.
+   */
+  private record Figures(double copies, double median, double p99, double longest) {}
+
+  private static Figures measure(String name, Profile profile, Consumer<Scenario> fault) {
+    return measure(name, profile, Long.getLong("seed", 1), fault);
+  }
+
+  private static Figures measure(
+      String name, Profile profile, long seed, Consumer<Scenario> fault) {
+    var s = new Scenario(profile, seed);
+    var moved = s.leader().running().reception().transferLeadership("east-1");
+    s.await("east leads", moved::isDone);
+    Machine leader = s.leader();
+    run(s, leader, ofSeconds(1));
+    fault.accept(s);
+    Figures figures = run(s, leader, ofSeconds(Long.getLong("seconds", 4)));
+    if (Boolean.getBoolean("figures")) {
+      System.out.println(name + ": " + figures);
+    }
+    return figures;
+  }
+
+  /** One write every 2 ms. */
+  private static Figures run(Scenario s, Machine leader, Duration duration) {
+    record Sent(long seqno, long at) {}
+    var pending = new ArrayDeque<Sent>();
+    long[] copies = {0};
+    long[] newest = {leader.running().standing().applied().seqno()};
+    s.cluster.setTap(
+        (from, to, message) -> {
+          if (from.equals(leader) && message instanceof Message.Append append) {
+            for (var entry : append.entries()) {
+              copies[0] += to.node() == null ? 0 : 1;
+              if (entry.lastSeqno() > newest[0]) {
+                newest[0] = entry.lastSeqno();
+                pending.add(new Sent(newest[0], s.world.now()));
+              }
+            }
+          }
+          return true;
+        });
+    var waits = new ArrayList<Double>();
+    long ticks = duration.toMillis() * 4;
+    for (long tick = 0; tick < ticks || !pending.isEmpty(); tick++) {
+      assertThat(tick).as("all arrive").isLessThan(4 * ticks);
+      if (tick < ticks && tick % 8 == 0) {
+        s.clients.write(leader.running(), List.of(s.clients.newMove()));
+      }
+      s.run(ofMillis(1).dividedBy(4));
+      long held =
+          s.cluster.nodes().stream()
+              .map(node -> node.standing().applied().seqno())
+              .sorted(Comparator.reverseOrder())
+              .toList()
+              .get(s.cluster.quorum() - 1);
+      while (!pending.isEmpty() && pending.getFirst().seqno() <= held) {
+        waits.add((s.world.now() - pending.removeFirst().at()) / (double) World.MS);
+      }
+    }
+    waits.sort(null);
+    int n = waits.size();
+    return new Figures(
+        copies[0] / (double) n, waits.get(n / 2), waits.get(n * 99 / 100), waits.getLast());
+  }
+
+  private static Consumer<Scenario> onLongLinks(Consumer<Network.Link> fault) {
+    return s -> {
+      for (String region : List.of("east", "central", "west")) {
+        List<Machine> senders = s.region(region);
+        s.network.between(senders, s.cluster.allBut(senders), fault);
+      }
+    };
+  }
+
+  private static Consumer<Scenario> onLinks(String from, String to, Consumer<Network.Link> fault) {
+    return s -> s.network.between(s.region(from), s.region(to), fault);
+  }
+
+  @Test
+  void theLeaderSendsEachEntryOnceAtTheCostOfOneShortHop() {
+    Figures hubs = measure("calm", SEVEN, _ -> {});
+    Figures none = measure("calm, no hubs", SEVEN.withoutHubs(), _ -> {});
+
+    assertThat(hubs.copies()).isEqualTo(1);
+    assertThat(none.copies()).isEqualTo(3);
+    assertThat(hubs.p99()).isLessThan(none.p99() + 2);
+  }
+
+  @Test
+  void aRareLossDelaysNoCommit() {
+    Figures figures =
+        measure("0.2% of messages stall", SEVEN, onLongLinks(link -> link.losePackets(0.002)));
+
+    assertThat(figures.copies()).isLessThan(1.05);
+    assertThat(figures.p99()).isLessThan(15);
+  }
+
+  @Test
+  void frequentLossesCostOneRoundTripAndFewCopies() {
+    Figures figures =
+        measure("10% of messages stall", SEVEN, onLongLinks(link -> link.losePackets(0.1)));
+
+    assertThat(figures.copies()).isLessThan(1.2);
+    assertThat(figures.p99()).isLessThan(40);
+  }
+
+  @Test
+  void onVeryLongLinksNeighboursMendEachOthersLosses() {
+    Figures figures =
+        measure(
+            "80 ms, and 0.5% of messages stall",
+            SEVEN.withDistance(4), onLongLinks(link -> link.losePackets(0.005)));
+
+    assertThat(figures.copies()).isLessThan(1.05);
+    assertThat(figures.p99()).isLessThan(40 + 20);
+  }
+
+  @Test
+  void aHubThatStopsIsPassedOverAfterOneTimeout() {
+    Figures figures = measure("a hub pauses", SEVEN, s -> s.machine("east-2").running().pause());
+
+    assertThat(figures.copies()).isLessThan(1.1);
+    assertThat(figures.longest()).isLessThan(70);
+  }
+
+  @Test
+  void withBothHubsLostTheLeaderServesTheRestItself() {
+    Figures figures =
+        measure(
+            "both hubs die",
+            SEVEN,
+            s -> List.of("east-2", "east-3").forEach(name -> s.machine(name).kill()));
+
+    assertThat(figures.median()).isLessThan(40);
+    assertThat(figures.longest()).isLessThan(150);
+  }
+
+  @Test
+  void aHubBehindASlowLinkIsTriedEverMoreRarely() {
+    Figures figures =
+        measure("slow link to a hub", SEVEN, onLinks("east-1", "east-2", l -> l.throttle(10_000)));
+
+    assertThat(figures.median()).isLessThan(15);
+    assertThat(figures.longest()).isLessThan(600);
+  }
+
+  @Test
+  void hubsThatCannotReachTheOtherRegionsAreBypassed() {
+    Consumer<Scenario> cut =
+        onLinks("east-2", "central", Network.Link::cut)
+            .andThen(onLinks("east-3", "central", Network.Link::cut));
+    Figures figures = measure("hubs cut from central", SEVEN, cut);
+
+    assertThat(figures.median()).isLessThan(15);
+    assertThat(figures.longest()).isLessThan(150);
+  }
+
+  @Test
+  void aHubWhoseOwnLinksAreSlowIsBypassed() {
+    Figures figures =
+        measure(
+            "slow links from a hub", SEVEN, onLinks("east-2", "central", l -> l.throttle(10_000)));
+
+    assertThat(figures.median()).isLessThan(15);
+    assertThat(figures.longest()).isLessThan(600);
+  }
+
+  @Test
+  void longLinksThatAreAllTooSlowAreNotChokedByRepeats() {
+    Figures figures =
+        measure(
+            "all long links too slow",
+            SEVEN.withInFlightBytes(1 << 16),
+            onLongLinks(link -> link.throttle(40_000)));
+
+    assertThat(figures.longest()).isLessThan(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLeaderWhoseOwnLinksAreFullSendsFewCopies(long seed) {
+    Figures figures =
+        measure(
+            "the leader's links are too slow",
+            SEVEN,
+            seed,
+            s ->
+                s.network.between(
+                    s.region("east-1"), s.cluster.machines(), link -> link.throttle(30_000)));
+
+    assertThat(figures.copies()).isLessThan(2);
+  }
+
+  @Test
+  void aFullWindowDoesNotMultiplyTheLeadersCopies() {
+    Figures figures =
+        measure(
+            "the window is full",
+            SEVEN.withInFlightBytes(1 << 14),
+            onLinks("east", "central", link -> link.throttle(40_000)));
+
+    assertThat(figures.copies()).isLessThan(2);
+  }
+
+  @Test
+  void aSlowDiskCausesNoRepeats() {
+    Figures figures =
+        measure("a hub's disk stalls", SEVEN, s -> s.machine("east-2").stallDisk(true));
+
+    assertThat(figures.copies()).isEqualTo(1);
+    assertThat(figures.p99()).isLessThan(15);
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.server.replica.View;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A cluster for telling one race as a story. The contract is checked at every step meanwhile. */
+final class Scenario {
+  private static final Duration PATIENCE = ofSeconds(20);
+
+  final World world;
+  final Cluster cluster;
+  final Network network;
+  final Clients clients;
+
+  /** Starts a cluster on the reference links, and waits until every node serves. */
+  Scenario(int voters) {
+    this(Profile.reference(voters), 1);
+  }
+
+  Scenario(Profile profile, long seed) {
+    world = new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
+    cluster = new Cluster(world, profile);
+    network = cluster.network();
+    clients = new Clients(cluster);
+    cluster.machines().forEach(Machine::start);
+    await("all serve", () -> cluster.nodes().stream().allMatch(n -> n.standing().serving()));
+    run(ofSeconds(4)); // Leadership finds its place.
+  }
+
+  Machine machine(String name) {
+    return cluster.machine(name);
+  }
+
+  List<Machine> region(String name) {
+    return cluster.machines().stream().filter(m -> m.name().startsWith(name)).toList();
+  }
+
+  /** The other machines, in name order. */
+  List<Machine> allBut(Machine... some) {
+    return cluster.allBut(List.of(some));
+  }
+
+  void isolate(Machine... some) {
+    cluster.isolate(List.of(some));
+  }
+
+  void run(Duration duration) {
+    world.run(duration);
+  }
+
+  /** Runs until the condition holds, and returns how long that took. */
+  Duration await(String what, BooleanSupplier condition) {
+    long start = world.now();
+    assertThat(world.runUntil(condition, PATIENCE)).as(what).isTrue();
+    return Duration.ofNanos(world.now() - start);
+  }
+
+  Machine leader() {
+    return leaderAmong(cluster.machines());
+  }
+
+  /** Waits for one of these to lead under a lease. */
+  Machine leaderAmong(List<Machine> some) {
+    await("a leader among " + some, () -> some.stream().anyMatch(Scenario::inOffice));
+    return some.stream().filter(Scenario::inOffice).findFirst().orElseThrow();
+  }
+
+  static boolean inOffice(Machine machine) {
+    Node node = machine.node();
+    return node != null && node.standing().leading() && node.standing().hasLease(machine.clock());
+  }
+
+  long term() {
+    return leader().running().standing().term();
+  }
+
+  /** Writes, and waits only for the ID. */
+  Attempt write(Machine leader) {
+    return write(leader, clients.newMove());
+  }
+
+  Attempt write(Machine leader, Bank.Move move) {
+    Attempt attempt = clients.write(leader.running(), List.of(move)).getFirst();
+    await("an answer", () -> attempt.id() != null || attempt.over());
+    return attempt;
+  }
+
+  TxId commit(Machine leader) {
+    Attempt attempt = write(leader);
+    await("a final status", attempt::over);
+    assertThat(attempt.status()).isEqualTo(TxStatus.COMMITTED);
+    return attempt.id();
+  }
+
+  Question status(Machine machine, TxId id) {
+    return answer(Question.status(cluster, machine.running(), id));
+  }
+
+  Question read(Machine machine, View view, TxId after) {
+    return answer(Question.read(cluster, machine.running(), view, after));
+  }
+
+  String limitedBy(Machine machine) {
+    return machine.running().replica().report().limitedBy();
+  }
+
+  long count(String event) {
+    return world.tally().counts().getOrDefault(event, 0L);
+  }
+
+  /** Heals everything, and requires every node to agree on every ID and on the state. */
+  void healAndSettle() {
+    clients.stop();
+    cluster.setTap((_, _, _) -> true);
+    new Progress(cluster, clients).requireOfAll();
+  }
+
+  void assertEverywhere(TxId id, TxStatus status) {
+    for (Machine machine : cluster.machines()) {
+      assertThat(status(machine, id).answer()).as("%s on %s", id, machine).isEqualTo(status);
+    }
+  }
+
+  private Question answer(Question question) {
+    await("an answer", question::answered);
+    return question;
+  }
+}

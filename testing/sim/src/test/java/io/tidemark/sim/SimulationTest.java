@@ -1,0 +1,65 @@
+package io.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+  @Test
+  void aFixedSetOfSeedsKeepsTheContractAndReachesTheHardCases() {
+    var tally = new Tally();
+    for (long seed = 1; seed <= 1500; seed++) {
+      Simulation.Verdict verdict = Simulation.run(seed, null);
+      if (verdict.violation() != null) {
+        throw new AssertionError(verdict.describe(), verdict.violation());
+      }
+      tally.add(verdict.tally());
+    }
+    assertThat(tally.counts())
+        .containsKeys(
+            "runs with 3 voters",
+            "runs with 5 voters",
+            "runs with 7 voters",
+            "write Invalid",
+            "write unknown",
+            "run at the leader",
+            "duplicate Pending",
+            "status Pending",
+            "read CURRENT, uncommitted",
+            "read LINEARIZABLE",
+            "rolled back",
+            "member REPLACE",
+            "member PROMOTE",
+            "member REMOVE",
+            "resumes",
+            "is confirmed by its boot entry",
+            "steps down: it has handed over",
+            "checkpoint installed",
+            "log read from disk",
+            "write cut short",
+            "progress of a bare majority");
+  }
+
+  /** Each once made no progress behind throttled links. See journal/long-links.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_392_236, 20_584_369, 31_016_080})
+  void seedsThatOnceFailedPass(long seed) {
+    assertThat(Simulation.run(seed, null).violation()).isNull();
+  }
+
+  @Test
+  void aSeedReplaysExactlyWhetherOrNotItIsTraced() {
+    for (long seed = 1; seed <= 20; seed++) {
+      var first = new ArrayList<String>();
+      var second = new ArrayList<String>();
+      Simulation.run(seed, first::add);
+      long traced = Simulation.run(seed, second::add).fingerprint();
+
+      assertThat(second).isNotEmpty().isEqualTo(first);
+      assertThat(Simulation.run(seed, null).fingerprint()).isEqualTo(traced);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.system.front;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.api.Limits;
+import io.tidemark.server.identity.Credential;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients that stall, or send more than they take, on bare HTTP/1.1 connections. */
+@ExtendWith(Rig.Shared.class)
+@Timeout(180)
+class RudeClientsIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private final Rig rig;
+  private final String node;
+
+  RudeClientsIT(Rig rig) {
+    this.rig = rig;
+    this.node = rig.leader();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT /v1/kv/t/staller/k", "POST /tidemark.v1.Tidemark/Write"})
+  void halfSentBodiesAreChargedAndRefusedPastTheShare(String request) throws Exception {
+    Credential staller = rig.member("staller");
+    List<Socket> stalled = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      stalled.add(rig.socket(node, staller));
+      send(stalled.getLast(), head(request, Limits.REQUEST_BYTES) + "x".repeat(1000));
+    }
+    await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) > 100 << 20);
+
+    Socket last = rig.socket(node, staller);
+    send(last, head(request, Limits.REQUEST_BYTES) + "x");
+    assertThat(reader(last).lines().takeWhile(line -> !line.isEmpty()))
+        .containsAnyOf("HTTP/1.1 429 Too Many Requests", "grpc-status: 8");
+    assertThat(rig.bufferBytes(node)).isLessThan(140 << 20);
+    rig.https(node, rig.member("polite")).put("/v1/kv/t/polite/k", "x".repeat(1 << 20)).ok();
+
+    for (Socket socket : stalled) {
+      socket.close();
+    }
+    await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) < 1 << 20);
+  }
+
+  @Test
+  void aPipelineIsReadOnlyAsFastAsItsRepliesAreTaken() throws Exception {
+    int requests = 20_000;
+    Credential piper = rig.member("piper");
+    rig.https(node, piper).put("/v1/kv/t/piper/k", "x".repeat(5000)).ok();
+    double before = gets();
+    Socket socket = rig.socket(node, piper);
+    var sending =
+        new FutureTask<>(() -> send(socket, head("GET /v1/kv/t/piper/k", 0).repeat(requests)));
+    Thread.ofPlatform().daemon().start(sending);
+
+    await().atMost(PATIENCE).until(() -> gets() > before);
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(PATIENCE)
+        .until(() -> gets() - before < requests / 4.0);
+
+    assertThat(reader(socket).lines().filter(line -> line.startsWith("HTTP/1.1")).limit(requests))
+        .hasSize(requests);
+    sending.get();
+  }
+
+  @Test
+  void aMalformedPathGetsItsErrorThoughTheBodyIsStillOnItsWay() throws Exception {
+    for (int i = 0; i < 10; i++) {
+      Socket socket = rig.socket(node, rig.admin());
+      send(socket, head("PUT /v1/kv/t/%00", 3 << 20) + "x".repeat(3 << 20));
+      assertThat(reader(socket).readLine()).contains("400");
+      socket.close();
+    }
+  }
+
+  private double gets() {
+    return rig.metric(node, "tidemark_requests_total{operation=\"get\"");
+  }
+
+  private static String head(String request, int bodyBytes) {
+    return "%s HTTP/1.1\r\nHost: a\r\nContent-Type: application/grpc\r\nContent-Length: %d\r\n\r\n"
+        .formatted(request, bodyBytes);
+  }
+
+  private static Socket send(Socket socket, String text) throws IOException {
+    socket.getOutputStream().write(text.getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static BufferedReader reader(Socket socket) throws IOException {
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+  }
+}

@@ -1,0 +1,235 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.admin.Await;
+import io.tidemark.admin.Inventory;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.client.Change;
+import io.tidemark.client.Feed;
+import io.tidemark.client.Outcome;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
+import io.tidemark.client.Write;
+import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.server.config.NodeConfig;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The archive of real nodes, in a folder and in a real S3 server. */
+@Timeout(400)
+class LogArchiveIT {
+  private static final Bytes KEY = Bytes.utf8("k");
+  private static final Principal AUDITOR = new Principal("auditor", Role.AUDITOR);
+  private static final Principal THIEF = new Principal("thief", Role.AUDITOR);
+
+  @TempDir Path folder;
+
+  @Test
+  void withEveryMachineLostABucketRestoresAnyIdUnderTheOldCertificates() throws Exception {
+    var shell = new Shell(folder);
+    try (var bucket = new Bucket(folder.resolve("s3"))) {
+      Write payment = note("kept");
+      Inventory first;
+      TxId kept;
+      TxId lost;
+      try (var old = startOld(bucket.url());
+          var admin = connect(old.file(), old.file().admin())) {
+        first = old.file();
+        old.file().identity(AUDITOR);
+        old.file().identity(THIEF);
+        fill(admin, 20);
+        kept = admin.write(payment).id();
+        shell.ok("tidemark archive sync --dir old");
+
+        bucket.freeze(true);
+        lost = admin.write(note("lost")).id();
+        admin.admin().revokeIdentity(THIEF.name());
+        awaitProblem(admin, "not answered");
+        assertThat(shell.run("tidemark archive sync --dir old --wait 3").exitCode()).isOne();
+        bucket.freeze(false);
+        shell.ok("tidemark archive sync --dir old");
+      }
+
+      shell.ok("tidemark init --dir new --from old");
+      String restore = Bucket.ENV + "tidemark restore --archive '%s' --to %s new/east-1/node.toml";
+      assertThat(shell.run(restore.formatted(bucket.url(), "1.99999")).output())
+          .contains("its last is");
+      assertThat(shell.ok(restore.formatted(bucket.url(), kept))).contains("through " + kept);
+      Inventory restored = Inventory.read(folder.resolve("new"));
+      try (var _ = startRestored(shell);
+          var admin = connect(restored, first.admin());
+          var auditor = connect(restored, first.keyFiles(AUDITOR.name()));
+          var thief = connect(restored, first.keyFiles(THIEF.name()))) {
+        assertThat(noteIn(auditor)).isEqualTo("kept");
+        assertThat(admin.write(payment))
+            .returns(kept, Outcome::id)
+            .returns(true, Outcome::duplicate);
+        assertThat(admin.status(kept)).isEqualTo(TxStatus.COMMITTED);
+        assertThatThrownBy(() -> admin.status(lost)).hasMessageContaining("was lost");
+        assertThatThrownBy(() -> noteIn(thief)).hasMessageContaining("revoked");
+        assertThat(notesThrough(auditor, admin.write(note("new")).id()))
+            .containsExactly("kept", "new");
+        shell.ok("tidemark archive sync --dir new");
+        shell.ok("tidemark compare --dir new");
+      }
+    }
+  }
+
+  @Test
+  void nothingLeavesADiskWhileTheFolderIsAwayAndOldDisksWaitForAnOperator() throws Exception {
+    var shell = new Shell(folder);
+    Path archive = folder.resolve("archive");
+    URI url = archive.toUri();
+    Instant between;
+    try (var cluster = startOld(url);
+        var admin = connect(cluster.file(), cluster.file().admin())) {
+      List<String> nodes = cluster.file().names();
+      admin.write(note("first"));
+      shell.ok("tidemark archive sync --dir old");
+      for (String node : nodes) {
+        cluster.powerOff(node);
+      }
+      for (String node : nodes) {
+        shell.ok("cp -a old/%s/data %1$s.snapshot".formatted(node));
+      }
+      cluster.start(nodes);
+
+      Files.move(archive, folder.resolve("away"));
+      fill(admin, 100);
+      awaitProblem(admin, "is not there");
+      assertThat(shell.run("tidemark status --dir old").output())
+          .contains("FAILING", "is not there");
+      assertThat(nodes).allMatch(node -> logBytes(node) > 90_000_000);
+      Files.move(folder.resolve("away"), archive);
+      TxId second = admin.write(note("second")).id();
+      Await.until(
+          "the logs to be trimmed",
+          Duration.ofMinutes(2),
+          () -> {
+            fill(admin, 5);
+            return nodes.stream().allMatch(node -> logBytes(node) < 50_000_000);
+          });
+      assertThat(notesThrough(admin, second)).containsExactly("first", "second");
+      Thread.sleep(2000);
+      between = Instant.now();
+      Thread.sleep(2000);
+      admin.write(note("third"));
+      shell.ok("tidemark archive sync --dir old");
+
+      for (String node : nodes) {
+        cluster.powerOff(node);
+        shell.ok("sh -c 'rm -r old/%s/data && mv %1$s.snapshot old/%1$s/data'".formatted(node));
+      }
+      for (String node : nodes) {
+        cluster.process(node).launch();
+      }
+      shell.eventually("tidemark status --dir old", "the archive is ahead");
+      assertThat(shell.run("tidemark put --dir old --timeout 2 notes k fork").exitCode())
+          .isNotZero();
+      assertThat(shell.run("tidemark tx --dir old --timeout 2 " + second).output())
+          .contains("UNAVAILABLE");
+    }
+
+    shell.ok("tidemark init --dir new --from old");
+    shell.ok(
+        "tidemark restore --archive '%s' --to %s new/east-1/node.toml".formatted(url, between));
+    Inventory restored = Inventory.read(folder.resolve("new"));
+    try (var _ = startRestored(shell);
+        var admin = connect(restored, restored.admin())) {
+      assertThat(noteIn(admin)).isEqualTo("second");
+    }
+  }
+
+  private LocalCluster startOld(URI archive) throws IOException {
+    ClusterOptions options =
+        LocalCluster.options()
+            .folder(folder.resolve("old"))
+            .voters(3)
+            .budget(NodeConfig.Budget.DEFAULT.withLogDisk(16 << 20))
+            .small()
+            .archive(archive, null);
+    Bucket.JVM_OPTIONS.forEach(options::jvmOption);
+    return options.start();
+  }
+
+  private AutoCloseable startRestored(Shell shell) throws IOException {
+    List<Shell.Job> nodes = new ArrayList<>();
+    for (String node : Inventory.read(folder.resolve("new")).names()) {
+      nodes.add(
+          shell.start(Shell.PATIENTLY + Bucket.ENV + "tidemark start new/" + node + "/node.toml"));
+    }
+    try {
+      shell.eventually("tidemark status --dir new", "1 more failure");
+    } catch (RuntimeException e) {
+      nodes.forEach(Shell.Job::close);
+      throw new IOException(nodes.stream().map(Shell.Job::output).toList().toString(), e);
+    }
+    return () -> nodes.forEach(Shell.Job::close);
+  }
+
+  private long logBytes(String node) {
+    File[] files = folder.resolve("old/" + node + "/data/log").toFile().listFiles();
+    return Stream.of(files).mapToLong(File::length).sum();
+  }
+
+  private static void awaitProblem(TidemarkClient client, String text) {
+    Await.until(
+        text,
+        Duration.ofMinutes(1),
+        () -> client.admin().status().getArchive().getProblem().contains(text));
+  }
+
+  private static Write note(String text) {
+    return Write.put("notes", KEY, Bytes.utf8(text));
+  }
+
+  private static String noteIn(TidemarkClient client) {
+    return client.get("notes", KEY, View.LINEARIZABLE).value().orElseThrow().value().asUtf8();
+  }
+
+  private static void fill(TidemarkClient client, int megabytes) {
+    for (int i = 0; i < megabytes; i++) {
+      byte[] value = new byte[1_000_000];
+      ThreadLocalRandom.current().nextBytes(value);
+      client.write(Write.put("blobs", Bytes.utf8("k" + i % 10), Bytes.wrap(value)));
+    }
+  }
+
+  private static List<String> notesThrough(TidemarkClient client, TxId last)
+      throws InterruptedException {
+    List<Change> changes = new ArrayList<>();
+    try (Feed feed = client.feed(TxId.ZERO, List.of("notes"))) {
+      while (feed.position().compareTo(last) < 0) {
+        changes.addAll(feed.poll(Duration.ofSeconds(1)));
+      }
+    }
+    return changes.stream().map(change -> change.value().asUtf8()).toList();
+  }
+
+  private static TidemarkClient connect(Inventory cluster, Inventory.KeyFiles identity) {
+    var builder =
+        TidemarkClient.builder()
+            .identity(Path.of(cluster.ca()), Path.of(identity.cert()), Path.of(identity.key()));
+    cluster.nodes().forEach(node -> builder.node(node.name(), node.url().toString()));
+    return builder.build();
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.lab.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A majority reboots while a machine is gone, or loses its disks: the ways out in the manual. */
+class LostMajorityIT {
+  private static final String READ = "tidemark get --dir c notes k --view linearizable --timeout 2";
+
+  @TempDir Path folder;
+
+  @Test
+  void theClusterWaitsUntilAnOperatorVouchesOrAnEmptyNodeTakesTheMissingPlace() throws IOException {
+    var shell = new Shell(folder);
+    try (LocalCluster cluster =
+        LocalCluster.options().voters(3).small().folder(folder.resolve("c")).start()) {
+      shell.ok("tidemark put --dir c notes k first");
+      losePowerAndWest(cluster, shell);
+      shell.ok("tidemark recover --dir c --accept-risk east-1 central-1");
+      shell.eventually(READ, "first");
+
+      shell.ok("tidemark put --dir c notes k second");
+      losePowerAndWest(cluster, shell);
+      cluster.replaceMachine("west-1");
+      cluster.start(List.of("west-1"));
+      shell.eventually(READ, "second");
+
+      // Two disks of three are emptied, and then all three.
+      wipe(cluster, List.of("east-1", "central-1"));
+      shell.eventually("tidemark status --dir c", "central-1, east-1 are empty or damaged");
+      assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
+      shell.ok("tidemark recover --dir c --accept-risk east-1 central-1 west-1");
+      shell.eventually(READ, "second");
+      wipe(cluster, cluster.file().names());
+      shell.eventually("tidemark status --dir c", "east-1, west-1 are empty or damaged");
+    }
+  }
+
+  private static void losePowerAndWest(LocalCluster cluster, Shell shell) throws IOException {
+    for (String node : cluster.file().names()) {
+      cluster.powerOff(node);
+    }
+    cluster.start(List.of("east-1", "central-1"));
+    assertThat(shell.run(READ).output()).contains("UNAVAILABLE").doesNotContain("first");
+    assertThat(cluster.nodes().awaitStatus("east-1").getLimitedBy()).contains("west-1");
+  }
+
+  private static void wipe(LocalCluster cluster, List<String> nodes) throws IOException {
+    for (String node : nodes) {
+      cluster.powerOff(node);
+      LocalCluster.delete(Path.of(cluster.file().node(node).data()));
+    }
+    cluster.start(nodes);
+  }
+}

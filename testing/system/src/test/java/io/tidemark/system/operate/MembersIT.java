@@ -1,0 +1,89 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.admin.Inventory;
+import io.tidemark.api.Bytes;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.cluster.Ports;
+import io.tidemark.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A running cluster grows and shrinks, and none of its nodes is restarted for that. */
+class MembersIT {
+  private final List<Shell.Job> nodes = new ArrayList<>();
+  @TempDir Path folder;
+  private @Nullable TidemarkClient client;
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    if (client != null) {
+      client.close();
+    }
+    nodes.forEach(Shell.Job::close);
+    String cluster = Inventory.read(folder.resolve("c")).cluster();
+    for (String name : List.of("a-1", "b-1", "b-2")) {
+      LocalCluster.delete(NodeConfig.defaultWitness(cluster, name));
+    }
+  }
+
+  @Test
+  void oneNodeBecomesThreeAndThenLeavesThoughItLeads() throws IOException {
+    var shell = new Shell(folder);
+    int port = Ports.find(9);
+    shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/a-1/node.toml"));
+    shell.eventually("tidemark put --dir c notes k first", "Committed");
+
+    Inventory first = Inventory.read(folder.resolve("c"));
+    client =
+        TidemarkClient.builder()
+            .identity(
+                Path.of(first.ca()), Path.of(first.admin().cert()), Path.of(first.admin().key()))
+            .seed(first.node("a-1").url().toString())
+            .timeout(Duration.ofMinutes(2))
+            .build();
+
+    String add = "tidemark member add --dir c b-1 b=127.0.0.1:" + (port + 3);
+    shell.ok(add);
+    shell.ok(add);
+    shell.ok("tidemark member add --dir c b-2 b=127.0.0.1:" + (port + 6));
+    assertThat(shell.run("tidemark member promote --dir c b-1").output())
+        .contains("b-1 has not caught up");
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/b-1/node.toml"));
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/b-2/node.toml"));
+    shell.eventually("tidemark get --dir c --node b-1 notes k --view committed", "first");
+    assertThat(shell.ok("tidemark status --dir c")).containsPattern("b-1 .* non-voter");
+    assertThat(
+            shell.ok("tidemark feed --dir c --node b-1 --timeout 120 --after 0.0 --count 1 notes"))
+        .contains("first");
+    shell.eventually("tidemark ledger audit --dir c --node b-1 --full", "balance");
+
+    shell.eventually("tidemark member promote --dir c b-1", "b-1 votes");
+    shell.eventually("tidemark member promote --dir c b-2", "b-2 votes");
+    shell.eventually("tidemark status --dir c", "1 more failure");
+    shell.ok("tidemark cert rotate --dir c b-1");
+
+    assertThat(shell.ok("tidemark member remove --dir c a-1")).contains("fell from 1 to 0");
+    shell.ok("tidemark member remove --dir c a-1");
+    nodes.getFirst().close();
+    // With the rotated certificate, which must be of the same generation for it to count.
+    nodes.get(1).close();
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/b-1/node.toml"));
+    shell.eventually("tidemark put --dir c notes k second", "Committed");
+    assertThat(client.get("notes", Bytes.utf8("k"), View.LINEARIZABLE).value())
+        .as("a client that was only ever told of the node that left")
+        .hasValueSatisfying(row -> assertThat(row.value()).isEqualTo(Bytes.utf8("second")));
+    assertThat(shell.ok("tidemark compare --dir c")).contains("2 of 2");
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.admin.Await;
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Nodes;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.cluster.Ports;
+import io.tidemark.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A machine that was replaced comes back, and meets a member that has just restarted. */
+class ReplacedMachineIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Map<String, Shell.Job> running = new HashMap<>();
+  @TempDir Path folder;
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    running.values().forEach(Shell.Job::close);
+    Inventory cluster = Inventory.read(folder.resolve("old"));
+    for (String name : List.of("a-1", "a-2", "a-3", "a-3-new")) {
+      LocalCluster.delete(NodeConfig.defaultWitness(cluster.cluster(), name));
+    }
+  }
+
+  @Test
+  void itNeverCountsAgain() throws IOException {
+    var shell = new Shell(folder);
+    int port = Ports.find(12);
+    shell.ok(
+        "tidemark init --dir old --memory 128MiB a=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
+            .formatted(port, port + 3, port + 6));
+    shell.ok("cp -r old new");
+    start("old/a-1", "old/a-2", "old/a-3");
+    shell.eventually("tidemark put --dir old notes k first", "Committed");
+
+    shell.eventually("tidemark transfer-leader --dir old a-1", "a-1 leads");
+    kill("old/a-3");
+    shell.ok("tidemark replace --dir new a-3 127.0.0.1:" + (port + 9));
+
+    // So soon after, the replacement is only in their logs. And a-2 never learns the new address.
+    kill("old/a-2", "old/a-1");
+    start("old/a-2", "old/a-3");
+    Inventory before = Inventory.read(folder.resolve("old"));
+    try (var nodes = new Nodes(() -> before)) {
+      List<String> pair = List.of("a-2", "a-3");
+      Await.until("both to answer", PATIENCE, () -> nodes.statuses(pair).size() == 2);
+      Await.sleep(Duration.ofSeconds(4)); // Time for several elections.
+    }
+    for (String machine : List.of("old/a-2", "old/a-3")) {
+      assertThat(Objects.requireNonNull(running.get(machine)).output())
+          .doesNotContain("leads term");
+    }
+
+    shell.ok("cp new/a-1/node.toml old/a-1/");
+    shell.ok("sed -i -E '/^witness/s/\"$/-new\"/' new/a-3/node.toml");
+    start("old/a-1", "new/a-3");
+    shell.eventually("tidemark transfer-leader --dir new a-1", "a-1 leads");
+    Inventory after = Inventory.read(folder.resolve("new"));
+    try (var nodes = new Nodes(() -> after)) {
+      Await.until(
+          "the new machine to count",
+          PATIENCE,
+          () -> nodes.status("a-1").filter(s -> s.getFailuresSurvivable() == 1).isPresent());
+    }
+    kill("old/a-2");
+    shell.eventually("tidemark put --dir new notes k second", "Committed");
+  }
+
+  private void start(String... machines) throws IOException {
+    for (String machine : machines) {
+      running.put(machine, new Shell(folder).start("tidemark start " + machine + "/node.toml"));
+    }
+  }
+
+  private void kill(String... machines) {
+    for (String machine : machines) {
+      Objects.requireNonNull(running.get(machine)).close();
+    }
+  }
+}

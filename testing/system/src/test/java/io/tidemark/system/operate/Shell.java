@@ -1,0 +1,111 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.admin.Await;
+import io.tidemark.consensus.Settings;
+import io.tidemark.lab.cluster.ClusterOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** A user's terminal, in a folder of its own, with the built distribution on the path. */
+public record Shell(Path folder) {
+  /**
+   * Put before a command, it gives the nodes that the command starts the lease of test clusters.
+   */
+  public static final String PATIENTLY =
+      "env TIDEMARK_JAVA_OPTIONS=\"$TIDEMARK_JAVA_OPTIONS -D%s=%d\" "
+          .formatted(Settings.LEASE_PROPERTY, ClusterOptions.PATIENT_LEASE.toMillis());
+
+  private static final Duration PATIENCE = Duration.ofMinutes(15);
+
+  /** How a command ended, and what it printed on both streams. */
+  public record Result(int exitCode, String output) {
+    /** The output, provided that the exit code is zero. */
+    @CanIgnoreReturnValue
+    public String succeeded() {
+      assertThat(exitCode).as(output).isZero();
+      return output;
+    }
+  }
+
+  /** A command in the background. Closing kills it. */
+  public record Job(Process process, Path log) implements AutoCloseable {
+    public String output() {
+      try {
+        return Files.readString(log);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    public void awaitOutput(String text) {
+      Await.until("'" + text + "'", PATIENCE, () -> output().contains(text) || !process.isAlive());
+      assertThat(output()).contains(text);
+    }
+
+    @CanIgnoreReturnValue
+    public Result finish() {
+      Await.until("the command to end", PATIENCE, () -> !process.isAlive());
+      return new Result(process.exitValue(), output());
+    }
+
+    @Override
+    public void close() {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  public Job start(String command) throws IOException {
+    Path log = Files.createTempFile(folder, "output", ".txt");
+    var builder =
+        new ProcessBuilder("sh", "-c", "exec " + command)
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    builder
+        .environment()
+        .put(
+            "PATH",
+            Path.of("../../cli/target/tidemark/bin").toAbsolutePath()
+                + ":"
+                + System.getenv("PATH"));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder
+        .environment()
+        .put("TIDEMARK_JAVA_OPTIONS", "-Xms128m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1");
+    // Their training would outlive the test.
+    builder.environment().put("TIDEMARK_CACHE", "off");
+    return new Job(builder.start(), log);
+  }
+
+  public Result run(String command) throws IOException {
+    try (Job job = start(command)) {
+      return job.finish();
+    }
+  }
+
+  /** Runs a command that must succeed, and returns its output. */
+  @CanIgnoreReturnValue
+  public String ok(String command) throws IOException {
+    return run(command).succeeded();
+  }
+
+  /** Runs a command until its output has {@code text} in it. */
+  public void eventually(String command, String text) {
+    Await.until(
+        "'" + text + "' from " + command,
+        Duration.ofMinutes(2),
+        () -> {
+          try {
+            return run(command).output().contains(text);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.system.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.admin.Inventory;
+import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.cluster.Ports;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.system.docs.Command;
+import io.tidemark.system.docs.Page;
+import io.tidemark.system.operate.Shell;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The archive, unpacked far from the checkout, on a Java with no compiler and beside no Maven. */
+class ArchiveIT {
+  private static final Path JDK_TOOLS = Path.of(System.getProperty("java.home"), "bin");
+
+  /** What a packaged Java runtime has beyond Java SE, and Tidemark uses. */
+  private static final String RUNTIME_MODULES =
+      "java.se,jdk.unsupported,jdk.management,jdk.net,jdk.jfr,jdk.httpserver";
+
+  private static final List<String> SHELL_TOOLS = List.of("dirname", "readlink", "sed", "env");
+
+  /** Runs the command that follows with nothing of this process's environment. */
+  private static final String BARE =
+      "env -i TIDEMARK_CACHE=off PATH=\"$PWD/tools\" JAVA_HOME=\"$PWD/jre\""
+          + " TIDEMARK_JAVA_OPTIONS=\"$TIDEMARK_JAVA_OPTIONS\" ";
+
+  @TempDir static Path folder;
+  private static Shell shell;
+
+  @BeforeAll
+  static void install() throws IOException {
+    shell = new Shell(folder);
+    shell.ok("mkdir tools 'opt dir'");
+    shell.ok(
+        "tar xzf '%s'/tidemark-*.tar.gz -C 'opt dir' --strip-components 1"
+            .formatted(Path.of("../../cli/target").toAbsolutePath()));
+    shell.ok("'%s/jlink' --add-modules %s --output jre".formatted(JDK_TOOLS, RUNTIME_MODULES));
+    for (String tool : SHELL_TOOLS) {
+      shell.ok("cp \"$(command -v %s)\" tools/".formatted(tool));
+    }
+    Files.createSymbolicLink(
+        folder.resolve("tools/tidemark"), folder.resolve("opt dir/bin/tidemark"));
+  }
+
+  @Test
+  void itStaysSmallEnoughToPassAround() throws IOException {
+    try (var archives =
+        Files.newDirectoryStream(Path.of("../../cli/target"), "tidemark-*.tar.gz")) {
+      assertThat(Files.size(archives.iterator().next())).isLessThanOrEqualTo(80_000_000);
+    }
+  }
+
+  @Test
+  void itHoldsTheManualAndNoTestTools() {
+    Path home = folder.resolve("opt dir");
+    assertThat(home.resolve("docs/operations.md")).isNotEmptyFile();
+    for (String type :
+        List.of(
+            "api/procedure/Transaction", "client/TidemarkClient", "store/embedded/EmbeddedStore")) {
+      assertThat(home.resolve("docs/javadoc/io/tidemark/" + type + ".html")).isNotEmptyFile();
+    }
+    assertThat(home.resolve("conf/tidemark.service")).isNotEmptyFile();
+    assertThat(home.resolve("lib"))
+        .isDirectoryNotContaining("regex:.*/(junit|archunit|htrace|tidemark-(ycsb|sim))[^/]*");
+  }
+
+  /** The commands are the manual's, but for the port. */
+  @Test
+  void itRunsAnApplicationThatItHasNeverSeen() throws IOException {
+    packageTheExample();
+    String host = "=127.0.0.1:" + Ports.find(3);
+    var commands = new ArrayDeque<String>();
+    for (Command command : new Page("docs/procedures.md").commands()) {
+      if (command.text().startsWith("tidemark ")) {
+        commands.add(BARE + command.text().replace("=127.0.0.1", host));
+      }
+    }
+    while (!commands.element().endsWith("&")) {
+      shell.ok(commands.remove());
+    }
+    ClusterFile cluster = ClusterFile.read(folder.resolve("box"));
+    Inventory.Node only = cluster.nodes().getFirst();
+
+    try (Shell.Job node = shell.start(commands.remove().replace("&", ""))) {
+      node.awaitOutput("is listening");
+      var output = new StringBuilder();
+      for (String command : commands) {
+        output.append(shell.ok(command));
+      }
+      assertThat(output).containsSubsequence("Committed", "Committed", "opera/1");
+      assertThat(shell.ok("curl -sSf " + only.operations() + "/metrics")).contains("tidemark_");
+      assertThat(Path.of("/proc/" + node.process().pid() + "/environ"))
+          .content()
+          .contains("GLIBC_TUNABLES=glibc");
+      assertThat(node.output()).doesNotContain("ERROR", "NoClassDefFound");
+    } finally {
+      LocalCluster.delete(NodeConfig.defaultWitness(cluster.cluster(), only.name()));
+    }
+  }
+
+  @Test
+  void itRunsTheDemo() throws IOException {
+    String small = "tidemark demo --nodes 1 --accounts 200 --rate 50 --base-port " + Ports.find(3);
+    try (Shell.Job demo = shell.start(BARE + small)) {
+      demo.awaitOutput("Committed/s");
+      shell.ok(BARE + "tidemark ledger audit");
+      demo.process().destroy();
+      demo.finish();
+    }
+  }
+
+  private static void packageTheExample() throws IOException {
+    Path sources = Path.of("../../examples/tickets/src/main").toAbsolutePath();
+    shell.ok("mkdir -p examples/tickets/target");
+    shell.ok(
+        "'%s/javac' -cp 'opt dir/lib/*' -d classes '%s'/java/com/example/tickets/*.java"
+            .formatted(JDK_TOOLS, sources));
+    shell.ok(
+        "'%s/jar' cf examples/tickets/target/tickets.jar -C classes . -C '%s/resources' ."
+            .formatted(JDK_TOOLS, sources));
+  }
+}

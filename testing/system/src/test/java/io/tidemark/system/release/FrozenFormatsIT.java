@@ -1,0 +1,212 @@
+package io.tidemark.system.release;
+
+import static io.tidemark.system.release.Freezer.ADMIN;
+import static io.tidemark.system.release.Freezer.GREETING;
+import static io.tidemark.system.release.Freezer.NODE;
+import static io.tidemark.system.release.Freezer.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.client.Change;
+import io.tidemark.client.Feed;
+import io.tidemark.client.Outcome;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.ledger.Keys;
+import io.tidemark.ledger.Tables;
+import io.tidemark.server.archive.Archive;
+import io.tidemark.server.archive.ArchiveKey;
+import io.tidemark.server.archive.ArchiveRestore;
+import io.tidemark.server.archive.AtOnce;
+import io.tidemark.server.archive.ObjectStore;
+import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.identity.CertificateAuthority;
+import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.history.History;
+import io.tidemark.system.operate.Shell;
+import io.tidemark.system.release.Freezer.Facts;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * What each released version wrote, this version reads whole. When this fails, mend the reader: a
+ * released version's files are never written again.
+ */
+@ParameterizedClass
+@MethodSource("versions")
+class FrozenFormatsIT {
+  @Parameter Path frozen;
+  @TempDir Path folder;
+
+  static List<Path> versions() throws IOException {
+    try (Stream<Path> versions = Files.list(Path.of("src/test/frozen").toAbsolutePath())) {
+      return versions.sorted().toList();
+    }
+  }
+
+  @Test
+  void aDataFolderOpensWithItsStateHistoryLogAndRequestIds() throws Exception {
+    Facts facts = facts();
+    TxId first = TxId.parse(facts.first());
+    TxId last = TxId.parse(facts.last());
+    certifyAfresh(facts.cluster());
+    Path data = Files.createDirectories(folder.resolve(NODE + "/data"));
+    new Shell(folder).ok("tar xzf '%s' -C '%s'".formatted(frozen.resolve(Freezer.DATA), data));
+
+    try (var _ = claimWitness(facts.cluster());
+        LocalCluster cluster = Freezer.options(folder).start();
+        TidemarkClient admin = Freezer.connect(cluster, ADMIN);
+        TidemarkClient north = Freezer.connect(cluster, NORTH);
+        TidemarkClient revoked = Freezer.connect(cluster, new Principal("mallory", Role.AUDITOR))) {
+      assertHoldsTheFrozenState(admin);
+      assertThat(admin.get("notes", Freezer.UNFLUSHED, View.LINEARIZABLE).value()).isPresent();
+      assertThat(admin.admin().digest(NODE, last).hash()).isEqualTo(facts.digest());
+      assertThat(admin.status(first)).isEqualTo(TxStatus.COMMITTED);
+      assertThat(admin.status(new TxId(first.term(), last.seqno()))).isEqualTo(TxStatus.INVALID);
+      assertThat(value(admin, "notes", GREETING, View.at(first))).isEqualTo(Bytes.utf8("hello"));
+
+      List<Change> history = admin.history("notes", GREETING, 10);
+      assertThat(history)
+          .map(Change::value)
+          .containsExactly(Bytes.utf8("goodbye"), null, Bytes.utf8("hello"));
+      assertThat(feedThrough(admin, last))
+          .filteredOn(change -> change.key().equals(GREETING))
+          .isEqualTo(history.reversed());
+
+      Outcome again = north.write(Freezer.payment());
+      assertThat(again.duplicate()).isTrue();
+      assertThat(again.id()).hasToString(facts.payment());
+      assertThat(north.write(Freezer.overdraft()))
+          .returns(true, Outcome::duplicate)
+          .returns(true, Outcome::declined);
+      if (Files.exists(frozen.resolve(Freezer.ARCHIVE))) {
+        assertThat(north.write(Freezer.hold()).duplicate()).isTrue();
+        assertThat(north.write(Freezer.hold().withRequestId("again")).declined()).isTrue();
+        assertThat(new Shell(folder).ok("tidemark archive check --dir .")).contains("matches");
+      }
+      assertThatThrownBy(() -> revoked.get("notes", GREETING, View.COMMITTED))
+          .hasMessageContaining("revoked");
+      assertThat(cluster.process(NODE).log()).content().doesNotContain("damaged");
+    }
+  }
+
+  @Test
+  void aBackupIsRestoredIntoANewCluster() throws IOException {
+    try (LocalCluster cluster = Freezer.options(folder).start()) {
+      cluster.powerOff(NODE);
+      LocalCluster.delete(Path.of(cluster.file().node(NODE).data()));
+      String restore =
+          "tidemark restore '%s' %s/node.toml".formatted(frozen.resolve(Freezer.BACKUP), NODE);
+      assertThat(new Shell(folder).run(restore).output()).contains("a cluster that has never run");
+      FoundingPermit.beside(cluster.folder().configFile(NODE)).issue(); // As if init had just run.
+      new Shell(folder).ok(restore);
+      cluster.start(List.of(NODE));
+
+      try (TidemarkClient admin = Freezer.connect(cluster, ADMIN)) {
+        assertHoldsTheFrozenState(admin);
+      }
+    }
+  }
+
+  @Test
+  void anArchiveIsRestoredToTheSameState() throws IOException {
+    assumeTrue(Files.exists(frozen.resolve(Freezer.ARCHIVE)), "0.1.0 had no archive");
+    new Shell(folder).ok("tar xzf '%s'".formatted(frozen.resolve(Freezer.ARCHIVE)));
+    var key = ArchiveKey.read(folder.resolve(ArchiveKey.FILE_NAME));
+    var archive = new Archive(ObjectStore.open(folder.toUri()), key, facts().cluster(), 0);
+    TxId last = TxId.parse(facts().last());
+
+    try (var engine =
+        RocksEngine.open(
+            folder.resolve("state"), EngineOptions.DEFAULT.withMemoryBytes(64 << 20))) {
+      ArchiveRestore.to(archive, last)
+          .into(engine, folder.resolve("scratch"), new AtOnce(Runnable::run, 1), _ -> {});
+      assertThat(new History(engine).digest(last).hash()).isEqualTo(facts().digest());
+    }
+  }
+
+  private Facts facts() throws IOException {
+    return Json.read(Bytes.wrap(Files.readAllBytes(frozen.resolve(Freezer.FACTS))), Facts.class);
+  }
+
+  private void assertHoldsTheFrozenState(TidemarkClient admin) throws IOException {
+    View now = View.LINEARIZABLE;
+    assertThat(value(admin, "notes", GREETING, now)).isEqualTo(Bytes.utf8("goodbye"));
+    assertThat(value(admin, "notes", Freezer.LARGE, now)).isEqualTo(Freezer.LARGE_VALUE);
+    assertThat(value(admin, Tables.AVAILABLE.name(), Keys.balance("north/ops", "EUR"), now))
+        .isEqualTo(Bytes.ofLong(100_000 - 2500 - 700 - 40));
+    assertThat(
+            admin.lookup(
+                Tables.HOLDS.name(), Tables.HOLDS_BY_PAYEE.name(), Keys.bank("south"), now))
+        .map(row -> row.key().asUtf8())
+        .containsExactly("north/deposit");
+
+    var shell = new Shell(folder);
+    shell.ok("tidemark ledger audit --dir . --full");
+    assertThat(shell.ok("tidemark scan --dir . --json l.pa")).contains("Miete f");
+    assertThat(
+            shell.ok(
+                "tidemark ledger statement --dir . --json north/ops --since 2020-01-01T00:00:00Z"))
+        .contains("Miete f", "netting")
+        .isEqualTo(shell.ok("tidemark ledger statement --dir . --json north/ops"));
+    assertThat(shell.ok("tidemark scan --dir . l.acc")).contains("Operations");
+    assertThat(shell.ok("tidemark scan --dir . l.grant")).contains("north/south", "read");
+  }
+
+  /**
+   * Every run on this machine has the frozen cluster's ID, and so the same witness. One that saw
+   * another run's later writes would rightly take this disk for an old one, and wait for ever.
+   */
+  private static FileChannel claimWitness(String cluster) throws IOException {
+    Path lock = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-" + cluster + ".lock");
+    var claim = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    var _ = claim.lock();
+    LocalCluster.delete(NodeConfig.defaultWitness(cluster, NODE));
+    return claim;
+  }
+
+  /** A data folder knows its cluster's ID but not its authority, so a new one will do. */
+  private void certifyAfresh(String cluster) throws IOException {
+    Path certs = folder.resolve("certs");
+    var authority = CertificateAuthority.create(cluster);
+    authority.write(certs.resolve("ca.pem"), certs.resolve("ca.key"));
+    authority.issue(ADMIN).write(certs.resolve("admin.pem"), certs.resolve("admin.key"));
+  }
+
+  private static Bytes value(TidemarkClient client, String table, Bytes key, View view) {
+    return client.get(table, key, view).value().orElseThrow().value();
+  }
+
+  private static List<Change> feedThrough(TidemarkClient client, TxId last)
+      throws InterruptedException {
+    var changes = new ArrayList<Change>();
+    try (Feed feed = client.feed(TxId.ZERO, List.of("notes"))) {
+      for (int polls = 0; polls < 60 && feed.position().compareTo(last) < 0; polls++) {
+        changes.addAll(feed.poll(Duration.ofSeconds(1)));
+      }
+    }
+    return changes;
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.system.release;
+
+import static org.junit.jupiter.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** Programs that some tests need and a user may lack. */
+public final class Programs {
+  private Programs() {}
+
+  /** Skips the calling test if the program is not on the path; where CI=true, fails it. */
+  public static void assumeInstalled(String program) {
+    if (Stream.of(System.getenv("PATH").split(":", -1))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)))) {
+      return;
+    }
+    String reason = program + " is not on the PATH";
+    if ("true".equals(System.getenv("CI"))) {
+      fail(reason + ", and CI skips nothing");
+    }
+    System.err.println("SKIPPED a test, because " + reason);
+    abort(reason);
+  }
+}

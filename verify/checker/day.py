@@ -1,0 +1,145 @@
+"""Promises about the operator's day, whose requests are replayed apart from the member's."""
+
+from bisect import bisect_right
+from collections import Counter
+from copy import deepcopy
+from dataclasses import dataclass, field
+
+from verify.checker.facts import COMMITTED, Facts
+from verify.checker.verdict import Promise, Verdict
+from verify.record import CURRENCY, Json, Op, TxId, bank_of
+
+
+@dataclass
+class State:
+    """The books after a transaction, with its `entries` and any reasons to decline it."""
+
+    balances: Counter[str] = field(default_factory=Counter)
+    credit: Counter[str] = field(default_factory=Counter)
+    positions: Counter[str] = field(default_factory=Counter)
+    frozen: set[str] = field(default_factory=set)
+    entries: list[tuple[str, int]] = field(default_factory=list)
+    declines: set[str] = field(default_factory=set)
+
+    def after(self, procedure: str, arguments: Json) -> "State":
+        kept = (self.balances, self.credit, self.positions, self.frozen)
+        state, floors = State(*deepcopy(kept)), list[tuple[str, int]]()
+        state.run(procedure, arguments, floors)
+        if any(state.balances[account] < floor for account, floor in floors):
+            state.declines.add("insufficient_funds")
+        return State(*kept, declines=state.declines) if state.declines else state
+
+    def run(self, procedure: str, arguments: Json, floors: list[tuple[str, int]]) -> None:
+        """Adds to `floors` the least balance that each debit allows once all calls have run."""
+        match procedure.removeprefix("ledger."):
+            case "open":
+                self.balances.update({a["account"]: a["balance"] for a in arguments["accounts"]})
+            case "batch":
+                for call in arguments["calls"]:
+                    self.run(call["procedure"], call["arguments"], floors)
+            case "transfer":
+                self._pay(arguments["from"], -arguments["amount"], floors)
+                self._pay(arguments["to"], arguments["amount"], floors)
+            case "net":
+                for leg in arguments["legs"]:
+                    self._pay(leg["account"], leg["amount"], floors)
+            case "fund":
+                self._move(arguments["account"], arguments["amount"])
+            case "defund":
+                self._move(arguments["account"], -arguments["amount"])
+                floors.append((arguments["account"], 0))
+            case "limit":
+                self.credit[arguments["account"]] = arguments["credit"]
+            case "freeze":
+                (self.frozen.add if arguments["frozen"] else self.frozen.discard)(arguments["bank"])
+
+    def of_bank(self, bank: str) -> dict[str, int]:
+        return {name: n for name, n in sorted(self.balances.items()) if bank_of(name) == bank}
+
+    def _pay(self, account: str, amount: int, floors: list[tuple[str, int]]) -> None:
+        self._move(account, amount)
+        self.positions[bank_of(account)] += amount
+        if amount < 0:
+            floors.append((account, -self.credit[account]))
+
+    def _move(self, account: str, amount: int) -> None:
+        self.balances[account] += amount
+        self.entries.append((account, amount))
+        if amount < 0 and bank_of(account) in self.frozen:
+            self.declines.add("bank_frozen")
+
+
+class Replay:
+    def __init__(self, writes: dict[TxId, Json]) -> None:
+        self.order = sorted(writes)
+        self.closes = {
+            w["args"]["cycle"]: i for i, w in writes.items() if w["op"] == "ledger.close"
+        }
+        self._states = [State()]
+        for txid in self.order:
+            self._states.append(self._states[-1].after(writes[txid]["op"], writes[txid]["args"]))
+
+    def at(self, txid: TxId) -> State:
+        return self._states[bisect_right(self.order, txid)]
+
+    def span(self, cycle: str) -> tuple[TxId, TxId]:
+        """The close before it, and its own."""
+        end = self.closes[cycle]
+        return max((i for i in self.closes.values() if i < end), default=TxId(0, 0)), end
+
+
+def check(facts: Facts, verdict: Verdict) -> None:
+    answered = [
+        (TxId.parse(op.reply["txid"]), op)
+        for op in facts.of_kind["day"]
+        if op.reply.get("status") == COMMITTED
+    ]
+    replay = Replay({txid: op.ask for txid, op in answered})
+    for txid, op in answered:
+        declines = replay.at(txid).declines
+        holds = op.reply["result"]["declined"] in declines if op.reply["declined"] else not declines
+        what = f"in ID order it gives {declines or 'success'}"
+        verdict.expect(Promise.OPERATORS_DAY, holds, what, op)
+    for op in facts.of_kind["day_query"]:
+        if op.ok and not op.reply["declined"]:
+            promise, agrees = JUDGES[op.ask["query"]]
+            verdict.expect(promise, agrees(op, replay), "the replay gives another answer", op)
+
+
+def _balances(op: Op, replay: Replay) -> bool:
+    state = replay.at(TxId.parse(op.reply["as_of"]))
+    due = [(a, n, n + state.credit[a]) for a, n in state.of_bank(op.ask["args"]["bank"]).items()]
+    listed = op.reply["result"]["balances"]
+    return due == [(each["account"], each["balance"], each["available"]) for each in listed]
+
+
+def _cycle(op: Op, replay: Replay) -> bool:
+    bank, result = op.ask["args"]["bank"], op.reply["result"]
+    start, end = replay.span(op.ask["args"]["cycle"])
+    gain = replay.at(end).positions[bank] - replay.at(start).positions[bank]
+    return (result["txid"], result["positions"].get(bank, {}).get(CURRENCY, 0)) == (str(end), gain)
+
+
+def _statement(op: Op, replay: Replay) -> bool:
+    bank, result = op.ask["args"]["bank"], op.reply["result"]
+    start, end = replay.span(op.ask["args"]["cycle"])
+    due = [
+        (str(txid), account, amount)
+        for txid in replay.order
+        if start < txid <= end
+        for account, amount in replay.at(txid).entries
+        if bank_of(account) == bank
+    ]
+    page = [(entry["txid"], entry["account"], entry["amount"]) for entry in result["entries"]]
+    if result["more"]:
+        return page == due[: len(page)]
+    edges = (max(start, replay.order[0]), end)  # Opening an account makes no entry.
+    balances = [{CURRENCY: sum(replay.at(txid).of_bank(bank).values())} for txid in edges]
+    return page == due and [result["opening"], result["closing"]] == balances
+
+
+JUDGES = {
+    "ledger.balances": (Promise.OPERATORS_DAY, _balances),
+    "ledger.cycle": (Promise.CYCLES, _cycle),
+    "ledger.statement": (Promise.CYCLES, _statement),
+}
