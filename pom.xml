@@ -12,6 +12,7 @@
   <description>A replicated, speculative, multi-version state store for settlement ledgers</description>
 
   <modules>
+    <module>testing/known-issue</module>
     <module>api</module>
     <module>wire</module>
     <module>log</module>
@@ -139,6 +140,12 @@
         <groupId>io.tidemark</groupId>
         <artifactId>tidemark-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-known-issue</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>com.linecorp.armeria</groupId>

@@ -45,5 +45,10 @@
       <artifactId>netty-pkitesting</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-known-issue</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

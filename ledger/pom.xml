@@ -23,5 +23,10 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-known-issue</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -105,5 +105,10 @@
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-known-issue</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -27,6 +27,11 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-known-issue</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

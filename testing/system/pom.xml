@@ -41,6 +41,11 @@
       <version>1.5.9</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-known-issue</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
