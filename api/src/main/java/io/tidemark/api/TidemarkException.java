@@ -1,6 +1,7 @@
 package io.tidemark.api;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,8 @@ public final class TidemarkException extends RuntimeException {
       @Nullable TxId version,
       @Nullable Throwable cause) {
     super(message, cause, false, false);
-    this.code = code;
-    this.retryAfter = retryAfter;
+    this.code = Objects.requireNonNull(code);
+    this.retryAfter = Objects.requireNonNull(retryAfter);
     this.version = version;
   }
 

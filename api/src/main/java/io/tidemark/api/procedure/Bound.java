@@ -1,5 +1,6 @@
 package io.tidemark.api.procedure;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,10 @@ public record Bound(long min, long max, Decline outside, @Nullable Decline absen
   /** Any value; an absent counter starts at zero. */
   public static final Bound NONE = new Bound(Long.MIN_VALUE, Long.MAX_VALUE, OVERFLOW, null);
 
+  public Bound {
+    Objects.requireNonNull(outside, "a bound needs the decline for a counter that is outside it");
+  }
+
   public Bound(long min, long max, Decline outside, @Nullable Decline absent) {
     this(min, max, outside, absent, false);
   }
@@ -27,7 +32,7 @@ public record Bound(long min, long max, Decline outside, @Nullable Decline absen
   }
 
   public Bound mustExist(Decline otherwise) {
-    return new Bound(min, max, outside, otherwise, named);
+    return new Bound(min, max, outside, Objects.requireNonNull(otherwise), named);
   }
 
   /**

@@ -2,17 +2,22 @@ package io.tidemark.store.txn;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.engine.EngineException;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides what the caller is told of a run that threw, and logs what is not the caller's fault. */
 final class RunFailures {
   private static final Logger LOG = LoggerFactory.getLogger(RunFailures.class);
+  private static final int MESSAGE_CHARS = 4096;
+  private static final Duration LONGEST_WAIT = Duration.ofDays(7);
 
   /** A line a second for each procedure, so that one which keeps failing hides no other. */
   private final Cache<String, RateLimiter> logRates =
@@ -35,7 +40,7 @@ final class RunFailures {
         if (refusal.code() == ErrorCode.PROCEDURE_FAILED) {
           log(request, refusal);
         }
-        return refusal;
+        return bounded(refusal);
       }
     }
     log(request, thrown);
@@ -47,6 +52,17 @@ final class RunFailures {
                 ErrorCode.PROCEDURE_FAILED,
                 "%s %s; the leader's log has the details".formatted(what, fault));
     return refusal.withCause(thrown);
+  }
+
+  /** A procedure's own error crosses links that all callers share, and is held by the leader. */
+  private static TidemarkException bounded(TidemarkException error) {
+    Duration wait =
+        Comparators.max(Duration.ZERO, Comparators.min(error.retryAfter(), LONGEST_WAIT));
+    if (error.getMessage().length() <= MESSAGE_CHARS && wait.equals(error.retryAfter())) {
+      return error;
+    }
+    String message = Ascii.truncate(error.getMessage(), MESSAGE_CHARS, "...");
+    return new TidemarkException(error.code(), message, wait, error.version().orElse(null));
   }
 
   private void log(Request request, Throwable thrown) {
