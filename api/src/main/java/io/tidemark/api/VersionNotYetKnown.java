@@ -1,9 +1,10 @@
 package io.tidemark.api;
 
 /**
- * Stops a procedure that asks for the version of a row whose writer is just ahead of it in line,
- * and has no ID yet. The store catches this and runs the procedure again once there is one, so no
- * caller ever sees it. It is an error so that a procedure's own handlers let it pass.
+ * Stops a procedure that asks for the version or the stamped key of a row whose writer is just
+ * ahead of it in line, and has no ID yet. The store catches this and runs the procedure again once
+ * there is one, so no caller ever sees it. It is an error so that a procedure's own handlers let it
+ * pass.
  */
 public final class VersionNotYetKnown extends Error {
   /** The sequence number that marks such a row. */
@@ -11,7 +12,7 @@ public final class VersionNotYetKnown extends Error {
 
   private static final long serialVersionUID = 1;
 
-  VersionNotYetKnown() {
+  public VersionNotYetKnown() {
     super("the row's writer has no ID yet", null, false, false);
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Transaction;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,11 @@ public record Hold(
 
   Hold withoutMessage() {
     return new Hold(hold, from, to, amount, currency, expiresAtMs, null);
+  }
+
+  /** A transaction that is told no gets its ID before the expiry, or runs again. */
+  boolean hasExpired(Transaction tx) {
+    return expiresAtMs != null && tx.hasPassed(Instant.ofEpochMilli(expiresAtMs));
   }
 
   boolean expiredAt(Instant now) {

@@ -32,7 +32,7 @@ final class Holds {
         || tx.remembers(Tables.HOLDS, key)) {
       throw Declines.HOLD_EXISTS;
     }
-    if (hold.expiredAt(tx.now())) {
+    if (hold.hasExpired(tx)) {
       throw Declines.HOLD_EXPIRED;
     }
     Banks.requireMayPay(tx, Keys.bankOf(hold.from()));
@@ -50,7 +50,7 @@ final class Holds {
       boolean lapsed = find(tx, Tables.LAPSED_HOLDS, capture.hold(), false) != null;
       throw lapsed ? Declines.HOLD_EXPIRED : Declines.NO_SUCH_HOLD;
     }
-    if (hold.expiredAt(tx.now())) {
+    if (hold.hasExpired(tx)) {
       throw Declines.HOLD_EXPIRED;
     }
     long amount = Objects.requireNonNullElse(capture.amount(), hold.amount());
@@ -117,7 +117,7 @@ final class Holds {
         throw Declines.NO_SUCH_HOLD;
       }
       tx.delete(Tables.LAPSED_HOLDS, Bytes.utf8(name));
-    } else if (how == How.EXPIRED && !hold.expiredAt(tx.now())) {
+    } else if (how == How.EXPIRED && !hold.hasExpired(tx)) {
       throw Declines.HOLD_NOT_EXPIRED;
     } else {
       close(tx, hold, hold.amount(), how);

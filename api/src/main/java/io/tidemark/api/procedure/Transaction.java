@@ -17,10 +17,18 @@ public interface Transaction extends Reader {
   Bytes requestId();
 
   /**
-   * When the request arrived, within 2 s of the time that a majority of the nodes' wall clocks
-   * support. Use it for expiry times only.
+   * When this run began, within 2 s of the time that a majority of the nodes' wall clocks support.
+   * A first run that asked, and is 2 s old before it gets its ID, is made again.
    */
   Instant now();
+
+  /**
+   * Whether {@link #now} has reached the deadline. A "no" is checked like a read: if the deadline
+   * passes before the transaction gets its ID, it runs again.
+   */
+  default boolean hasPassed(Instant deadline) {
+    return !now().isBefore(deadline);
+  }
 
   void put(Table table, Bytes key, Bytes value);
 

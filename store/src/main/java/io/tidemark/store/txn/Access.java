@@ -106,8 +106,10 @@ final class Access {
 
   /** Whether what the run read is still so, given that the key now holds {@link #prior}. */
   boolean isCurrent(boolean writtenSince) {
+    // An absent key has no version, so a delete leaves it as it was.
+    boolean wasAbsent = isFetched && fetched == null;
     return !isRead()
-        || (!(writtenSince && dependence == Dependence.VERSION)
+        || (!(writtenSince && dependence == Dependence.VERSION && !wasAbsent)
             && Arrays.equals(seen, prior == null ? null : prior.value()));
   }
 

@@ -14,7 +14,9 @@ final class Attempt<T> {
   final Preparer preparer;
   final Request request;
   final T token;
-  final long arrivalMillis;
+
+  /** The time of its latest run. */
+  long millis;
 
   /**
    * Drawn when it is parked or reaches the front of its line. The lower ticket has right of way.
@@ -48,11 +50,16 @@ final class Attempt<T> {
   /** The heap that it is charged with while it waits. */
   long chargedBytes;
 
-  Attempt(Preparer preparer, Request request, T token, long arrivalMillis) {
+  Attempt(Preparer preparer, Request request, T token, long millis) {
     this.preparer = preparer;
     this.request = request;
     this.token = token;
-    this.arrivalMillis = arrivalMillis;
+    this.millis = millis;
+  }
+
+  /** Makes its next run no earlier than this. */
+  void moveOnTo(long laterMillis) {
+    millis = Math.max(millis, laterMillis);
   }
 
   /** Has it counted among the losses on a key. */

@@ -7,6 +7,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
@@ -95,7 +96,10 @@ final class ClientTransactions {
   private static void requireReadable(
       Catalog catalog, Principal caller, String table, Bytes key, Snapshot snapshot) {
     if (!caller.readsEverything()
-        && !catalog.table(table).readRule().allows(caller, key, snapshot)) {
+        && !catalog
+            .table(table)
+            .readRule()
+            .allows(caller, key, new RuleReader(catalog, snapshot))) {
       throw TidemarkException.forbidden(
           "%s may not read %s of table %s".formatted(caller.name(), key, table));
     }

@@ -67,6 +67,7 @@ final class Draft implements StoredTransaction {
   private boolean onlyReads;
   private @Nullable RunningCall running;
   private int steps;
+  private long expiryMillis = Prepared.NEVER;
 
   /**
    * The procedure that another has called, while it runs. Its application decides what it writes.
@@ -88,7 +89,7 @@ final class Draft implements StoredTransaction {
     this.attempt = attempt;
     this.request = attempt.request;
     this.monitor = attempt.preparer.monitor();
-    this.nowMillis = attempt.arrivalMillis;
+    this.nowMillis = attempt.millis;
     this.startNanos = options.nanoClock().getAsLong();
     this.footprint = new Footprint(snapshot, forecast, this::step);
     this.requestId = request.requestId();
@@ -132,7 +133,26 @@ final class Draft implements StoredTransaction {
 
   @Override
   public Instant now() {
+    if (!attempt.wasDeferred()) { // A procedure that is always slow must get through some time.
+      expiryMillis = Math.min(expiryMillis, nowMillis + SequencerTime.TOLERANCE_MILLIS);
+    }
     return Instant.ofEpochMilli(nowMillis);
+  }
+
+  @Override
+  public boolean hasPassed(Instant deadline) {
+    if (!Instant.ofEpochMilli(nowMillis).isBefore(deadline)) {
+      return true;
+    }
+    if (deadline.isBefore(Instant.ofEpochMilli(expiryMillis))) {
+      expiryMillis = deadline.plusNanos(999_999).toEpochMilli(); // Rounded up.
+    }
+    return false;
+  }
+
+  /** From when on the run no longer holds, because of what it was told of the time. */
+  long expiryMillis() {
+    return expiryMillis;
   }
 
   @Override

@@ -171,6 +171,7 @@ final class Footprint implements StoredReader {
   }
 
   private Cursor rowsBefore(Span span, Order order) {
+    forecast.requireKnown(span);
     return forecast.over(snapshot.cursor(span, order), span, order);
   }
 

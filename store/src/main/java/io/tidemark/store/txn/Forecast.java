@@ -5,11 +5,13 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.OverlayCursor;
+import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowView;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,13 +30,16 @@ final class Forecast {
   /** The writes again, in order, from the first scan on. */
   private @Nullable NavigableMap<byte[], Access> sorted;
 
+  /** The keys of appended rows, which lack their stamps. */
+  private final List<byte[]> appended = new ArrayList<>();
+
   /** How a forecast write is shown to a reader. */
   static Versioned shown(byte @Nullable [] value) {
     return value == null ? WindowView.DELETED : new Versioned(0, VersionNotYetKnown.SEQNO, value);
   }
 
   boolean isEmpty() {
-    return writes.isEmpty();
+    return writes.isEmpty() && appended.isEmpty();
   }
 
   /** The last write to the key, with its value in {@link Access#resolved}. */
@@ -45,6 +50,11 @@ final class Forecast {
   /** Adds the run's writes, or returns false if one of its adds is going to break a bound. */
   boolean add(Prepared<?> run) {
     List<Access> written = run.accesses.stream().filter(Access::isWrite).toList();
+    // Even if it is to be declined: nothing would show a later scan that it was not.
+    written.stream()
+        .map(write -> write.key.bytes())
+        .filter(Stamp::isUnsequenced)
+        .forEach(appended::add);
     try {
       written.forEach(write -> write.resolve(write.seen));
     } catch (Decline | TidemarkException writesNothing) {
@@ -57,6 +67,16 @@ final class Forecast {
       }
     }
     return true;
+  }
+
+  /** Throws {@link VersionNotYetKnown} if an appended row may come to lie in the span. */
+  void requireKnown(Span span) {
+    for (byte[] highest : appended) {
+      if (Arrays.compareUnsigned(span.from().array(), highest) <= 0
+          && Arrays.compareUnsigned(Stamp.restamped(highest, 0, 0), span.to().array()) < 0) {
+        throw new VersionNotYetKnown();
+      }
+    }
   }
 
   /** The span's rows as they will be, given a cursor over them as they are. */

@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.Span;
@@ -14,13 +15,22 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the caller's token, which comes back with the outcome
  */
 public final class Prepared<T> {
+  static final long NEVER = Long.MAX_VALUE;
+
   /** How a run ended. */
   sealed interface Ending {
     /** It becomes a transaction. */
     record Ran(Result result, RequestRecord record) implements Ending {}
 
-    /** It is a duplicate or a refusal, and writes nothing. */
+    /** It did not run: its request ID was taken, or the run is of no use. */
     record Answered(Outcome outcome) implements Ending {}
+
+    /**
+     * It is refused, unless another attempt at its request has been sequenced meanwhile.
+     *
+     * @param record null if the request is too malformed to have one
+     */
+    record Failed(TidemarkException error, @Nullable RequestRecord record) implements Ending {}
   }
 
   final Attempt<T> attempt;
@@ -38,6 +48,9 @@ public final class Prepared<T> {
   long rangesSeqno;
 
   final long runNanos;
+
+  /** The wall time from which on the run no longer holds. */
+  long expiryMillis = NEVER;
 
   Prepared(
       Attempt<T> attempt,
@@ -70,6 +83,7 @@ public final class Prepared<T> {
     this.rangeUnion = Spans.NONE;
     this.rangesSeqno = seqno;
     this.runNanos = shipment.runNanos();
+    this.expiryMillis = shipment.expiryMillis();
   }
 
   public T token() {

@@ -28,14 +28,11 @@ import org.jspecify.annotations.Nullable;
  * Runs requests against snapshots. Thread-safe; a call runs user code and may wait for the disk.
  */
 public final class Preparer {
-  /** A shipped run whose {@code now()} is further than this from the leader's is run again. */
-  private static final long SHIPPED_SKEW_MILLIS = 2000;
-
   /** The outcome of a shipped run that cannot be validated. The request itself must be sent. */
   public static final Outcome RUN_IT_HERE =
       new Outcome.Refused(
-          new TidemarkException(
-              ErrorCode.CONFLICT, "the leader cannot validate this run; send it the request"));
+          TidemarkException.unavailable(
+              "the leader cannot validate this run; send it the request"));
 
   private final Catalogs catalogs;
   private final long code;
@@ -84,7 +81,7 @@ public final class Preparer {
    * @param token comes back with the outcome
    */
   public <T> Prepared<T> prepare(Snapshot snapshot, Request request, T token) {
-    Attempt<T> attempt = new Attempt<>(this, request, token, options.wallClock().millis());
+    Attempt<T> attempt = new Attempt<>(this, request, token, wallMillis());
     return request.operation() instanceof Operation.Shipped(Bytes run)
         ? adopt(attempt, snapshot, Shipment.decode(run.array(), code, request.caller()))
         : run(attempt, snapshot, Forecast.NONE);
@@ -92,7 +89,7 @@ public final class Preparer {
 
   /** Runs the request on a follower. It stops at its first range, which only the leader checks. */
   public Prepared<Request> prepareEarly(Snapshot snapshot, Request request) {
-    var attempt = new Attempt<>(this, request, request, options.wallClock().millis());
+    var attempt = new Attempt<>(this, request, request, wallMillis());
     attempt.isEarly = true;
     return run(attempt, snapshot, Forecast.NONE);
   }
@@ -114,7 +111,8 @@ public final class Preparer {
     }
     return new Shipment(
             snapshot.version(),
-            prepared.attempt.arrivalMillis,
+            prepared.attempt.millis,
+            prepared.expiryMillis,
             prepared.runNanos,
             ran,
             Iterables.any(prepared.accesses, Access::isRead) ? request : null,
@@ -132,7 +130,7 @@ public final class Preparer {
     var key = new StoredKey(RequestKeys.of(caller.name(), RequestRecord.pack(requestId)));
     EarlierAttempt earlier = EarlierAttempt.find(snapshot::read, key, caller, requestId);
     if (earlier == null || !earlier.row().isFrom(caller.role())) {
-      age.requireRemembered(caller, requestId, options.wallClock().millis(), snapshot);
+      age.requireRemembered(caller, requestId, wallMillis(), snapshot);
       throw new TidemarkException(
           ErrorCode.NOT_FOUND,
           "request %s has not run. An attempt that is on its way still may, unless you cancel it"
@@ -147,7 +145,7 @@ public final class Preparer {
   /** Runs a procedure that only reads, at any version, and throws if it is refused. */
   public Result query(Snapshot snapshot, Principal caller, Operation.Call call) {
     Request request = Request.of(caller, call);
-    var attempt = new Attempt<>(this, request, request, options.wallClock().millis());
+    var attempt = new Attempt<>(this, request, request, wallMillis());
     Draft draft = new Draft(catalogs, options, attempt, snapshot, Forecast.NONE);
     try {
       Result result =
@@ -168,18 +166,22 @@ public final class Preparer {
     return monitor;
   }
 
+  long wallMillis() {
+    return options.wallClock().millis();
+  }
+
   private <T> Prepared<T> adopt(Attempt<T> attempt, Snapshot head, @Nullable Shipment shipment) {
     // One term has one log, so an earlier version of the head's term is in the head's history.
     if (shipment == null
         || shipment.version().term() != head.version().term()
         || shipment.version().seqno() > head.version().seqno()
-        || Math.abs(shipment.wallMillis() - attempt.arrivalMillis) > SHIPPED_SKEW_MILLIS) {
+        || Math.abs(shipment.wallMillis() - attempt.millis) > SequencerTime.TOLERANCE_MILLIS) {
       return new Prepared<>(
           attempt, head, new Ending.Answered(RUN_IT_HERE), List.of(), List.of(), 0);
     }
     Request call = shipment.call();
     return new Prepared<>(
-        call == null ? attempt : new Attempt<>(this, call, attempt.token, attempt.arrivalMillis),
+        call == null ? attempt : new Attempt<>(this, call, attempt.token, attempt.millis),
         head.lineage(),
         shipment);
   }
@@ -192,8 +194,11 @@ public final class Preparer {
     }
     Ending ending;
     long runNanos;
+    RequestRecord record = null;
     try {
-      ending = execute(attempt, draft, snapshot);
+      requireWriter(attempt.request);
+      record = RequestRecord.of(attempt.request, attempt.millis);
+      ending = execute(attempt, record, draft, snapshot);
       runNanos = draft.finish();
       draft.requireInTime(runNanos);
     } catch (Throwable e) { // Whatever user code throws, a stack overflow too, harms only itself.
@@ -205,9 +210,7 @@ public final class Preparer {
       if (!forecast.isEmpty() && Throwables.getRootCause(e) instanceof VersionNotYetKnown early) {
         throw early;
       }
-      ending =
-          new Ending.Answered(
-              new Outcome.Refused(failures.refusal(attempt.request, draft.footprint(), e)));
+      ending = new Ending.Failed(failures.refusal(attempt.request, draft.footprint(), e), record);
       if (forecast.isEmpty()) {
         return new Prepared<>(attempt, snapshot, ending, List.of(), List.of(), runNanos);
       }
@@ -220,19 +223,18 @@ public final class Preparer {
         new Prepared<>(
             attempt, snapshot, ending, footprint.accesses(), footprint.ranges(), runNanos);
     prepared.asked = footprint.asked();
+    prepared.expiryMillis = draft.expiryMillis();
     return prepared;
   }
 
-  private Ending execute(Attempt<?> attempt, Draft draft, Snapshot snapshot) {
+  private Ending execute(Attempt<?> attempt, RequestRecord record, Draft draft, Snapshot snapshot) {
     Request request = attempt.request;
-    requireWriter(request);
-    RequestRecord record = RequestRecord.of(request, attempt.arrivalMillis);
     if (request.requestId() != null) {
       Outcome earlier = record.answerIn(snapshot::read, request.requestId());
       if (earlier != null) {
         return new Ending.Answered(earlier);
       }
-      age.requireNew(request, request.requestId(), attempt.arrivalMillis, snapshot);
+      age.requireNew(request, request.requestId(), attempt.millis, snapshot);
     }
     if (record.isCancellation()) {
       return new Ending.Ran(Result.CANCELLED, record);

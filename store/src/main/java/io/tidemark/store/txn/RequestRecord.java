@@ -1,8 +1,5 @@
 package io.tidemark.store.txn;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
@@ -27,13 +24,14 @@ import org.jspecify.annotations.Nullable;
  * transaction, so a rollback undoes both together.
  */
 final class RequestRecord {
-  private static final HashFunction FINGERPRINT = Hashing.farmHashFingerprint64();
-
   /** No request with an operation of its own has this fingerprint, but by a chance of 2^-64. */
   private static final long CANCELLATION = -1;
 
   private final Envelope envelope;
   private final @Nullable StoredKey key;
+
+  /** Null if another node ran it. */
+  private final @Nullable Request request;
 
   /** An earlier attempt that only read. Its result was not kept, so this one reads again. */
   private @Nullable EarlierAttempt earlierRead;
@@ -41,7 +39,8 @@ final class RequestRecord {
   /** Whether the run's snapshot has that attempt. One in the window may yet be rolled back. */
   private boolean isReadInSnapshot;
 
-  private RequestRecord(Envelope envelope) {
+  private RequestRecord(Envelope envelope, @Nullable Request request) {
+    this.request = request;
     this.envelope = envelope;
     Bytes id = envelope.packedId();
     this.key = id.isEmpty() ? null : new StoredKey(RequestKeys.of(envelope.caller().name(), id));
@@ -56,15 +55,13 @@ final class RequestRecord {
       throw TidemarkException.badRequest("a cancellation needs the request ID");
     }
     if (id == null) {
-      return new RequestRecord(new Envelope(millis, request.caller(), procedure, Bytes.EMPTY, 0));
+      return new RequestRecord(
+          new Envelope(millis, request.caller(), procedure, Bytes.EMPTY, 0), request);
     }
-    // With the role, which the rows of release 0.1.0 hold nowhere else.
     long fingerprint =
-        operation instanceof Operation.Cancel
-            ? CANCELLATION
-            : 31 * fingerprint(operation) + request.caller().role().name().hashCode();
+        operation instanceof Operation.Cancel ? CANCELLATION : Fingerprints.of(request);
     return new RequestRecord(
-        new Envelope(millis, request.caller(), procedure, pack(id), fingerprint));
+        new Envelope(millis, request.caller(), procedure, pack(id), fingerprint), request);
   }
 
   /** Checks an ID that a client gave, and packs it. */
@@ -87,7 +84,7 @@ final class RequestRecord {
   static RequestRecord readFrom(ByteReader in, Principal caller, long millis) {
     String procedure = Bytes.wrap(in.getBytes(in.getLength())).asUtf8();
     Bytes id = Bytes.wrap(in.getBytes(in.getLength()));
-    return new RequestRecord(new Envelope(millis, caller, procedure, id, in.getLong()));
+    return new RequestRecord(new Envelope(millis, caller, procedure, id, in.getLong()), null);
   }
 
   /** The key of the request's row, or null if this run writes none. */
@@ -149,12 +146,12 @@ final class RequestRecord {
     }
     boolean anyOperation = isCancellation() || earlier.row().verdict() == Verdict.CANCELLED;
     if (!earlier.row().isFrom(envelope.caller().role())
-        || (!anyOperation && earlier.row().fingerprint() != envelope.fingerprint())) {
+        || (!anyOperation && !matches(earlier.row().fingerprint()))) {
       return new Outcome.Refused(
           TidemarkException.about(
               ErrorCode.REQUEST_ID_REUSED,
               earlier.id(),
-              "this request ID already belongs to a request with other bytes. If this is a resend, that request has run: send it unchanged to learn its outcome. Only a new request needs a new ID"));
+              "this request ID already belongs to a different request. If this is a resend, that request has run: send it unchanged to learn its outcome. Only a new request needs a new ID"));
     }
     if (earlier.row().verdict() == Verdict.READ && !isCancellation()) {
       earlierRead = earlier;
@@ -163,56 +160,8 @@ final class RequestRecord {
     return earlier.outcome(ErrorCode.REQUEST_EXPIRED);
   }
 
-  private static long fingerprint(Operation operation) {
-    return switch (operation) {
-      case Operation.Call(String procedure, Bytes arguments) ->
-          31 * FINGERPRINT.hashBytes(arguments.array()).asLong() + procedure.hashCode();
-      case Operation.Commit commit -> fingerprint(commit.mutations()) + fingerprintOfReads(commit);
-      case Operation.Inline _, Operation.Shipped _, Operation.Cancel _ -> 0;
-      case Operation.ServerWrite write -> fingerprint(write.mutations());
-    };
-  }
-
-  /** The same writes after other reads are another request: its success would vouch for them. */
-  private static long fingerprintOfReads(Operation.Commit commit) {
-    if (commit.reads().isEmpty() && commit.ranges().isEmpty()) {
-      return 0;
-    }
-    Hasher hasher = FINGERPRINT.newHasher();
-    for (Operation.Read read : commit.reads()) {
-      putSized(hasher.putChar('k'), Bytes.utf8(read.table()));
-      putSized(hasher, read.key());
-      putSized(hasher, Bytes.utf8(String.valueOf(read.version())));
-    }
-    for (Operation.Range range : commit.ranges()) {
-      Bytes to = range.keys().to();
-      putSized(hasher.putChar('r'), Bytes.utf8(range.table()));
-      putSized(hasher, range.keys().from());
-      putSized(hasher.putBoolean(to == null), to == null ? Bytes.EMPTY : to);
-    }
-    return hasher.hash().asLong();
-  }
-
-  private static long fingerprint(List<Mutation> mutations) {
-    Hasher hasher = FINGERPRINT.newHasher();
-    for (Mutation mutation : mutations) {
-      putSized(hasher, Bytes.utf8(mutation.table()));
-      putSized(hasher, mutation.key());
-      switch (mutation) {
-        case Mutation.Put put -> putSized(hasher.putChar('p'), put.value());
-        case Mutation.Delete _ -> hasher.putChar('d');
-        case Mutation.Add add ->
-            hasher
-                .putChar('a')
-                .putLong(add.delta())
-                .putLong(add.bound().min())
-                .putLong(add.bound().max());
-      }
-    }
-    return hasher.hash().asLong();
-  }
-
-  private static void putSized(Hasher hasher, Bytes bytes) {
-    hasher.putInt(bytes.length()).putBytes(bytes.array());
+  private boolean matches(long stored) {
+    return stored == envelope.fingerprint()
+        || (request != null && stored == Fingerprints.ofBytes(request));
   }
 }

@@ -38,6 +38,7 @@ public final class Rerun<T> {
       long nanos = 0;
       for (int i = 0; i < calls().size() && nanos < TURN_NANOS; i++) {
         Attempt<T> call = calls().get(i);
+        call.moveOnTo(call.preparer.wallMillis());
         Prepared<T> run = call.preparer.run(call, snapshot, forecast);
         runs.add(run);
         nanos += run.runNanos;

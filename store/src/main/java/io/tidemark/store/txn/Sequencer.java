@@ -74,6 +74,7 @@ public final class Sequencer<T> {
   private final List<T> heldTokens = new ArrayList<>();
   private final List<Outcome> heldOutcomes = new ArrayList<>();
   private final WaitingRefusals<T> refusals = new WaitingRefusals<>();
+  private final SequencerTime time = new SequencerTime();
   private int wokenKeys;
   private long lostRaces;
   private boolean closed;
@@ -98,6 +99,7 @@ public final class Sequencer<T> {
       all.forEach(prepared -> output.outcome(prepared.token(), notLeading()));
       return;
     }
+    readClock(all);
     RangeCheck ranges = new RangeCheck(window, all);
     for (List<Prepared<T>> group : Lists.partition(all, Prefetcher.TRANSACTIONS)) {
       prefetcher.prefetch(group);
@@ -118,6 +120,7 @@ public final class Sequencer<T> {
       rerun.calls().forEach(call -> output.outcome(call.token, notLeading()));
       return;
     }
+    readClock(runs);
     // The runs have seen each other's writes, so those count only if they turn out otherwise.
     RangeCheck ranges = new RangeCheck(window, runs);
     ranges.catchUp(batch.lastSeqno());
@@ -186,6 +189,13 @@ public final class Sequencer<T> {
     heldOutcomes.clear();
   }
 
+  /** Once for all the runs, from the clock that their preparer was given. */
+  private void readClock(List<Prepared<T>> runs) {
+    if (!runs.isEmpty()) {
+      time.read(runs.getFirst().attempt.preparer.wallMillis());
+    }
+  }
+
   private void submitWoken() {
     if (reservations.hasWoken()) {
       List<Prepared<T>> woken = new ArrayList<>();
@@ -217,6 +227,11 @@ public final class Sequencer<T> {
       lose(prepared, stale);
       return Fate.LOST;
     }
+    if (time.millis() >= prepared.expiryMillis) {
+      prepared.attempt.moveOnTo(time.millis());
+      lose(prepared, null);
+      return Fate.LOST;
+    }
     if (reservations.parkIfBlocked(prepared)) {
       prepared.rangesSeqno = batch.lastSeqno();
       return Fate.OTHER;
@@ -243,9 +258,13 @@ public final class Sequencer<T> {
 
   /** The answer if another attempt at this request was sequenced while this one ran. */
   private @Nullable Outcome duplicateOf(Prepared<T> prepared) {
-    return prepared.ending instanceof Ending.Ran ran
-        ? ran.record().answerAbove(window, prepared.seqno, prepared.accesses)
-        : null;
+    RequestRecord record =
+        switch (prepared.ending) {
+          case Ending.Ran ran -> ran.record();
+          case Ending.Failed failed -> failed.record();
+          case Ending.Answered _ -> null;
+        };
+    return record == null ? null : record.answerAbove(window, prepared.seqno, prepared.accesses);
   }
 
   /** Brings each access's prior up to date, and returns a key whose read no longer holds. */
@@ -267,6 +286,7 @@ public final class Sequencer<T> {
   private Fate conclude(Prepared<T> prepared) {
     switch (prepared.ending) {
       case Ending.Answered answered -> hold(prepared, answered.outcome());
+      case Ending.Failed failed -> hold(prepared, new Outcome.Refused(failed.error()));
       case Ending.Ran ran -> {
         try {
           resolveWrites(prepared.accesses);
@@ -294,13 +314,14 @@ public final class Sequencer<T> {
   }
 
   private Outcome issue(Prepared<T> prepared, List<Access> writes, Ending.Ran ran, Result result) {
-    TxId id = batch.add(writes, ran.record(), result, prepared.attempt.arrivalMillis);
+    TxId id = batch.add(writes, ran.record(), result, prepared.attempt.millis);
+    time.sequenced(ran.record().envelope().millis());
     return new Outcome.Applied(id, result, false);
   }
 
   private void lose(Prepared<T> prepared, @Nullable StoredKey stale) {
     lostRaces++;
-    if (stale != null && prepared.isClientTransaction()) {
+    if (stale != null && isConflict(prepared, stale)) {
       prepared.attempt.noteLoss(stale);
       hold(prepared, new Outcome.Refused(ClientTransactions.conflict(stale.bytes())));
     } else if (prepared.attempt.request.operation() instanceof Operation.Shipped) {
@@ -310,6 +331,19 @@ public final class Sequencer<T> {
     } else {
       reservations.lost(prepared, stale);
     }
+  }
+
+  /**
+   * Whether the run is a client transaction, and the key is surely not as the client read it. A run
+   * that failed on a forecast, or whose range only saw a delete, must run again to find out.
+   */
+  private boolean isConflict(Prepared<T> prepared, StoredKey stale) {
+    if (!prepared.isClientTransaction() || !(prepared.ending instanceof Ending.Ran)) {
+      return false;
+    }
+    Versioned newer = window.findAbove(stale, prepared.seqno);
+    return (newer != null && WindowView.valueOf(newer) != null)
+        || prepared.accesses.stream().anyMatch(each -> each.isRead() && each.key.equals(stale));
   }
 
   private void hold(Prepared<T> prepared, Outcome outcome) {

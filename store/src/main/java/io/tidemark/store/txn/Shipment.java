@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A procedure's run on one replica, as bytes for the sequencer of another.
  *
  * <pre>
- * shipment = code, term, seqno, wall millis, run nanos, result, record, call, count, access*
+ * shipment = code, term, seqno, wall millis, life, run nanos, result, record, call, count, access*
  * access   = flags, key, [value], [term, seqno, fetched value], [sum of adds, count, bound*]
  * </pre>
  *
@@ -34,11 +34,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The code identifies the programs on both sides, and so this format too. Nothing after it is
  * read unless it matches.
  *
+ * @param expiryMillis is sent as its distance from the run's time, or as zero if there is none
  * @param call the request, if the run read something and so may have to run again
  */
 record Shipment(
     TxId version,
     long wallMillis,
+    long expiryMillis,
     long runNanos,
     Ending.Ran ending,
     @Nullable Request call,
@@ -70,7 +72,9 @@ record Shipment(
   boolean encode(long code, ByteWriter out) {
     int mostBytes = out.size() + MAX_BYTES;
     out.putNumber(code).putNumber(version.term()).putNumber(version.seqno());
-    out.putNumber(wallMillis).putNumber(runNanos);
+    out.putNumber(wallMillis);
+    out.putNumber(expiryMillis == Prepared.NEVER ? 0 : expiryMillis - wallMillis)
+        .putNumber(runNanos);
     switch (ending.result()) {
       case Result.Returned(Bytes json) -> put(out.putByte(0), json.array());
       case Result.Declined(String reason, _) -> put(out.putByte(1), reason);
@@ -102,6 +106,7 @@ record Shipment(
   private static Shipment decode(ByteReader in, Principal caller) {
     var version = new TxId(in.getNumber(), in.getNumber());
     long wallMillis = in.getNumber();
+    long lifeMillis = in.getNumber();
     long runNanos = in.getNumber();
     Result result =
         in.getByte() == 0
@@ -115,7 +120,13 @@ record Shipment(
       accesses.add(access(in, argumentsOf(call)));
     }
     return new Shipment(
-        version, wallMillis, runNanos, new Ending.Ran(result, record), call, accesses);
+        version,
+        wallMillis,
+        lifeMillis == 0 ? Prepared.NEVER : wallMillis + lifeMillis,
+        runNanos,
+        new Ending.Ran(result, record),
+        call,
+        accesses);
   }
 
   private void putCall(ByteWriter out) {

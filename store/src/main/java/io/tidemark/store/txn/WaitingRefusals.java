@@ -1,6 +1,5 @@
 package io.tidemark.store.txn;
 
-import io.tidemark.api.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BiConsumer;
@@ -9,7 +8,8 @@ import java.util.function.Consumer;
 /**
  * Holds back a refusal that tells the caller to give up, until the state that it rests on is
  * committed. "That request has run" is false if the transaction that it speaks of turns Invalid,
- * and so is a procedure's "you may not" after a withdrawal that is undone.
+ * and so are "that key has changed", and a procedure's "you may not" after a withdrawal that is
+ * undone.
  */
 final class WaitingRefusals<T> {
   private record Waiting<T>(T token, Outcome refusal, long seqno) {}
@@ -18,9 +18,7 @@ final class WaitingRefusals<T> {
 
   /** Whether the outcome is such a refusal. After any other, the caller tries again. */
   static boolean isFinal(Outcome outcome) {
-    return outcome instanceof Outcome.Refused(var error)
-        && !error.code().retryable()
-        && error.code() != ErrorCode.CONFLICT;
+    return outcome instanceof Outcome.Refused(var error) && !error.code().retryable();
   }
 
   boolean isEmpty() {

@@ -6,7 +6,7 @@
  *       code and all disk reads happen here.
  *   <li>The {@code Sequencer}, on the one thread that writes the store, checks that nothing the
  *       request read has changed since, resolves its adds and gives it an ID. It touches memory
- *       only, starts no thread and reads no clock.
+ *       only, starts no thread and is given its clock.
  * </ol>
  *
  * <p>A procedure that lost a race waits in one of the {@code Lines}, and then goes back to an

@@ -26,6 +26,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +74,21 @@ class RecordTablesTest {
     }
 
     assertThat(rows).map(row -> row.value().asUtf8()).containsExactly("2", "4", "3", "5");
+  }
+
+  @Test
+  void callsThatRunAgainInARowSeeEachOthersAppends() {
+    for (KeyRange range : List.of(RecordKey.after(ANN, 0), RecordKey.between(ANN, 0, 1000))) {
+      var appendTheCount =
+          new Operation.Inline(
+              tx -> tx.append(EVENTS, ANN, Bytes.utf8("" + tx.scan(EVENTS, range, 99).size())));
+      leader.sequencer.submitAll(
+          Stream.generate(() -> leader.prepare(appendTheCount)).limit(20).toList());
+      leader.finishReruns();
+    }
+
+    assertThat(read(leader.store, KeyRange.ALL))
+        .isEqualTo(IntStream.range(0, 40).mapToObj(Integer::toString).toList());
   }
 
   @Test

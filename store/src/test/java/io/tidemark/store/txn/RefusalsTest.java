@@ -9,6 +9,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
@@ -17,8 +18,10 @@ import io.tidemark.store.txn.Leader.Reply;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A refusal names the right culprit, and rests on nothing that may be undone. */
@@ -91,6 +94,104 @@ class RefusalsTest {
 
     assertThat(List.of(resend, forbidden))
         .allMatch(reply -> refusal(reply).code() == ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aConflictIsReportedOnlyOnceTheWriteThatWonIsCommitted() {
+    leader.commitsByItself = true;
+    leader.execute(Operation.Commit.of(new Mutation.Put("locks", KEY, Bytes.utf8("bob"))));
+    Reply undone = leader.execute(takeLock());
+    leader.newTerm(TxId.ZERO);
+    assertThat(refusal(undone).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    TxId won = leader.execute(takeLock()).applied().id();
+    Reply lost = leader.execute(takeLock());
+    assertThat(lost.outcome).isNull();
+    leader.store.commit(won);
+    leader.finishReruns();
+    assertThat(refusal(lost).code()).isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void aDeleteOfAnAbsentKeyIsNoConflict() {
+    var sawEmptyTable =
+        new Operation.Commit(
+            List.of(),
+            List.of(new Operation.Range("locks", KeyRange.ALL)),
+            List.of(new Mutation.Put("notes", KEY, KEY)));
+    for (Operation.Commit commit : List.of(sawEmptyTable, takeLock())) {
+      Prepared<Reply> run = leader.prepare(commit);
+      leader.execute(Operation.Commit.of(new Mutation.Delete("locks", KEY)));
+      Reply reply = leader.submit(run);
+      leader.finishReruns();
+      assertThat(reply.outcome).isInstanceOf(Outcome.Applied.class);
+    }
+  }
+
+  private static Operation.Commit takeLock() {
+    return new Operation.Commit(
+        List.of(new Operation.Read("locks", KEY, null)),
+        List.of(),
+        List.of(new Mutation.Put("locks", KEY, Bytes.utf8("alice"))));
+  }
+
+  @Test
+  void aCopyThatFailsOnTheOtherCopysWritesIsADuplicate() {
+    put(0, 2, "a");
+    Bytes serial = Bytes.ofLong(0);
+    Bytes voucher = Bytes.ofLong(1);
+    body =
+        (tx, _) -> {
+          tx.put(ROWS, serial, tx.get(ROWS, serial).concat(KEY));
+          if (tx.get(ROWS, voucher) == null) {
+            throw new TidemarkException(ErrorCode.NOT_FOUND, "no such voucher");
+          }
+          tx.delete(ROWS, voucher);
+          return "redeemed";
+        };
+    Request redeem = request(Leader.call("work", ""));
+    List<Prepared<Reply>> copies = List.of(leader.prepare(redeem), leader.prepare(redeem));
+    put(0, 1, "b");
+    leader.sequencer.submitAll(copies);
+    leader.finishReruns();
+
+    Outcome.Applied first = copies.getFirst().token().applied();
+    assertThat(copies.getLast().token().outcome)
+        .isEqualTo(new Outcome.Applied(first.id(), first.result(), true));
+  }
+
+  @Test
+  void aNullWhereTheServerNeedsAValueFailsOnlyTheProcedure() {
+    var counters = Table.of("counters", Table.Layout.LARGE);
+    List<Consumer<Transaction>> mistakes =
+        List.of(
+            tx -> tx.add(counters, KEY, -1, Bound.atLeast(0, null)),
+            tx -> tx.add(counters, KEY, 1, Bound.NONE.mustExist(null)),
+            _ -> {
+              throw new TidemarkException(ErrorCode.NOT_FOUND, "no wait", null, null);
+            },
+            _ -> {
+              throw new TidemarkException(null, "no code");
+            });
+    assertThat(mistakes)
+        .map(mistake -> refusal(leader.execute(new Operation.Inline(mistake))).code())
+        .containsOnly(ErrorCode.PROCEDURE_FAILED);
+  }
+
+  @Test
+  void aProceduresErrorIsCutToWhatALinkCanCarry() {
+    Reply reply =
+        call(
+            "",
+            (_, _) -> {
+              Duration forever = ChronoUnit.FOREVER.getDuration();
+              throw new TidemarkException(
+                  ErrorCode.BAD_REQUEST, "bad line; ".repeat(100_000), forever, null);
+            });
+    assertThat(refusal(reply).code()).isEqualTo(ErrorCode.BAD_REQUEST);
+    assertThat(refusal(reply).getMessage().length()).isEqualTo(4096);
+    assertThat(refusal(reply)).hasMessageStartingWith("bad line").hasMessageEndingWith("...");
+    assertThat(refusal(reply).retryAfter()).isEqualTo(Duration.ofDays(7));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.server.front.request.Caller;
+import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -95,23 +96,29 @@ final class Access implements Reader, AutoCloseable {
 
   private boolean allowsInData(ReadRule rule, Bytes key) {
     // If no rule has looked at the state, no version of it can give another answer.
-    return committed == null || uncommitted == null || rule.allows(caller, key, uncommitted);
+    return committed == null
+        || uncommitted == null
+        || rule.allows(caller, key, rights(uncommitted));
   }
 
   @Override
   public @Nullable Bytes get(Table table, Bytes key) {
-    return committed().get(table, key);
+    return rights(committed()).get(table, key);
   }
 
   @Override
   public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
-    return committed().scan(table, range, order, limit);
+    return rights(committed()).scan(table, range, order, limit);
   }
 
   @Override
   public List<Row> scanIndex(
       Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
-    return committed().scanIndex(table, index, indexKeys, order, after, limit);
+    return rights(committed()).scanIndex(table, index, indexKeys, order, after, limit);
+  }
+
+  private Reader rights(Snapshot state) {
+    return new RuleReader(sources.catalog(), state);
   }
 
   /**

@@ -1,0 +1,26 @@
+package io.tidemark.store.txn;
+
+/**
+ * The time by which a sequencer judges whether a run is too late: its node's wall clock, or the
+ * time of a transaction that it has sequenced if that is later. So once one transaction has found a
+ * deadline passed, none after it finds otherwise, though they ran on nodes whose clocks differ.
+ */
+final class SequencerTime {
+  /** How far a run's time may be from the leader's. */
+  static final long TOLERANCE_MILLIS = 2000;
+
+  private long millis;
+
+  long millis() {
+    return millis;
+  }
+
+  /** Takes a reading of the wall clock, and follows a clock that was set back. */
+  void read(long wallMillis) {
+    millis = millis > wallMillis + TOLERANCE_MILLIS ? wallMillis : Math.max(millis, wallMillis);
+  }
+
+  void sequenced(long runMillis) {
+    millis = Math.max(millis, runMillis);
+  }
+}

@@ -1,0 +1,104 @@
+package io.tidemark.store.txn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.txn.Leader.Reply;
+import io.tidemark.store.window.WindowLimits;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a run was told of the time still holds when it gets its ID. */
+class DeadlinesTest {
+  private static final Table OFFERS = Table.of("offers", Table.Layout.SMALL);
+  private static final Bytes KEY = Bytes.utf8("key");
+
+  private long slowMillis;
+  private final Leader leader =
+      new Leader(
+          WindowLimits.defaults(),
+          new Leader.App(
+              "app",
+              List.of(OFFERS),
+              List.of(
+                  new Procedure<>("late", Long.class, DeadlinesTest::isLate),
+                  new Procedure<>("time", Long.class, (tx, _) -> time(tx)))));
+  private final long start = leader.millis;
+
+  private static boolean isLate(Transaction tx, long deadline) {
+    var _ = tx.get(OFFERS, KEY);
+    return tx.hasPassed(Instant.ofEpochMilli(deadline));
+  }
+
+  private long time(Transaction tx) {
+    var _ = tx.get(OFFERS, KEY);
+    leader.millis += slowMillis;
+    return tx.now().toEpochMilli() - start;
+  }
+
+  private Request lateAfter(long millis) {
+    return Request.of(Leader.ADMIN, Leader.call("late", start + millis));
+  }
+
+  private String finish(Prepared<Reply> run) {
+    Reply reply = leader.submit(run);
+    leader.finishReruns();
+    return reply.applied().result().json().asUtf8();
+  }
+
+  private Preparer followerAt(long millis) {
+    var options = TransactionOptions.DEFAULT;
+    return new Preparer(
+        leader.catalogs, options.withClocks(() -> Instant.ofEpochMilli(start + millis), () -> 0));
+  }
+
+  @Test
+  void aRunWhoseDeadlinePassesBeforeItsIdRunsAgain() {
+    Prepared<Reply> inTime = leader.prepare(lateAfter(301));
+    Prepared<Reply> overtaken = leader.prepare(lateAfter(300));
+    Prepared<Reply> shipped = leader.prepare(leader.ship(lateAfter(300)));
+    leader.millis += 300;
+
+    assertThat(finish(inTime)).isEqualTo("false");
+    assertThat(leader.sequencer.lostRaces()).isZero();
+    assertThat(finish(overtaken)).isEqualTo("true");
+    assertThat(finish(shipped)).isEqualTo("true");
+  }
+
+  @Test
+  void onceOneTransactionHasFoundItPassedNoSlowerClockFindsOtherwise() {
+    assertThat(finish(leader.prepare(leader.ship(followerAt(400), lateAfter(300)))))
+        .isEqualTo("true");
+
+    assertThat(finish(leader.prepare(lateAfter(300)))).isEqualTo("true");
+  }
+
+  @Test
+  void aClockThatIsSetBackIsFollowed() {
+    leader.millis += 60_000;
+    assertThat(finish(leader.prepare(lateAfter(300)))).isEqualTo("true");
+
+    leader.millis = start;
+    assertThat(finish(leader.prepare(lateAfter(300)))).isEqualTo("false");
+  }
+
+  @Test
+  void aRunThatLostARaceIsToldTheTimeAnew() {
+    Prepared<Reply> run = leader.prepare(Leader.call("time", 0));
+    leader.execute(new Operation.Inline(tx -> tx.put(OFFERS, KEY, KEY)));
+    leader.millis += 500;
+
+    assertThat(finish(run)).isEqualTo("500");
+  }
+
+  @Test
+  void aRunWhoseTimeHasGrownOldRunsAgainButOnlyOnce() {
+    slowMillis = 3000;
+
+    assertThat(finish(leader.prepare(Leader.call("time", 0)))).isEqualTo("3000");
+  }
+}
