@@ -154,6 +154,14 @@ final class Inflights {
     }
   }
 
+  /** Takes note of a copy that was read from disk, and so need not begin or end with a message. */
+  void onCopy(long after, long through, Route route, long now) {
+    underWay.stream()
+        .takeWhile(flight -> flight.after < through)
+        .filter(flight -> flight.through > after)
+        .forEach(flight -> onCopy(flight, route, now));
+  }
+
   /** Whether others depend on it for something that it has not acknowledged. */
   boolean isWaitedOn() {
     return relaysThrough > received;
@@ -254,6 +262,7 @@ final class Inflights {
    * <p>Repeats are rationed, so they mend a long gap too slowly. A follower that holds later
    * entries and has moved only by repeats counts as stuck too. One that holds none may just be
    * behind a slow link, which second copies would choke, so it is given as long as that has needed.
+   * But it may also have lost all the rest, so repeats alone excuse it only for the longest time.
    *
    * @param queued whether its copy is known to wait in a queue, which earns it the longest time
    */
@@ -261,8 +270,10 @@ final class Inflights {
     boolean overtaken = wasOvertakenAfter(received);
     long since = overtaken ? flowedAt : stuckSince;
     long needed = queued ? Long.MAX_VALUE : overtaken ? 0 : 2 * provenDelay;
+    long longest = patience << MAX_BACKOFF;
     return received < sent
-        && round - since > Math.clamp(needed, patience << backoff, patience << MAX_BACKOFF);
+        && (round - since > Math.clamp(needed, patience << backoff, longest)
+            || round - flowedAt > longest);
   }
 
   /**

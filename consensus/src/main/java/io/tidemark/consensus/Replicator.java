@@ -143,7 +143,9 @@ final class Replicator {
       List<Entry> again = through(inflights.sent(), entries);
       // Unless later entries have overtaken these, the first copy may only be queued.
       if (inflights.wasOvertakenAfter(after) || inflights.tryRepeat(Inflights.weight(again), now)) {
-        ship(paths.to(List.of(follower), now), again);
+        Route route = paths.to(List.of(follower), now);
+        inflights.onCopy(after, again.getLast().lastSeqno(), route, now);
+        ship(route, again);
       }
       // One read for each timeout would take minutes over a long gap.
       long end = entries.getLast().lastSeqno();

@@ -37,8 +37,10 @@ class ArchiveTest {
 
   @TempDir Path scratch;
 
+  /** The last one failed once. */
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 40));
+    return IntStream.concat(
+        IntStream.range(0, Integer.getInteger("seeds", 40)), IntStream.of(8018));
   }
 
   @ParameterizedTest

@@ -25,7 +25,7 @@ final class FaultyStore implements ObjectStore {
   public void put(String name, byte[] content) throws IOException {
     maybeFail();
     chunkPuts += name.contains("/log/") ? 1 : 0;
-    objects.put(name, maybeDamaged(content));
+    objects.put(name, maybeDamaged(content, 1));
     maybeFail();
   }
 
@@ -36,7 +36,7 @@ final class FaultyStore implements ObjectStore {
     if (content == null) {
       throw new NoSuchFileException(name);
     }
-    return maybeDamaged(content);
+    return maybeDamaged(content, 2);
   }
 
   @Override
@@ -62,10 +62,11 @@ final class FaultyStore implements ObjectStore {
     objects.get(name)[random.nextInt(objects.get(name).length)] ^= 1;
   }
 
-  private byte[] maybeDamaged(byte[] content) {
+  /** A read flips another bit than a write, so that it cannot mend what the write damaged. */
+  private byte[] maybeDamaged(byte[] content, int bit) {
     byte[] copy = content.clone();
     if (random.nextDouble() < faults) {
-      copy[random.nextInt(copy.length)] ^= 1;
+      copy[random.nextInt(copy.length)] ^= (byte) bit;
     }
     return copy;
   }

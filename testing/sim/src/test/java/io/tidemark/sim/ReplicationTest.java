@@ -9,15 +9,19 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.Settings;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.log.Entry;
 import io.tidemark.log.LogOptions;
 import io.tidemark.server.replica.View;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What commits, what is undone, and what it costs in messages. All times are simulated. */
 class ReplicationTest {
@@ -288,6 +292,28 @@ class ReplicationTest {
     Duration took = s.await("west has all", () -> west.running().standing().applied().equals(next));
 
     assertThat(took).isLessThan(ofSeconds(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1 << 20})
+  void aLongLostTailIsSentAgainThoughNoMoreWritesCome(int bytesInMemory) {
+    var log = new LogOptions(300, bytesInMemory, 1 << 30);
+    var s = new Scenario(Profile.reference(3).withLog(log), 1);
+    Machine west = s.machine("west-1");
+    var sentOnce = new HashSet<Long>();
+    s.cluster.setTap(
+        (_, to, message) ->
+            !(to.equals(west)
+                && message instanceof Message.Append append
+                && sentOnce.addAll(append.entries().stream().map(Entry::firstSeqno).toList())));
+    writeSteadily(s, 2000);
+    long last = s.commit(s.leader()).seqno();
+    s.cluster.setTap((_, _, _) -> true);
+
+    Duration took =
+        s.await("west has all", () -> west.running().standing().applied().seqno() >= last);
+
+    assertThat(took).isLessThan(ofSeconds(12));
   }
 
   @Test

@@ -43,9 +43,13 @@ class SimulationTest {
             "progress of a bare majority");
   }
 
-  /** Each once made no progress behind throttled links. See journal/long-links.md. */
+  /**
+   * Every seed beyond the fixed set that has ever failed. A change to the protocol deals a seed
+   * anew, so each of their stories also has a scenario of its own.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {20_392_236, 20_584_369, 31_016_080})
+  @ValueSource(
+      longs = {3728, 6608, 166_255, 2_213_253, 20_392_236, 20_584_369, 31_016_080, 50_659_811})
   void seedsThatOnceFailedPass(long seed) {
     assertThat(Simulation.run(seed, null).violation()).isNull();
   }

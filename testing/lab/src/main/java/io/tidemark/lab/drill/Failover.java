@@ -20,7 +20,6 @@ final class Failover {
   }
 
   private static void lose(Stage stage, String how, Consumer<String> fault) throws IOException {
-    stage.trial.letBacklogClear();
     stage.hold(0.1);
     String leader = stage.nodes.awaitLeader();
     stage.trial.note("the leader " + leader + " is " + how.replace('_', ' '));

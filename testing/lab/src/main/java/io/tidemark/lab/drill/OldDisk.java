@@ -65,7 +65,6 @@ final class OldDisk {
     }
     damage.applyTo(data, stage.random);
     stage.trial.history.add(new Event.OldDisk(stage.trial.history.instant(victim)));
-    stage.excuse(victim, damage == Damage.FLIPPED);
     stage.network.change(List.of(victim), behind, Conditions::withoutCut);
     stage.network.change(behind, List.of(victim), Conditions::withoutCut);
     stage.cluster.process(victim).launch();
@@ -77,7 +76,6 @@ final class OldDisk {
     if (damage == Damage.FLIPPED) {
       Await.until(victim + " to repair its store", PATIENCE, () -> readsAllItHas(stage, victim));
       stage.awaitHealthy();
-      stage.excuse(victim, false);
     }
     return seconds;
   }

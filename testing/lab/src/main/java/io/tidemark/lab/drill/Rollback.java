@@ -96,7 +96,6 @@ final class Rollback {
   }
 
   private static Outcome depose(Stage stage, boolean kill, long wanted) throws IOException {
-    stage.trial.letBacklogClear();
     // Left to itself, leadership drifts to the best placed region, and might do so in mid-run.
     String leader = stage.all.getFirst();
     stage.handOver(leader);

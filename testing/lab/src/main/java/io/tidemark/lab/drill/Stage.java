@@ -20,8 +20,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +27,7 @@ import java.util.stream.Collectors;
 
 /**
  * What a drill's script works with. It also stands in for the service manager: a node that stops by
- * itself is started again, and that is a violation unless its disk had been damaged.
+ * itself is started again, and that is a violation.
  */
 final class Stage implements AutoCloseable {
   private static final Duration HAND_OVER_DEADLINE = Duration.ofSeconds(30);
@@ -43,7 +41,6 @@ final class Stage implements AutoCloseable {
   final Random random;
   final List<String> all;
 
-  private final Set<String> mayStop = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor();
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with its executor.
@@ -120,15 +117,6 @@ final class Stage implements AutoCloseable {
     return nodes.awaitLeader().equals(to);
   }
 
-  /** Says whether a node has reason to stop by itself. */
-  void excuse(String node, boolean excused) {
-    if (excused) {
-      mayStop.add(node);
-    } else {
-      mayStop.remove(node);
-    }
-  }
-
   /** Undoes every fault, without waiting for the nodes to notice. */
   void mend() throws IOException {
     trial.note("mending");
@@ -184,11 +172,7 @@ final class Stage implements AutoCloseable {
     if (process.crash().isEmpty()) {
       return;
     }
-    if (mayStop.contains(node)) {
-      trial.note(node + " stopped on its damaged disk, and is started again");
-    } else {
-      trial.fail(node + " crashed:\n" + process.logTail());
-    }
+    trial.fail(node + " crashed:\n" + process.logTail());
     try {
       process.launch();
     } catch (IOException e) {
