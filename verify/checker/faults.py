@@ -1,8 +1,11 @@
 """Promises about whole nodes. Three of them can be judged only if the record lists its faults."""
 
+from collections import defaultdict
+from collections.abc import Iterator
+
 from verify.checker.facts import COMMITTED, Facts, shown
 from verify.checker.verdict import Promise, Verdict
-from verify.record import Op
+from verify.record import Op, TxId, request_id
 
 WATCHED_SECONDS = 60
 
@@ -24,13 +27,44 @@ def check(nodes: list[str], facts: Facts, verdict: Verdict) -> None:
 
 
 def _no_majority(fault: Op, facts: Facts, verdict: Verdict) -> None:
+    """A transaction that began during the fault must not be Committed before its end, if only nodes
+    without a majority were asked for it, or if one of them led its term."""
     cut_off = fault.ask.get("no_majority", [])
-    for attempts in facts.attempts.values() if cut_off else ():
-        sent = [op for op in attempts if op.start < fault.end]
-        if sent and all(op.node in cut_off and op.start > fault.start for op in sent):
-            firsts = [facts.first[COMMITTED].get(txid) for op in sent if (txid := shown(op))]
+    if not cut_off:
+        return
+    terms = {
+        op.reply["term"]
+        for op in facts.of_kind["node"]
+        if op.node in cut_off and op.reply.get("role") == "leader"
+    }
+    for asked, txids in _origins(facts, fault.end):
+        if not asked or any(op.start <= fault.start for op in asked):
+            continue
+        stranded = all(op.node in cut_off for op in asked)
+        suspects = [txid for txid in txids if stranded or txid.term in terms]
+        if stranded or suspects:
+            firsts = [facts.first[COMMITTED].get(txid) for txid in suspects]
             early = [op for op in firsts if op and op.end < fault.end]
-            verdict.expect(Promise.NO_MAJORITY, not early, "it was Committed", fault, *early)
+            verdict.expect(
+                Promise.NO_MAJORITY, not early, "it was Committed", fault, *asked, *early
+            )
+
+
+def _origins(facts: Facts, until: float) -> Iterator[tuple[list[Op], set[TxId]]]:
+    """The calls that asked for a transaction before that time, and the IDs that they may have
+    caused. A write may be told the ID of its cancellation, and the reverse, without causing it."""
+    cancels: dict[str, list[Op]] = defaultdict(list)
+    for op in facts.of_kind["cancel"]:
+        cancels[request_id(op.ask)].append(op)
+    told: dict[str, set[TxId]] = defaultdict(set)
+    for op in facts.of_kind["write"] + facts.of_kind["cancel"]:
+        if (txid := shown(op)) in facts.cancellations:
+            told[request_id(op.ask)].add(txid)
+    for writes in facts.attempts.values():
+        txids = {txid for op in writes if (txid := shown(op))} - facts.cancellations
+        yield [op for op in writes if op.start < until], txids
+    for request, ops in cancels.items():
+        yield [op for op in ops if op.start < until], told[request]
 
 
 def _lost_majority(fault: Op, facts: Facts, verdict: Verdict) -> None:

@@ -105,6 +105,7 @@ class Story(dict[str, Op]):
         self.poll("poll", "b", "1.6", "Committed")
 
     def _deposal(self) -> None:
+        self.add("leader", "node", "a", {}, {"role": "leader", "term": 1})
         cut = self.add("cut", "fault", "", {"no_majority": ["a"]}, {})
         self.add("doomed", "write", "a", put("doomed"), done("1.7", "Pending")).connection = 200
         speculative = value("doomed", "1.7", "1.7", committed=False)

@@ -5,8 +5,8 @@ from pathlib import Path
 
 from verify.checker import judge
 from verify.checker.verdict import Promise
-from verify.record import Json, RecordWriter, encode, load, of_counter
-from verify.tests.story import NODES, OTHER, Story, done, rows, value
+from verify.record import ANY_NODE, Json, Op, RecordWriter, encode, load, of_counter
+from verify.tests.story import NODES, OTHER, Story, done, put, rows, value
 
 
 class CheckerTest(unittest.TestCase):
@@ -173,6 +173,39 @@ class CheckerTest(unittest.TestCase):
     def test_a_minority_commits(self) -> None:
         self.story["doomed"].reply["status"] = "Committed"
         self.assert_breaks(Promise.NO_MAJORITY)
+
+    def during_the_cut(self, kind: str, node: str, ask: Json, reply: Json) -> Op:
+        op = self.story.add(f"{kind} on {node}", kind, node, ask, reply)
+        op.start, op.end = self.story["refusal"].start, self.story["refusal"].end
+        return op
+
+    def cancel_during_the_cut(self, node: str, txid: str) -> None:
+        """A write waits on the cut-off leader until it heals, and is cancelled meanwhile."""
+        cancelled = done(txid, decline="request_cancelled") | {"cancelled": True}
+        self.during_the_cut("cancel", node, {"request_id": "held"}, cancelled)
+        held = self.during_the_cut("write", "a", put("held"), cancelled | {"duplicate": True})
+        held.end = self.story["cut"].end + 0.1
+
+    def test_a_minority_commits_a_cancellation(self) -> None:
+        self.cancel_during_the_cut("a", "1.8")
+        self.assert_breaks(Promise.NO_MAJORITY)
+
+    def test_a_minority_commits_a_cancellation_of_a_request_that_was_never_sent(self) -> None:
+        self.cancel_during_the_cut("a", "1.8")
+        del self.story["write on a"]
+        self.assert_breaks(Promise.NO_MAJORITY)
+
+    def test_a_cut_off_leader_commits_a_cancellation_that_was_sent_to_any_node(self) -> None:
+        self.cancel_during_the_cut(ANY_NODE, "1.8")
+        self.assert_breaks(Promise.NO_MAJORITY)
+
+    def test_a_cut_off_leader_commits_a_write_that_was_sent_to_any_node(self) -> None:
+        self.during_the_cut("write", ANY_NODE, put("roaming"), done("1.8"))
+        self.assert_breaks(Promise.NO_MAJORITY)
+
+    def test_a_new_leader_may_cancel_a_write_that_waits_on_the_cut_off_one(self) -> None:
+        self.cancel_during_the_cut(ANY_NODE, "2.40")
+        self.assertNotIn(Promise.NO_MAJORITY, judge(NODES, list(self.story.values())).broken())
 
     def test_a_refused_write_is_seen(self) -> None:
         self.story["speculative read"].reply["value"] = encode("refused")
