@@ -163,8 +163,22 @@ public final class Main {
     verbs.forEach(line::addSubcommand);
     return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExecutionStrategy(Main::execute)
         .registerConverter(TxId.class, Main::txId)
         .setExecutionExceptionHandler(Main::explain);
+  }
+
+  /** A key or a value may be {@code -h}, and exit code 0 would then say that it was written. */
+  private static int execute(ParseResult parsed) {
+    CommandLine verb = parsed.asCommandLineList().getLast();
+    ParseResult given = verb.getParseResult();
+    if (given.isUsageHelpRequested()
+        && !(given.matchedPositionals().isEmpty() && given.unmatched().isEmpty())) {
+      throw new CommandLine.ParameterException(
+          verb, "Nothing was done. Put -- before a key or a value that starts with a dash.");
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   @Command(description = "Print the version.")
@@ -200,8 +214,11 @@ public final class Main {
               Objects.requireNonNullElse(cause.getMessage(), cause.toString());
           default -> throw thrown;
         };
-    verb.getErr().println("tidemark: " + message);
     boolean usage = cause instanceof ConfigException || cause instanceof IllegalArgumentException;
+    if (!(verb.getCommand() instanceof ClientCommand client
+        && client.printedAsJson(message, usage))) {
+      verb.getErr().println("tidemark: " + message);
+    }
     return usage ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 }

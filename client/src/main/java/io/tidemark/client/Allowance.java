@@ -23,7 +23,7 @@ final class Allowance {
   /** Takes room for the operation, or refuses it. */
   void acquire(Operation<?> operation) {
     Limits.require("the size of the request", operation.bytes, Limits.REQUEST_BYTES);
-    if (!force(operation)) {
+    if (!force(operation) && !operation.isUpkeep()) {
       release(operation);
       throw TidemarkException.overloaded(
           "this client already holds %d calls or %d MiB; nothing was sent"

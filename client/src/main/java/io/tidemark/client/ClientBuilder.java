@@ -30,6 +30,7 @@ public final class ClientBuilder {
   private String clusterId = "";
   private Duration timeout = Duration.ofSeconds(30);
   private int maxInFlight = 100_000;
+  private boolean confirmOnceReadable;
 
   ClientBuilder() {}
 
@@ -109,6 +110,16 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * Reports a write Committed only once its node shows it to every reader. This client's own reads
+   * do not need that. It is for a program that ends, and whose successor reads from the same node.
+   */
+  @CanIgnoreReturnValue
+  public ClientBuilder confirmOnceReadable() {
+    this.confirmOnceReadable = true;
+    return this;
+  }
+
   /** Threads shared with other clients. The default is one thread of the client's own. */
   @CanIgnoreReturnValue
   public ClientBuilder transport(Transport transport) {
@@ -135,7 +146,8 @@ public final class ClientBuilder {
             region,
             clusterId,
             timeout,
-            maxInFlight);
+            maxInFlight,
+            confirmOnceReadable);
     if (environment != null) {
       return new TidemarkClient(Dispatcher.start(settings, environment), null);
     }

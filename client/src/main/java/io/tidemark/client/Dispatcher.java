@@ -2,13 +2,16 @@ package io.tidemark.client;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.wire.OwnWrites;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** Carries operations from any thread to the {@link Scheduler} on the loop, many at a time. */
 final class Dispatcher {
@@ -17,6 +20,7 @@ final class Dispatcher {
 
   private final Environment environment;
   private final Duration timeout;
+  private final boolean confirmsOnceReadable;
   private final Allowance allowance;
   private final Scheduler scheduler;
   private final OwnWrites ownWrites = new OwnWrites();
@@ -28,6 +32,7 @@ final class Dispatcher {
   private Dispatcher(Settings settings, Environment environment) {
     this.environment = environment;
     timeout = settings.timeout();
+    confirmsOnceReadable = settings.confirmOnceReadable();
     allowance = new Allowance(settings.maxInFlight());
     scheduler = new Scheduler(settings, environment, allowance);
   }
@@ -50,7 +55,8 @@ final class Dispatcher {
     }
     long nowNanos = scheduler.alarm().readClock();
     operation.submittedAtNanos = nowNanos;
-    operation.deadlineNanos = nowNanos + Math.min(timeout.toNanos(), Alarm.NEVER - nowNanos);
+    operation.deadlineNanos =
+        nowNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Alarm.NEVER - nowNanos);
     submitted.add(operation);
     if (closed) {
       failSubmitted();
@@ -93,6 +99,20 @@ final class Dispatcher {
 
   Duration timeout() {
     return timeout;
+  }
+
+  /** What is left of one timeout that begins now, for a call of several requests. */
+  Supplier<Duration> countdown() {
+    long startNanos = environment.nanoTime();
+    return () -> timeout.minusNanos(environment.nanoTime() - startNanos);
+  }
+
+  boolean confirmsOnceReadable() {
+    return confirmsOnceReadable;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   int connections() {

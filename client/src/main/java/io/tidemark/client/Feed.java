@@ -1,10 +1,6 @@
 package io.tidemark.client;
 
-import io.grpc.CallOptions;
 import io.grpc.Channel;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
-import io.grpc.stub.ClientCalls;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -13,12 +9,13 @@ import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.StatusRequest;
-import io.tidemark.wire.v1.TidemarkGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -29,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * quiet, the feed goes on from another without a gap or a repeat. Not thread-safe.
  */
 public final class Feed implements AutoCloseable {
-  /** A node sends a page every 2 or 3 s at least, so one that sends no byte for longer is lost. */
-  private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
-
   /** A node that cannot move the feed on says so sooner than this. */
   private static final long TRIAL_NANOS = Duration.ofSeconds(6).toNanos();
 
@@ -40,10 +34,11 @@ public final class Feed implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final List<String> tables;
   private TxId position;
-  private @Nullable BlockingClientCall<FeedRequest, FeedPage> stream;
+  private @Nullable CompletableFuture<Source> source;
+  private @Nullable FeedStream stream;
   private String node = "";
   private long openedAtNanos;
-  private volatile long heardAtNanos;
+  private long retryAtNanos = System.nanoTime();
 
   /** What each node has said, in the present round of looking for one that can serve. */
   private final Map<String, TidemarkException> refusals = new LinkedHashMap<>();
@@ -70,7 +65,7 @@ public final class Feed implements AutoCloseable {
    *     UNAVAILABLE} if none has served the feed for the client's timeout; it may be polled again
    */
   public List<Change> poll(Duration timeout) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
     List<Change> changes = new ArrayList<>();
     do {
       read(deadlineNanos).forEach(transaction -> changes.addAll(transaction.changes()));
@@ -83,7 +78,7 @@ public final class Feed implements AutoCloseable {
    * own that changed nothing, such as declines; an auditor's has everybody's.
    */
   public List<CommittedTransaction> pollTransactions(Duration timeout) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
     List<CommittedTransaction> transactions;
     do {
       transactions = read(deadlineNanos);
@@ -93,57 +88,55 @@ public final class Feed implements AutoCloseable {
 
   @Override
   public void close() {
-    if (stream != null) {
-      stream.cancel("closed", null);
-      stream = null;
+    if (stream != null && !dispatcher.isClosed()) {
+      stream.cancel();
     }
+    stream = null;
+    source = null;
   }
 
   private List<CommittedTransaction> read(long deadlineNanos) throws InterruptedException {
+    if (dispatcher.isClosed()) {
+      throw TidemarkException.unavailable("the client is closed");
+    }
     if (stream == null) {
-      stream = open();
+      stream = open(deadlineNanos);
     }
-    long waitNanos = Math.min(Math.max(0, deadlineNanos - System.nanoTime()), SILENCE_NANOS / 4);
     try {
-      FeedPage page = stream.read(waitNanos, TimeUnit.NANOSECONDS);
-      if (page != null) {
-        return accept(page);
-      }
-      failed(TidemarkException.unavailable(node + " ended the feed"));
-    } catch (TimeoutException e) {
-      if (System.nanoTime() - heardAtNanos > SILENCE_NANOS) {
-        failed(TidemarkException.unavailable(node + " has gone silent"));
-      }
-    } catch (StatusException e) {
-      failed(Session.error(e.getStatus(), e.getTrailers()));
+      FeedPage page = stream == null ? null : stream.take(deadlineNanos - System.nanoTime());
+      return page == null ? List.of() : accept(page);
+    } catch (TidemarkException error) {
+      failed(error);
+      return List.of();
     }
-    return List.of();
   }
 
-  private void failed(TidemarkException error) throws InterruptedException {
+  private void failed(TidemarkException error) {
     close();
     if (!error.code().retryable() && error.code() != ErrorCode.TOO_OLD) {
       throw error;
     }
     refusals.put(node, error);
+    long nowNanos = System.nanoTime();
     if (failures == 0) {
-      failingSinceNanos = System.nanoTime();
+      failingSinceNanos = nowNanos;
     } else if (error.code().retryable()
-        && System.nanoTime() - failingSinceNanos > dispatcher.timeout().toNanos()) {
+        && nowNanos - failingSinceNanos > TimeUnit.NANOSECONDS.convert(dispatcher.timeout())) {
       failures = 0;
       throw error;
     }
-    TimeUnit.NANOSECONDS.sleep(Retries.waitNanos(failures++, error, ThreadLocalRandom.current()));
+    retryAtNanos = nowNanos + Retries.waitNanos(failures++, error, ThreadLocalRandom.current());
   }
 
-  private BlockingClientCall<FeedRequest, FeedPage> open() {
-    Source source =
-        dispatcher.call(
-            new Query<>(
-                Route.avoiding(refusals.keySet()),
-                Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()),
-                (reply, link) -> new Source(link.name(), link.channel())));
-    TidemarkException earlier = refusals.get(source.node());
+  /**
+   * Null if no node has been found by the deadline. The search then goes on until the next call.
+   */
+  private @Nullable FeedStream open(long deadlineNanos) throws InterruptedException {
+    Source found = findSource(deadlineNanos);
+    if (found == null) {
+      return null;
+    }
+    TidemarkException earlier = refusals.get(found.node());
     if (earlier != null) {
       boolean gone = refusals.values().stream().allMatch(e -> e.code() == ErrorCode.TOO_OLD);
       refusals.clear();
@@ -151,24 +144,47 @@ public final class Feed implements AutoCloseable {
         throw earlier;
       }
     }
-    node = source.node();
+    node = found.node();
     openedAtNanos = System.nanoTime();
-    heardAtNanos = openedAtNanos;
-    return ClientCalls.blockingV2ServerStreamingCall(
-        Session.watched(source.channel(), () -> heardAtNanos = System.nanoTime()),
-        TidemarkGrpc.getFeedMethod(),
-        CallOptions.DEFAULT,
+    return FeedStream.open(
+        node,
+        found.channel(),
         FeedRequest.newBuilder().setAfter(Wire.version(position)).addAllTables(tables).build());
   }
 
+  private @Nullable Source findSource(long deadlineNanos) throws InterruptedException {
+    if (source == null) {
+      long nowNanos = System.nanoTime();
+      TimeUnit.NANOSECONDS.sleep(Math.min(retryAtNanos - nowNanos, deadlineNanos - nowNanos));
+      if (retryAtNanos - System.nanoTime() > 0) {
+        return null;
+      }
+      source =
+          dispatcher.submit(
+              new Query<>(
+                  Route.avoiding(refusals.keySet()),
+                  Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()),
+                  (reply, link) -> new Source(link.name(), link.channel())));
+    }
+    CompletableFuture<Source> search = source;
+    try {
+      search.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      return null;
+    } catch (ExecutionException e) {
+      // It is thrown below, as the error that it is.
+    }
+    source = null;
+    return dispatcher.await(search);
+  }
+
   private List<CommittedTransaction> accept(FeedPage page) {
-    heardAtNanos = System.nanoTime();
     TxId through = Wire.txId(page.getThrough());
     boolean moved = through.compareTo(position) > 0;
     if (moved) {
       position = through;
     }
-    if (moved || heardAtNanos - openedAtNanos > TRIAL_NANOS) {
+    if (moved || System.nanoTime() - openedAtNanos > TRIAL_NANOS) {
       failures = 0;
       refusals.clear();
     }

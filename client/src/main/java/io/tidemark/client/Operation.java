@@ -3,12 +3,11 @@ package io.tidemark.client;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One call, through all of its attempts. Once submitted, it belongs to the client's loop. */
 abstract class Operation<T> {
-  final CompletableFuture<T> future = new CompletableFuture<>();
+  final CallFuture<T> future = new CallFuture<>();
   final Route route;
 
   /** The size of the request, where it can be large. */
@@ -64,5 +63,20 @@ abstract class Operation<T> {
   /** What the caller is told when the operation ends with this error. */
   TidemarkException verdict(TidemarkException error) {
     return error;
+  }
+
+  /** The caller has been given the {@link #verdict}. */
+  void failureDelivered() {}
+
+  /**
+   * Whether it keeps up what the client already holds, and so is never refused for lack of room.
+   */
+  boolean isUpkeep() {
+    return false;
+  }
+
+  /** Whether it goes on, unheard, after its caller was told that no node accepts this client. */
+  boolean outlastsRefusal() {
+    return false;
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.Shortfall;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.WriteReply;
@@ -38,13 +39,20 @@ public record Outcome(
   /**
    * Binds the procedure's result to a type.
    *
-   * @throws IllegalStateException if the transaction was declined
+   * @throws IllegalStateException if the transaction was declined, or its result is of another type
    */
   public <T> T result(Class<T> type) {
     if (declined) {
       throw new IllegalStateException(id + " was declined: " + declineReason().orElseThrow());
     }
-    return Json.read(json, type);
+    try {
+      return Json.read(json, type);
+    } catch (TidemarkException e) {
+      // The code of that error would say that the write had no effect.
+      throw new IllegalStateException(
+          "%s ran, but its result is no %s: %s".formatted(id, type.getSimpleName(), e.getMessage()),
+          e);
+    }
   }
 
   static Outcome of(WriteReply reply) {

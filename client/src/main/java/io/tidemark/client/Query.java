@@ -5,12 +5,12 @@ import io.tidemark.wire.v1.Request;
 import java.util.function.BiFunction;
 
 /** An operation that is safe to repeat, and the same at every attempt. */
-final class Query<T> extends Operation<T> {
+class Query<T> extends Operation<T> {
   private final Request.Builder request;
   private final BiFunction<Reply, Link, T> result;
 
   Query(Route route, Request.Builder request, BiFunction<Reply, Link, T> result) {
-    super(route, 0);
+    super(route, request.build().getSerializedSize());
     this.request = request;
     this.result = result;
   }

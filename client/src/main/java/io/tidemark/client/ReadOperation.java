@@ -2,29 +2,42 @@ package io.tidemark.client;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.wire.OwnWrites;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.View;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** A read in a view. Each attempt asks the node to include the client's own writes. */
+/** A read in a view. It includes the client's own writes, or says that one is lost. */
 final class ReadOperation<T> extends Operation<T> {
-  private final View view;
+  private final ReadOptions options;
   private final OwnWrites ownWrites;
   private final Runnable onOwnWriteUndone;
   private final Function<ReadOptions, Request.Builder> request;
   private final Function<Reply, T> result;
 
+  /** The newest write that the read must include, as of its latest attempt. */
+  private TxId needed = TxId.ZERO;
+
+  /** What each attempt has asked its node to include, or zero if they differ. */
+  private @Nullable TxId asked;
+
+  private @Nullable TidemarkException notice;
+
   ReadOperation(
       Route route,
       int bytes,
-      View view,
+      ReadOptions options,
       OwnWrites ownWrites,
       Runnable onOwnWriteUndone,
       Function<ReadOptions, Request.Builder> request,
       Function<Reply, T> result) {
     super(route, bytes);
-    this.view = view;
+    this.options = options;
     this.ownWrites = ownWrites;
     this.onOwnWriteUndone = onOwnWriteUndone;
     this.request = request;
@@ -33,21 +46,67 @@ final class ReadOperation<T> extends Operation<T> {
 
   @Override
   Request.Builder request() {
-    return request.apply(ownWrites.include(view.options()));
+    if (!includesOwnWrites()) {
+      return request.apply(options);
+    }
+    needed = isCurrent() ? ownWrites.newest() : ownWrites.newestCommitted();
+    // Only within one term does an ID stand for those before it.
+    TxId named = Wire.txId(options.getAfter());
+    boolean covered =
+        !options.hasAfter() || (named.term() == needed.term() && named.seqno() < needed.seqno());
+    TxId after = covered ? needed : named;
+    asked = asked == null || asked.equals(after) ? after : TxId.ZERO;
+    return request.apply(options.toBuilder().setAfter(Wire.version(after)).build());
   }
 
   @Override
   T result(Reply reply, Link from) {
-    ownWrites.requireNoStepBack(view.options());
+    TxId asOf = Wire.asOf(reply);
+    if (isCurrent()) {
+      TidemarkException owed = ownWrites.notice();
+      if (owed != null) {
+        notice = owed;
+        throw owed;
+      }
+      ownWrites.requireSettledBefore(
+          asOf.compareTo(needed) > 0 ? asOf : needed, asked == null ? TxId.ZERO : asked);
+    }
+    if (options.hasAfter() && asOf.compareTo(needed) < 0) {
+      throw TidemarkException.unavailable(from.name() + " has not reached your write " + needed);
+    }
     return result.apply(reply);
   }
 
   @Override
-  void failed(TidemarkException error) {
-    super.failed(error);
-    if (error.code() == ErrorCode.ROLLED_BACK
-        && error.version().filter(ownWrites::reportedInvalid).isPresent()) {
-      onOwnWriteUndone.run();
+  TidemarkException verdict(TidemarkException error) {
+    TxId id = error.version().orElse(null);
+    if (isCurrent() && error.code() == ErrorCode.ROLLED_BACK && id != null) {
+      ownWrites.invalid(id);
+      notice = ownWrites.notice();
+    } else if (error.code() == ErrorCode.LOST && ownWrites.newestCommitted().equals(id)) {
+      notice = error;
     }
+    if (notice == null) {
+      return error;
+    }
+    onOwnWriteUndone.run();
+    return notice;
+  }
+
+  @Override
+  void failureDelivered() {
+    if (notice != null) {
+      notice.version().ifPresent(ownWrites::noticeGiven);
+    }
+  }
+
+  private boolean isCurrent() {
+    return includesOwnWrites() && options.getView() == View.VIEW_CURRENT;
+  }
+
+  private boolean includesOwnWrites() {
+    return !options.hasAt()
+        && options.getView() != View.VIEW_LINEARIZABLE
+        && !(options.hasAfter() && Wire.txId(options.getAfter()).equals(TxId.ZERO));
   }
 }

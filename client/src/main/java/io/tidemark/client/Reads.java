@@ -23,6 +23,7 @@ import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.TablesReply;
 import io.tidemark.wire.v1.TablesRequest;
 import io.tidemark.wire.v1.Value;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,48 +37,63 @@ import java.util.function.Supplier;
 final class Reads {
   private final Dispatcher dispatcher;
   private final Supplier<Route> route;
+  private final Supplier<Duration> timeout;
   private final Runnable onOwnWriteUndone;
 
   Reads(Dispatcher dispatcher, Supplier<Route> route) {
-    this(dispatcher, route, () -> {});
+    this(dispatcher, route, dispatcher::timeout, () -> {});
   }
 
   /** {@code onOwnWriteUndone} runs before a read fails because the client's write is Invalid. */
-  Reads(Dispatcher dispatcher, Supplier<Route> route, Runnable onOwnWriteUndone) {
+  Reads(
+      Dispatcher dispatcher,
+      Supplier<Route> route,
+      Supplier<Duration> timeout,
+      Runnable onOwnWriteUndone) {
+    this.timeout = timeout;
     this.onOwnWriteUndone = onOwnWriteUndone;
     this.dispatcher = dispatcher;
     this.route = route;
   }
 
+  /** The same reads, for one call: together they take no longer than what is left. */
+  Reads within(Supplier<Duration> left) {
+    return new Reads(dispatcher, route, left, onOwnWriteUndone);
+  }
+
+  TxId version(View view) {
+    return dispatcher.await(getAll(List.of(), view)).asOf();
+  }
+
   CompletableFuture<Read<Optional<Row>>> get(String table, Bytes key, View view) {
-    return getAll(List.of(new TableKey(table, key)), view)
-        .thenApply(read -> read.with(read.value().get(0)));
+    return get(List.of(new TableKey(table, key)), view, read -> read.with(read.value().get(0)));
   }
 
   CompletableFuture<Read<List<Optional<Row>>>> getAll(List<TableKey> wanted, View view) {
+    return get(wanted, view, Function.identity());
+  }
+
+  private <T> CompletableFuture<T> get(
+      List<TableKey> wanted, View view, Function<Read<List<Optional<Row>>>, T> result) {
     List<TableKey> keys = List.copyOf(wanted);
     GetRequest.Builder get = GetRequest.newBuilder();
     keys.forEach(key -> get.addKeys(Wire.keyName(key.table(), key.key())));
-    return dispatcher.submit(
-        new ReadOperation<>(
-            route.get(),
-            get.build().getSerializedSize(),
-            view,
-            dispatcher.ownWrites(),
-            onOwnWriteUndone,
-            options -> Request.newBuilder().setGet(get.setOptions(options)),
-            reply -> rows(keys, reply.getGet())));
+    return read(
+        view,
+        get.build().getSerializedSize(),
+        options -> Request.newBuilder().setGet(get.setOptions(options)),
+        reply -> result.apply(rows(keys, reply.getGet())));
   }
 
   CompletableFuture<Answer> query(String query, Bytes arguments, View view) {
     QueryRequest.Builder request =
         QueryRequest.newBuilder()
             .setCall(Call.newBuilder().setProcedure(query).setArguments(Wire.bytes(arguments)));
-    return page(
-            view,
-            arguments.length(),
-            options -> Request.newBuilder().setQuery(request.setOptions(options)))
-        .thenApply(reply -> Answer.of(reply.getQuery()));
+    return read(
+        view,
+        arguments.length(),
+        options -> Request.newBuilder().setQuery(request.setOptions(options)),
+        reply -> Answer.of(reply.getQuery()));
   }
 
   Rows scan(String table, KeyRange range, Order order, View view) {
@@ -132,12 +148,7 @@ final class Reads {
     TablesRequest.Builder request = TablesRequest.newBuilder().setAt(Wire.version(at));
     Map<String, TableInfo> tables = new TreeMap<>();
     do {
-      TablesReply page =
-          dispatcher.call(
-              new Query<>(
-                  route.get(),
-                  Request.newBuilder().setTables(request),
-                  (reply, from) -> reply.getTables()));
+      TablesReply page = ask(Request.newBuilder().setTables(request)).getTables();
       for (String name : page.getTablesList()) {
         tables.put(name, new TableInfo(name, true, Table.Layout.LARGE, List.of()));
       }
@@ -157,12 +168,7 @@ final class Reads {
     List<Change> changes = new ArrayList<>();
     while (changes.size() < limit) {
       request.setLimit(Math.min(limit - changes.size(), Limits.PAGE_ROWS));
-      HistoryReply page =
-          dispatcher.call(
-              new Query<>(
-                  route.get(),
-                  Request.newBuilder().setHistory(request),
-                  (reply, from) -> reply.getHistory()));
+      HistoryReply page = ask(Request.newBuilder().setHistory(request)).getHistory();
       page.getChangesList().forEach(value -> changes.add(change(table, key, value)));
       if (!page.hasNext()) {
         break;
@@ -174,15 +180,31 @@ final class Reads {
 
   private CompletableFuture<Reply> page(
       View view, int bytes, Function<io.tidemark.wire.v1.ReadOptions, Request.Builder> request) {
+    return read(view, bytes, request, Function.identity());
+  }
+
+  /** The future is the operation's own and not one derived from it, so that giving it up shows. */
+  private <T> CompletableFuture<T> read(
+      View view,
+      int bytes,
+      Function<io.tidemark.wire.v1.ReadOptions, Request.Builder> request,
+      Function<Reply, T> result) {
     return dispatcher.submit(
         new ReadOperation<>(
             route.get(),
             bytes,
-            view,
+            view.options(),
             dispatcher.ownWrites(),
             onOwnWriteUndone,
             request,
-            Function.identity()));
+            result),
+        timeout.get());
+  }
+
+  private Reply ask(Request.Builder request) {
+    return dispatcher.await(
+        dispatcher.submit(
+            new Query<>(route.get(), request, (reply, from) -> reply), timeout.get()));
   }
 
   private static Read<List<Optional<Row>>> rows(List<TableKey> keys, GetReply reply) {

@@ -271,6 +271,16 @@ final class Scheduler implements Link.Owner {
     if (!operation.ended) {
       operation.ended = true;
       allowance.release(operation);
+      if (operation.future.deliver(operation.verdict(error))) {
+        operation.failureDelivered();
+      }
+    }
+  }
+
+  private void refuse(Operation<?> operation, TidemarkException error) {
+    if (!operation.outlastsRefusal()) {
+      fail(operation, error);
+    } else if (!operation.future.isDone()) {
       operation.future.completeExceptionally(operation.verdict(error));
     }
   }
@@ -280,7 +290,7 @@ final class Scheduler implements Link.Owner {
     TidemarkException refusal = connected == 0 ? nodes.refusal() : null;
     if (refusal != null) {
       String message = "no node accepts this connection: " + refusal.getMessage();
-      unfinished(any -> true).forEach(each -> fail(each, TidemarkException.forbidden(message)));
+      unfinished(any -> true).forEach(each -> refuse(each, TidemarkException.forbidden(message)));
     } else if (alarm.isDue(Math.max(firstDeadlineNanos, nextSweepNanos))) {
       firstDeadlineNanos = Alarm.NEVER;
       nextSweepNanos = alarm.now() + SWEEP_GAP_NANOS;

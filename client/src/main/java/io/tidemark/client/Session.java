@@ -17,13 +17,17 @@ import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import java.security.cert.CertificateException;
-import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC connection and the session stream on it. */
 final class Session extends ClientCall.Listener<ServerMessage> implements Environment.Connection {
+  /** Other alerts, such as that of a damaged record, say nothing about the identity. */
+  private static final Pattern CERTIFICATE_ALERT =
+      Pattern.compile("(?i)alert.*(certificate|unknown_ca)");
+
   private final ManagedChannel connection;
   private final Channel channel;
   private final ClientCall<ClientMessage, ServerMessage> call;
@@ -127,7 +131,7 @@ final class Session extends ClientCall.Listener<ServerMessage> implements Enviro
       text = Objects.requireNonNullElse(cause.getMessage(), text);
       refused |=
           cause instanceof CertificateException
-              || (cause instanceof SSLException && text.toLowerCase(Locale.ROOT).contains("alert"));
+              || (cause instanceof SSLException && CERTIFICATE_ALERT.matcher(text).find());
     }
     return refused ? TidemarkException.forbidden(text) : TidemarkException.unavailable(text);
   }

@@ -12,4 +12,5 @@ record Settings(
     String region,
     String clusterId,
     Duration timeout,
-    int maxInFlight) {}
+    int maxInFlight,
+    boolean confirmOnceReadable) {}

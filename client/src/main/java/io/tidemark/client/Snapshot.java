@@ -7,6 +7,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.PinRequest;
+import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ScanRequest;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -37,10 +39,12 @@ public final class Snapshot implements AutoCloseable {
   private final Reads reads;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  Snapshot(Dispatcher dispatcher, TxId version) {
+  Snapshot(Dispatcher dispatcher, TxId version, Duration timeout) {
     this.dispatcher = dispatcher;
     this.version = version;
-    this.pin = dispatcher.call(open());
+    this.pin =
+        dispatcher.await(
+            dispatcher.submit(new Query<>(Route.NEARBY, open(), Snapshot::opened), timeout));
     this.reads = new Reads(dispatcher, () -> Route.preferring(pin.node()));
     dispatcher.later(RENEW_EVERY, this::renew);
   }
@@ -106,7 +110,7 @@ public final class Snapshot implements AutoCloseable {
 
   /** The tables that the client may read, by name. */
   public List<TableInfo> tables() {
-    return reads.tables(version);
+    return reads.within(dispatcher.countdown()).tables(version);
   }
 
   /** The rows whose key in the index is exactly {@code indexKey}. */
@@ -121,14 +125,14 @@ public final class Snapshot implements AutoCloseable {
 
   /** The key's changes up to this version, newest first. */
   public List<Change> history(String table, Bytes key, int limit) {
-    return reads.history(table, key, version, limit);
+    return reads.within(dispatcher.countdown()).history(table, key, version, limit);
   }
 
   /** Releases the pin. One that cannot be released now runs out within a minute. */
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {
-      dispatcher.await(update(true).handle((pin, failure) -> true));
+      dispatcher.await(update(pin, true).handle((pin, failure) -> true));
     }
   }
 
@@ -139,25 +143,45 @@ public final class Snapshot implements AutoCloseable {
       return;
     }
     dispatcher.later(RENEW_EVERY, this::renew);
-    update(false)
-        .exceptionallyCompose(failure -> dispatcher.submit(open(), RENEW_TIMEOUT))
-        .thenAccept(held -> pin = held);
+    Pin held = pin;
+    update(held, false)
+        .exceptionallyCompose(failure -> keepUp(Route.NEARBY, open(), Snapshot::opened))
+        .thenAccept(
+            renewed -> {
+              pin = renewed;
+              // A pin that was left behind would count against the identity's limit for a minute.
+              if (!renewed.equals(held)) {
+                update(held, true);
+                if (closed.get()) {
+                  update(renewed, true);
+                }
+              }
+            });
   }
 
-  private CompletableFuture<Pin> update(boolean release) {
-    Pin held = pin;
+  private CompletableFuture<Pin> update(Pin held, boolean release) {
     PinRequest.Builder request = PinRequest.newBuilder().setPinId(held.id()).setRelease(release);
+    return keepUp(
+        Route.only(held.node()), Request.newBuilder().setPin(request), (reply, from) -> held);
+  }
+
+  private CompletableFuture<Pin> keepUp(
+      Route route, Request.Builder request, BiFunction<Reply, Link, Pin> result) {
     return dispatcher.submit(
-        new Query<>(
-            Route.only(held.node()), Request.newBuilder().setPin(request), (reply, from) -> held),
+        new Query<>(route, request, result) {
+          @Override
+          boolean isUpkeep() {
+            return true;
+          }
+        },
         RENEW_TIMEOUT);
   }
 
-  private Query<Pin> open() {
-    PinRequest.Builder request = PinRequest.newBuilder().setAt(Wire.version(version));
-    return new Query<>(
-        Route.NEARBY,
-        Request.newBuilder().setPin(request),
-        (reply, from) -> new Pin(from.name(), reply.getPin().getPinId()));
+  private Request.Builder open() {
+    return Request.newBuilder().setPin(PinRequest.newBuilder().setAt(Wire.version(version)));
+  }
+
+  private static Pin opened(Reply reply, Link from) {
+    return new Pin(from.name(), reply.getPin().getPinId());
   }
 }

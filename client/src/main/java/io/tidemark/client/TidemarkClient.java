@@ -11,6 +11,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Commit;
 import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.TxRequest;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +60,7 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   public CompletableFuture<Outcome> writeAsync(Write write, Duration timeout) {
-    return dispatcher.submit(
-        new WriteOperation.UntilCommitted(write, dispatcher.ownWrites()), timeout);
+    return dispatcher.submit(new WriteOperation.UntilCommitted(write, dispatcher), timeout);
   }
 
   /** Returns once the write has an ID. If that turns Invalid, the write may be sent again. */
@@ -86,7 +87,11 @@ public final class TidemarkClient implements AutoCloseable {
                   new Query<>(
                       Route.NEARBY,
                       Request.newBuilder().setLookUp(request),
-                      (reply, from) -> Outcome.of(reply.getWrite())))));
+                      (reply, from) -> {
+                        Outcome outcome = Outcome.of(reply.getWrite());
+                        dispatcher.ownWrites().committed(outcome.id());
+                        return outcome;
+                      }))));
     } catch (TidemarkException e) {
       if (e.code() == ErrorCode.NOT_FOUND) {
         return Optional.empty();
@@ -110,7 +115,18 @@ public final class TidemarkClient implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public Outcome transact(Consumer<ClientTransaction> body) {
-    return new Transactor(dispatcher, body).run();
+    return new Transactor(dispatcher, Write.of(Commit.getDefaultInstance()), body).run();
+  }
+
+  /**
+   * The same under the caller's own request ID, so that calling it again after {@code UNKNOWN} is
+   * safe. If an earlier call took effect, this one returns that outcome as a duplicate or, if the
+   * body now reads something else, fails with {@code REQUEST_ID_REUSED}.
+   */
+  @CanIgnoreReturnValue
+  public Outcome transact(String requestId, Consumer<ClientTransaction> body) {
+    Write identified = Write.of(Commit.getDefaultInstance()).withRequestId(requestId);
+    return new Transactor(dispatcher, identified, body).run();
   }
 
   public Read<Optional<Row>> get(String table, Bytes key, View view) {
@@ -166,27 +182,31 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** The tables that this client may read, by name, with all that was Committed before the call. */
   public List<TableInfo> tables() {
-    return reads.tables(version(View.LINEARIZABLE));
+    Reads call = reads.within(dispatcher.countdown());
+    return call.tables(call.version(View.LINEARIZABLE));
   }
 
   /** The key's committed changes within the retention, newest first, with this client's own. */
   public List<Change> history(String table, Bytes key, int limit) {
-    return reads.history(table, key, version(View.COMMITTED), limit);
+    Reads call = reads.within(dispatcher.countdown());
+    return call.history(table, key, call.version(View.COMMITTED), limit);
   }
 
   /** Pins a nearby node's newest committed version, once that includes this client's writes. */
   public Snapshot pin() {
-    return pin(version(View.COMMITTED));
+    Supplier<Duration> left = dispatcher.countdown();
+    TxId version = version(View.COMMITTED);
+    return new Snapshot(dispatcher, version, left.get());
   }
 
   /** Pins a committed version within the retention. */
   public Snapshot pin(TxId version) {
-    return new Snapshot(dispatcher, version);
+    return new Snapshot(dispatcher, version, dispatcher.timeout());
   }
 
   /** The version that a read in this view would see now. */
   public TxId version(View view) {
-    return getAll(List.of(), view).asOf();
+    return reads.version(view);
   }
 
   /** Follows the changes committed after a version, in the given tables or, if none, in all. */
@@ -211,13 +231,7 @@ public final class TidemarkClient implements AutoCloseable {
         new Query<>(
             Route.NEARBY,
             Request.newBuilder().setTx(request),
-            (reply, from) -> {
-              TxStatus status = Wire.status(reply.getTx().getStatus());
-              if (untilFinal && !status.isFinal()) {
-                throw TidemarkException.unavailable(id + " is still Pending");
-              }
-              return status;
-            }));
+            (reply, from) -> Watch.learn(id, reply, untilFinal, dispatcher.ownWrites())));
   }
 
   public Admin admin() {

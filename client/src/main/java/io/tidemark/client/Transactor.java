@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Runs a client transaction until a try commits. All tries share one request ID, so at most one
@@ -15,17 +15,21 @@ import org.jspecify.annotations.Nullable;
 final class Transactor {
   private final Dispatcher dispatcher;
   private final Consumer<ClientTransaction> body;
-  private final long deadlineNanos;
-  private @Nullable Write write;
+  private final Supplier<Duration> left;
+
+  /** Has the request ID of all tries. */
+  private final Write identified;
+
   private boolean inDoubt;
 
   /** A read has failed with the one notice that an earlier write is Invalid. The caller gets it. */
   private volatile boolean ownWriteUndone;
 
-  Transactor(Dispatcher dispatcher, Consumer<ClientTransaction> body) {
+  Transactor(Dispatcher dispatcher, Write identified, Consumer<ClientTransaction> body) {
+    this.identified = identified;
     this.dispatcher = dispatcher;
     this.body = body;
-    this.deadlineNanos = System.nanoTime() + dispatcher.timeout().toNanos();
+    this.left = dispatcher.countdown();
   }
 
   Outcome run() {
@@ -39,7 +43,9 @@ final class Transactor {
         boolean lostRace =
             error.code() == ErrorCode.CONFLICT
                 || (error.code() == ErrorCode.ROLLED_BACK && !ownWriteUndone);
-        if (!lostRace || waitNanos >= deadlineNanos - System.nanoTime() || !sleep(waitNanos)) {
+        if (!lostRace
+            || waitNanos >= TimeUnit.NANOSECONDS.convert(left.get())
+            || !sleep(waitNanos)) {
           throw verdict(error);
         }
       } catch (RuntimeException e) {
@@ -49,20 +55,20 @@ final class Transactor {
   }
 
   private Outcome attempt(Route route) {
-    var reads = new Reads(dispatcher, () -> route, () -> ownWriteUndone = true);
+    var reads = new Reads(dispatcher, () -> route, left, () -> ownWriteUndone = true);
     var tx = new ClientTransaction(dispatcher, reads);
     body.accept(tx);
-    write = write == null ? Write.of(tx.toCommit()) : write.replacedBy(tx.toCommit());
-    var operation = new WriteOperation.UntilCommitted(write, dispatcher.ownWrites());
-    Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+    var operation =
+        new WriteOperation.UntilCommitted(identified.replacedBy(tx.toCommit()), dispatcher);
     try {
-      return dispatcher.await(dispatcher.submit(operation, left));
+      return dispatcher.await(dispatcher.submit(operation, left.get()));
     } catch (TidemarkException error) {
       TidemarkException last = operation.lastError;
       if (error.code() == ErrorCode.UNKNOWN && last != null && last.code() == ErrorCode.CONFLICT) {
         inDoubt = true;
         throw last;
       }
+      inDoubt |= error.code() == ErrorCode.UNKNOWN;
       throw error;
     }
   }
@@ -70,7 +76,13 @@ final class Transactor {
   private RuntimeException verdict(RuntimeException error) {
     return inDoubt
         ? new TidemarkException(
-            ErrorCode.UNKNOWN, "an earlier try may have taken effect; the last failed: " + error)
+            ErrorCode.UNKNOWN,
+            "%s may or may not take effect; cancel it, or transact again under the same request ID (%s)"
+                .formatted(WriteOperation.describe(identified.requestId()), error.getMessage()),
+            Duration.ZERO,
+            error instanceof TidemarkException last && last.code() == ErrorCode.UNKNOWN
+                ? last.version().orElse(null)
+                : null)
         : error;
   }
 

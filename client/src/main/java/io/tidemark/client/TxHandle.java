@@ -37,7 +37,10 @@ public final class TxHandle {
         : TxStatus.PENDING;
   }
 
-  /** Completes with Committed or Invalid, however long that takes, or fails on closing. */
+  /**
+   * Completes with Committed or Invalid, however long that takes. Fails with {@code UNKNOWN} if the
+   * client is closed or shut out.
+   */
   public CompletableFuture<TxStatus> whenFinal() {
     return finalStatus.copy();
   }
@@ -45,6 +48,8 @@ public final class TxHandle {
   /** Waits for the final status, and returns Pending if the time runs out first. */
   public TxStatus await(Duration timeout) {
     return dispatcher.await(
-        whenFinal().completeOnTimeout(TxStatus.PENDING, timeout.toNanos(), TimeUnit.NANOSECONDS));
+        whenFinal()
+            .completeOnTimeout(
+                TxStatus.PENDING, TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
   }
 }

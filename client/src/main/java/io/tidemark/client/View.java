@@ -27,8 +27,8 @@ public final class View {
   }
 
   /**
-   * This view once it includes the given transaction, in place of this client's own writes. {@link
-   * TxId#ZERO} waits for nothing.
+   * This view once it also includes the given transaction. {@link TxId#ZERO} waits for nothing, not
+   * even for this client's own writes.
    */
   public View after(TxId id) {
     return new View(options.toBuilder().setAfter(Wire.version(id)).build());

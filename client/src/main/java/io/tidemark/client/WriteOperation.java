@@ -10,16 +10,22 @@ import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.WriteReply;
 import io.tidemark.wire.v1.WriteRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /** A write through its attempts. It remembers whether an earlier one may still take effect. */
 abstract class WriteOperation<T> extends Operation<T> {
+  /** Text that can be quoted in a message, and copied back from it unchanged. */
+  private static final Pattern QUOTABLE = Pattern.compile("[^\\p{C}\\p{Zl}\\p{Zp}\"]+");
+
+  final Dispatcher dispatcher;
   private final WriteRequest request;
 
   /** An attempt has ended without saying that it had no effect. */
   private boolean unaccounted;
 
-  private WriteOperation(WriteRequest request) {
+  private WriteOperation(WriteRequest request, Dispatcher dispatcher) {
     super(Route.WRITE, request.getSerializedSize());
+    this.dispatcher = dispatcher;
     this.request = request;
   }
 
@@ -30,9 +36,19 @@ abstract class WriteOperation<T> extends Operation<T> {
 
   @Override
   Request.Builder request() {
-    boolean mustCommit = isInDoubt() && request.getWait() == Wait.WAIT_PENDING;
-    return Request.newBuilder()
-        .setWrite(mustCommit ? request.toBuilder().setWait(Wait.WAIT_COMMITTED).build() : request);
+    WriteRequest attempt = request;
+    if (isInDoubt() && attempt.getWait() == Wait.WAIT_PENDING) {
+      attempt = attempt.toBuilder().setWait(Wait.WAIT_COMMITTED).build();
+    }
+    if (dispatcher.confirmsOnceReadable() && attempt.getWait() == Wait.WAIT_COMMITTED) {
+      attempt = attempt.toBuilder().setAheadOfReads(false).build();
+    }
+    return Request.newBuilder().setWrite(attempt);
+  }
+
+  /** Names a request for a message: by its exact ID or not at all, as a near miss runs anew. */
+  static String describe(String requestId) {
+    return QUOTABLE.matcher(requestId).matches() ? "request \"" + requestId + "\"" : "the request";
   }
 
   @Override
@@ -54,8 +70,8 @@ abstract class WriteOperation<T> extends Operation<T> {
     }
     return new TidemarkException(
         ErrorCode.UNKNOWN,
-        "request %s may or may not take effect; send it again under the same request ID (%s)"
-            .formatted(Wire.bytes(request.getRequestId()), error.getMessage()),
+        "%s may or may not take effect; send it again under the same request ID (%s)"
+            .formatted(describe(request.getRequestId().toStringUtf8()), error.getMessage()),
         error.retryAfter(),
         // The ID in a refusal is that of some other transaction.
         error.code() == ErrorCode.UNKNOWN ? error.version().orElse(null) : null);
@@ -63,11 +79,8 @@ abstract class WriteOperation<T> extends Operation<T> {
 
   /** Ends with a Committed outcome. An attempt that became Invalid is sent again. */
   static final class UntilCommitted extends WriteOperation<Outcome> {
-    private final OwnWrites ownWrites;
-
-    UntilCommitted(Write write, OwnWrites ownWrites) {
-      super(write.request(Wait.WAIT_COMMITTED));
-      this.ownWrites = ownWrites;
+    UntilCommitted(Write write, Dispatcher dispatcher) {
+      super(write.request(Wait.WAIT_COMMITTED), dispatcher);
     }
 
     @Override
@@ -75,7 +88,7 @@ abstract class WriteOperation<T> extends Operation<T> {
       Outcome outcome = Outcome.of(reply.getWrite());
       return switch (Wire.status(reply.getWrite().getStatus())) {
         case COMMITTED -> {
-          ownWrites.committed(outcome.id());
+          dispatcher.ownWrites().committed(outcome.id());
           yield outcome;
         }
         case INVALID -> throw TidemarkException.unavailable(outcome.id() + " became Invalid");
@@ -92,11 +105,8 @@ abstract class WriteOperation<T> extends Operation<T> {
    * truth.
    */
   static final class UntilIssued extends WriteOperation<TxHandle> {
-    private final Dispatcher dispatcher;
-
     UntilIssued(Write write, Dispatcher dispatcher) {
-      super(write.request(Wait.WAIT_PENDING));
-      this.dispatcher = dispatcher;
+      super(write.request(Wait.WAIT_PENDING), dispatcher);
     }
 
     @Override

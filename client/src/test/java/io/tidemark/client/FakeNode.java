@@ -3,6 +3,7 @@ package io.tidemark.client;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Server;
+import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -104,8 +105,13 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
         .build();
   }
 
+  synchronized void end(Status status) {
+    session.onError(status.asException());
+    session = null;
+  }
+
   synchronized void push(ServerMessage.Builder message) {
-    if (!silent) {
+    if (!silent && session != null) {
       session.onNext(message.build());
     }
   }

@@ -45,6 +45,36 @@ class FeedTest extends ClientFixture {
     }
   }
 
+  @Test
+  void aPollThatFindsNoNodeReturnsInItsOwnTime() throws InterruptedException {
+    connect(allNodes().timeout(Duration.ofDays(1)));
+    try (Feed feed = client.feed(START, List.of())) {
+      assertThat(feed.poll(Duration.ofMillis(10))).isEmpty();
+    }
+  }
+
+  @Test
+  void aReaderWhoDoesNotWaitIsNotHeldBackByEmptyPages() throws InterruptedException {
+    TxId last = new TxId(1, 2000);
+    n3.feed =
+        pages -> {
+          for (long seqno = START.seqno(); seqno <= last.seqno(); seqno++) {
+            pages.onNext(
+                FeedPage.newBuilder().setThrough(Wire.version(new TxId(1, seqno))).build());
+          }
+        };
+    connect(allNodes());
+    try (Feed feed = client.feed(START, List.of())) {
+      // At one page for each poll, this would outlast the test's limit.
+      while (!feed.position().equals(last)) {
+        assertThat(feed.poll(Duration.ZERO)).isEmpty();
+        Thread.sleep(50);
+      }
+      client.close();
+      assertThatThrownBy(() -> feed.poll(Duration.ZERO)).hasMessage("the client is closed");
+    }
+  }
+
   private static void tooOld(StreamObserver<FeedPage> pages) {
     var trailers = new Metadata();
     var error = new TidemarkException(ErrorCode.TOO_OLD, "that position is gone");

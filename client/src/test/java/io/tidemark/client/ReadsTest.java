@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -18,8 +20,11 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.Value;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +145,108 @@ class ReadsTest extends ClientFixture {
     n3.silent = false;
     n3.reply(first, absent());
     assertThat(read.get()).isEmpty();
+  }
+
+  @Test
+  void aReadThatWasGivenUpLeavesTheNoticeForTheNext() throws Exception {
+    loseWrite("1.5");
+    var cancelled = client.getAsync("t", KEY, View.CURRENT);
+    var timedOut = client.getAsync("t", KEY, View.CURRENT);
+    cancelled.cancel(false);
+    assertThatThrownBy(() -> timedOut.get(0, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(() -> client.get("t", KEY, View.CURRENT))
+        .hasMessageContaining("interrupted");
+    assertThat(Thread.interrupted()).isTrue();
+    for (int i = 0; i < 3; i++) {
+      n3.refuse(
+          n3.take(), TidemarkException.about(ErrorCode.ROLLED_BACK, new TxId(1, 5), "undone"));
+    }
+
+    assertThat(failure(answered(View.CURRENT))).isEqualTo(ErrorCode.ROLLED_BACK);
+    assertThat(answered(View.CURRENT).get().value()).isEmpty();
+  }
+
+  @Test
+  void aReadAfterAnOlderIdStillTellsOfALostWrite() throws Exception {
+    loseWrite("1.5");
+    assertThat(failure(answered(View.CURRENT.after(new TxId(1, 2)))))
+        .isEqualTo(ErrorCode.ROLLED_BACK);
+  }
+
+  @Test
+  void aCommittedReadIncludesAWriteThatAStatusQuestionCalledCommitted() throws Exception {
+    var submitted = client.submitAsync(put());
+    n3.answer(n3.take(), "1.5", TxStatus.PENDING);
+    var status = client.statusAsync(submitted.get().id(), false);
+    n3.reply(n3.take(), Reply.newBuilder().setTx(FakeNode.status("1.5", TxStatus.COMMITTED)));
+    status.get();
+
+    var _ = client.getAsync("t", KEY, View.COMMITTED);
+    assertThat(Wire.txId(n3.take().getGet().getOptions().getAfter())).isEqualTo(new TxId(1, 5));
+  }
+
+  @Test
+  void aWriteThatARestoreLostFailsOneReadAndNoMore() throws Exception {
+    var outcome = client.writeAsync(put());
+    n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
+    var lost = TidemarkException.about(ErrorCode.LOST, outcome.get().id(), "lost");
+    var read = client.getAsync("t", KEY, View.COMMITTED);
+    n3.refuse(n3.take(), lost);
+    assertThat(failure(read)).isEqualTo(ErrorCode.LOST);
+
+    var _ = client.getAsync("t", KEY, View.COMMITTED);
+    assertThat(Wire.txId(n3.take().getGet().getOptions().getAfter())).isEqualTo(TxId.ZERO);
+  }
+
+  @Test
+  void anOversizeKeyInAHistoryIsRefusedUnsent() throws Exception {
+    Bytes key = Bytes.wrap(new byte[9 << 20]);
+    var history = CompletableFuture.supplyAsync(() -> client.history("t", key, 1));
+    n3.reply(n3.take(), Reply.newBuilder().setGet(GetReply.newBuilder().setPoint(POINT)));
+    assertThat(failure(history)).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void aPinIsRenewedThoughTheClientIsFull() throws Exception {
+    client.close();
+    connect(allNodes().maxInFlight(1));
+    var pinned = CompletableFuture.supplyAsync(() -> client.pin(VERSION));
+    n3.reply(n3.take(), Reply.newBuilder().setPin(PinReply.newBuilder().setPinId(7)));
+    pinned.get();
+
+    var _ = client.writeAsync(put());
+    assertThat(n3.take().hasWrite()).isTrue();
+    assertThat(n3.take().getPin().getPinId()).isEqualTo(7);
+  }
+
+  @Test
+  void aTransactionsReadsShareItsTimeout() throws Exception {
+    Duration timeout = Duration.ofMillis(200);
+    client.close();
+    connect(allNodes().timeout(timeout));
+    assertThatThrownBy(
+            () ->
+                client.transact(
+                    tx -> {
+                      Uninterruptibles.sleepUninterruptibly(timeout);
+                      tx.get("t", KEY);
+                    }))
+        .hasMessageContaining("timed out before it could be sent");
+  }
+
+  private void loseWrite(String id) throws Exception {
+    var submitted = client.submitAsync(put());
+    n3.answer(n3.take(), id, TxStatus.PENDING);
+    n3.push(ServerMessage.newBuilder().addFinals(FakeNode.status(id, TxStatus.INVALID)));
+    submitted.get().whenFinal().get();
+  }
+
+  private CompletableFuture<Read<Optional<Row>>> answered(View view) throws InterruptedException {
+    var read = client.getAsync("t", KEY, view);
+    n3.reply(n3.take(), absent());
+    return read;
   }
 
   private static Reply.Builder absent() {

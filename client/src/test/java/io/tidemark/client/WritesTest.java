@@ -1,13 +1,16 @@
 package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Status;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -16,8 +19,10 @@ import io.tidemark.wire.v1.Wait;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 
 class WritesTest extends ClientFixture {
@@ -205,5 +210,87 @@ class WritesTest extends ClientFixture {
     assertThat(RequestId.dateMillis(ids.getFirst())).isEqualTo(1_800_000_000_000L);
     assertThat(UUID.fromString(ids.getFirst().asUtf8()).version()).isEqualTo(7);
     assertThat(RequestIds.next(1)).isNotEqualTo(RequestIds.next(1));
+  }
+
+  @Test
+  void anUnknownWriteIsNamedByItsExactIdOrNotAtAll() throws Exception {
+    connect(allNodes());
+    List<String> ids = List.of("Miete-März", "BATCH\\0042", "7".repeat(128), "a\nb");
+    var outcomes = ids.stream().map(id -> client.writeAsync(put().withRequestId(id))).toList();
+    for (int i = 0; i < ids.size(); i++) {
+      n3.take();
+    }
+    client.close();
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(outcomes.get(i).exceptionNow())
+          .hasMessageContaining("request \"" + ids.get(i) + "\"");
+    }
+    assertThat(outcomes.getLast().exceptionNow()).hasMessageStartingWith("the request may");
+  }
+
+  @Test
+  void aTransactionInDoubtCanBeSentAgainUnderItsRequestId() throws Exception {
+    connect(allNodes());
+    var outcome =
+        CompletableFuture.supplyAsync(() -> client.transact("ref-1", tx -> tx.put("t", KEY, KEY)));
+    assertThat(n3.take().getWrite().getRequestId().toStringUtf8()).isEqualTo("ref-1");
+    n2.announce(2, "n2");
+    n2.refuse(n2.take(), new TidemarkException(ErrorCode.CONFLICT, "k changed"));
+    n2.refuse(n2.take(), TidemarkException.forbidden("no"));
+
+    assertThat(failure(outcome)).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(outcome.exceptionNow()).hasMessageContaining("request \"ref-1\"");
+  }
+
+  @Test
+  void aPendingHandleOfAClosedClientIsUnknown() throws Exception {
+    connect(allNodes());
+    var submitted = client.submitAsync(put());
+    n3.answer(n3.take(), "1.5", TxStatus.PENDING);
+    TxHandle handle = submitted.get();
+    assertThat(handle.await(Duration.ZERO)).isEqualTo(TxStatus.PENDING);
+    client.close();
+
+    assertThat(failure(handle.whenFinal())).isEqualTo(ErrorCode.UNKNOWN);
+    assertThatThrownBy(() -> handle.await(Duration.ofMillis(Long.MAX_VALUE)))
+        .hasMessageContaining("1.5 may or may not be Committed");
+  }
+
+  @Test
+  void aHandleThatWasShutOutIsUnknownAndItsWriteIsStillFollowed() throws Exception {
+    client = builder(identity).node("n1", n1.url()).build();
+    var submitted = client.submitAsync(put());
+    n1.answer(n1.take(), "1.5", TxStatus.PENDING);
+    TxHandle handle = submitted.get();
+    n1.end(Status.PERMISSION_DENIED);
+
+    assertThat(failure(handle.whenFinal())).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(Wire.txId(n1.take().getTx().getTxid())).isEqualTo(handle.id());
+  }
+
+  @Test
+  void onlyAnAlertAboutTheCertificateIsARefusal() {
+    assertThat(alert("SSLV3_ALERT_BAD_RECORD_MAC")).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(alert("TLSV1_ALERT_UNKNOWN_CA")).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(alert("SSLV3_ALERT_CERTIFICATE_EXPIRED")).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void aResultOfAnotherTypeIsNotReportedAsARefusal() {
+    var outcome = new Outcome(new TxId(1, 5), Bytes.utf8("[]"), false, false);
+    assertThatThrownBy(() -> outcome.result(Long.class)).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void aClientCanHaveItsWritesConfirmedOnlyOnceOthersCanReadThem() throws Exception {
+    connect(allNodes().confirmOnceReadable());
+    var _ = client.writeAsync(put());
+    assertThat(n3.take().getWrite().getAheadOfReads()).isFalse();
+  }
+
+  private static ErrorCode alert(String name) {
+    var cause = new SSLException("error:100003fc:SSL routines:OPENSSL_internal:" + name);
+    return Session.error(Status.UNAVAILABLE.withCause(cause), null).code();
   }
 }

@@ -14,6 +14,8 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.IndexKeys;
 import io.tidemark.wire.v1.KeyName;
+import io.tidemark.wire.v1.ReadPoint;
+import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.Version;
@@ -142,5 +144,14 @@ public final class Wire {
     } catch (IllegalArgumentException e) {
       return failure.getOutcomeUnknown() ? ErrorCode.UNKNOWN : ErrorCode.BAD_REQUEST;
     }
+  }
+
+  /** The version that the reply to a get, a scan, an index read or a query shows. */
+  public static TxId asOf(Reply reply) {
+    ReadPoint point =
+        reply.hasGet()
+            ? reply.getGet().getPoint()
+            : reply.hasQuery() ? reply.getQuery().getPoint() : reply.getPage().getPoint();
+    return txId(point.getAsOf());
   }
 }

@@ -27,7 +27,6 @@ import picocli.CommandLine.Spec;
 /** What the verbs share: the connection, the two forms of output, and errors as exit codes. */
 @Command(sortOptions = false)
 public abstract class ClientCommand implements Callable<Integer> {
-  private static final char UNDECODABLE = 0xFFFD;
 
   @Spec @Nullable CommandSpec spec;
 
@@ -38,7 +37,8 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   private @Nullable TidemarkClient client;
 
-  private record Failure(ErrorCode error, String message, @Nullable TxId version) {}
+  private record Failure(
+      ErrorCode error, String message, @Nullable TxId version, @Nullable String requestId) {}
 
   /** Does the verb's work. */
   protected abstract Exit run() throws IOException, InterruptedException;
@@ -56,6 +56,22 @@ public abstract class ClientCommand implements Callable<Integer> {
         client.close();
       }
     }
+  }
+
+  /**
+   * Prints a mistake or an outside fault as JSON if that was asked for, and says whether it was.
+   */
+  public final boolean printedAsJson(String message, boolean isMistake) {
+    if (json) {
+      ErrorCode code = isMistake ? ErrorCode.BAD_REQUEST : ErrorCode.UNAVAILABLE;
+      print(new Failure(code, message, null, null), () -> "");
+    }
+    return json;
+  }
+
+  /** The ID of the write that the verb has sent, if it has. */
+  @Nullable String requestId() {
+    return null;
   }
 
   /** Connects at the first call, so that mistakes in the arguments are found without a cluster. */
@@ -110,7 +126,7 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   /** Java replaces the bytes that its locale cannot decode, which would change a key or a value. */
   private static void requireDecoded(List<String> arguments) {
-    if (arguments.stream().anyMatch(argument -> argument.indexOf(UNDECODABLE) >= 0)) {
+    if (arguments.stream().anyMatch(argument -> argument.contains(Text.UNDECODABLE))) {
       throw new IllegalArgumentException(
           "an argument is not text in this locale; set LC_ALL=C.UTF-8, and give other bytes as"
               + " \\xNN in a key, or on standard input for a value");
@@ -119,7 +135,9 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   private Exit explain(TidemarkException error) {
     if (json) {
-      print(new Failure(error.code(), error.getMessage(), error.version().orElse(null)), () -> "");
+      print(
+          new Failure(error.code(), error.getMessage(), error.version().orElse(null), requestId()),
+          () -> "");
     } else {
       remark("tidemark: " + error.code() + ": " + error.getMessage());
     }

@@ -60,7 +60,7 @@ final class Connection {
   }
 
   TidemarkClient open() throws IOException {
-    ClientBuilder builder = TidemarkClient.builder().timeout(timeout());
+    ClientBuilder builder = TidemarkClient.builder().timeout(timeout()).confirmOnceReadable();
     if (direct != null) {
       if (identity != null || node != null) {
         throw new IllegalArgumentException("--as and --node need a cluster.json, not --url");

@@ -1,8 +1,7 @@
 package io.tidemark.cli.user;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.client.CommittedTransaction;
 import io.tidemark.client.Feed;
@@ -43,7 +42,7 @@ public final class FeedCommand extends ClientCommand {
       @Nullable String caller,
       @Nullable String requestId,
       @Nullable String procedure,
-      @Nullable JsonNode result,
+      @JsonRawValue @Nullable String result,
       List<Stored> changes) {}
 
   @Override
@@ -76,7 +75,7 @@ public final class FeedCommand extends ClientCommand {
                 change.valueText()));
   }
 
-  private void printWhole(CommittedTransaction transaction) throws IOException {
+  private void printWhole(CommittedTransaction transaction) {
     Outcome outcome = transaction.outcome();
     Bytes json = outcome == null ? Bytes.EMPTY : outcome.json();
     Bytes requestId = transaction.requestId();
@@ -87,7 +86,7 @@ public final class FeedCommand extends ClientCommand {
             transaction.caller(),
             requestId == null ? null : Text.show(requestId),
             transaction.procedure(),
-            json.isEmpty() ? null : Json.MAPPER.readTree(json.array()),
+            Text.json(json),
             transaction.changes().stream().map(Stored::of).toList());
     print(
         line,

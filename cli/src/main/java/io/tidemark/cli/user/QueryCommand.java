@@ -1,7 +1,6 @@
 package io.tidemark.cli.user;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.api.Json;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.tidemark.api.TxId;
 import io.tidemark.client.Answer;
 import java.io.IOException;
@@ -28,12 +27,12 @@ public final class QueryCommand extends ClientCommand {
   @Mixin ViewOptions options = new ViewOptions();
 
   private record Printed(
-      TxId asOf, boolean committed, @Nullable JsonNode result, boolean declined) {}
+      TxId asOf, boolean committed, @JsonRawValue @Nullable String result, boolean declined) {}
 
   @Override
   protected Exit run() throws IOException {
     Answer answer = client().queryJson(query, WriteCommand.textOrInput(arguments), options.view());
-    JsonNode result = answer.json().isEmpty() ? null : Json.MAPPER.readTree(answer.json().array());
+    String result = Text.json(answer.json());
     print(
         new Printed(answer.asOf(), answer.committed(), result, answer.declined()),
         () -> Text.printable(String.valueOf(result)));

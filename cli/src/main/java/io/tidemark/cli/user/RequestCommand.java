@@ -1,9 +1,7 @@
 package io.tidemark.cli.user;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.api.Bytes;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
@@ -27,14 +25,18 @@ public final class RequestCommand extends ClientCommand {
   boolean cancel;
 
   private record Answer(
-      TxId txid, TxStatus status, @Nullable JsonNode result, boolean declined, boolean cancelled) {}
+      TxId txid,
+      TxStatus status,
+      @JsonRawValue @Nullable String result,
+      boolean declined,
+      boolean cancelled) {}
 
   @Override
   protected Exit run() throws IOException {
-    Outcome outcome = cancel ? client().cancel(id) : client().lookUp(id).orElseThrow(this::notYet);
-    JsonNode result =
-        outcome.json().isEmpty() ? null : Json.MAPPER.readTree(outcome.json().array());
-    String detail = result == null ? "" : " " + Text.printable(result.toString());
+    Outcome outcome =
+        cancel ? client().cancel(id) : client().lookUp(id).orElseThrow(RequestCommand::notYet);
+    String result = Text.json(outcome.json());
+    String detail = result == null ? "" : " " + Text.printable(result);
     print(
         new Answer(
             outcome.id(), TxStatus.COMMITTED, result, outcome.declined(), outcome.cancelled()),
@@ -45,10 +47,9 @@ public final class RequestCommand extends ClientCommand {
     return outcome.declined() ? Exit.NO : Exit.OK;
   }
 
-  private TidemarkException notYet() {
+  private static TidemarkException notYet() {
     return new TidemarkException(
         ErrorCode.NOT_FOUND,
-        "request %s has not run; an attempt on its way still may, unless you pass --cancel"
-            .formatted(Bytes.utf8(id)));
+        "that request has not run; an attempt on its way still may, unless you pass --cancel");
   }
 }

@@ -10,10 +10,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Stored bytes as text that is safe on a terminal, and back. */
 public final class Text {
   private static final Pattern ESCAPE = Pattern.compile("\\\\x([0-9a-fA-F]{2})");
+
+  /** What Java puts in place of bytes that it cannot decode, so no argument may contain it. */
+  static final String UNDECODABLE = Character.toString(0xFFFD);
 
   private Text() {}
 
@@ -34,13 +38,21 @@ public final class Text {
   public static String show(Bytes bytes) {
     String text = bytes.asUtf8();
     if (Bytes.utf8(text).equals(bytes)) {
-      return printable(text.replace("\\", "\\x5c"));
+      return printable(text.replace("\\", "\\x5c").replace(UNDECODABLE, "\\xef\\xbf\\xbd"));
     }
     StringBuilder shown = new StringBuilder();
     for (byte b : bytes.array()) {
       shown.append(b >= ' ' && b <= '~' && b != '\\' ? String.valueOf((char) b) : escape(b));
     }
     return shown.toString();
+  }
+
+  /**
+   * A procedure's result, or null if it has none. It is not parsed, as that would round numbers.
+   */
+  static @Nullable String json(Bytes result) {
+    String text = result.asUtf8();
+    return text.isEmpty() || text.equals("null") ? null : text;
   }
 
   /** Escapes the characters that could move the cursor or disguise a line. */

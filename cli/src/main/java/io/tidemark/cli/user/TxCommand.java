@@ -1,5 +1,7 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import java.io.IOException;
@@ -22,12 +24,24 @@ public final class TxCommand extends ClientCommand {
 
   @Override
   protected Exit run() throws IOException {
-    TxStatus status = untilFinal ? client().awaitFinal(id) : client().status(id);
+    TxStatus status = untilFinal ? awaitFinal() : client().status(id);
     print(new Answer(id, status), () -> id + " " + status);
     return switch (status) {
       case COMMITTED -> Exit.OK;
       case INVALID -> Exit.NO;
       case PENDING -> Exit.UNKNOWN;
     };
+  }
+
+  /** The exit code of a refusal would say that the transaction had no effect. */
+  private TxStatus awaitFinal() throws IOException {
+    try {
+      return client().awaitFinal(id);
+    } catch (TidemarkException e) {
+      throw e.code().retryable()
+          ? TidemarkException.about(
+              ErrorCode.UNKNOWN, id, id + " is not known to be final: " + e.getMessage())
+          : e;
+    }
   }
 }

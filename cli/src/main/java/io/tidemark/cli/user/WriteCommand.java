@@ -2,9 +2,8 @@ package io.tidemark.cli.user;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Shortfall;
 import io.tidemark.api.TxId;
@@ -36,10 +35,12 @@ abstract class WriteCommand extends ClientCommand {
       description = "Run twice with one ID, the write takes effect once.")
   @Nullable String requestId;
 
-  private record Written(
+  private @Nullable Write sent;
+
+  record Written(
       TxId txid,
       TxStatus status,
-      @Nullable JsonNode result,
+      @JsonRawValue @Nullable String result,
       @JsonProperty("short") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shortfall> shortfalls,
       boolean duplicate,
       String requestId) {}
@@ -59,6 +60,39 @@ abstract class WriteCommand extends ClientCommand {
   @Override
   protected final Exit run() throws IOException {
     Write write = requestId == null ? write() : write().withRequestId(requestId);
+    sent = write;
+    var onSignal =
+        new Thread(
+            () ->
+                remark(
+                    "tidemark: stopped; the write may still take effect. Repeat it with "
+                        + sameRequestId(write)));
+    Runtime.getRuntime().addShutdownHook(onSignal);
+    try {
+      return send(write);
+    } finally {
+      forget(onSignal);
+    }
+  }
+
+  @Override
+  final @Nullable String requestId() {
+    return sent == null ? null : sent.requestId();
+  }
+
+  private String sameRequestId(Write write) {
+    return requestId == null ? "--request-id " + write.requestId() : "the same --request-id";
+  }
+
+  private static void forget(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException _) {
+      // The signal came first, and the hook is running.
+    }
+  }
+
+  private Exit send(Write write) throws IOException {
     if (until == Wait.COMMITTED) {
       return report(write, client().write(write), TxStatus.COMMITTED);
     }
@@ -66,9 +100,8 @@ abstract class WriteCommand extends ClientCommand {
     return report(write, handle.tentativeOutcome(), handle.status());
   }
 
-  private Exit report(Write write, Outcome outcome, TxStatus status) throws IOException {
-    JsonNode parsed = Json.MAPPER.readTree(outcome.json().array());
-    JsonNode result = parsed.isMissingNode() || parsed.isNull() ? null : parsed;
+  private Exit report(Write write, Outcome outcome, TxStatus status) {
+    String result = Text.json(outcome.json());
     print(
         new Written(
             outcome.id(),
@@ -82,7 +115,7 @@ abstract class WriteCommand extends ClientCommand {
                 + " "
                 + status
                 + (outcome.duplicate() ? " (sent before)" : "")
-                + (result == null ? "" : " " + Text.printable(result.toString()))
+                + (result == null ? "" : " " + Text.printable(result))
                 + outcome.shortfalls().stream()
                     .map(s -> "%n%s is short by %s".formatted(Text.printable(s.key()), s.amount()))
                     .collect(Collectors.joining()));

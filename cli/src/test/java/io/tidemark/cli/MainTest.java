@@ -1,0 +1,43 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MainTest {
+  private final StringWriter out = new StringWriter();
+
+  @Test
+  void aKeyOrAValueThatLooksLikeARequestForHelpIsAMistake() {
+    for (String word : List.of("-h7Qx_2b", "-h", "--help")) {
+      assertThat(run("put", "t", "k", word)).as(word).isEqualTo(2);
+      assertThat(run("delete", "t", word)).as(word).isEqualTo(2);
+    }
+    assertThat(out.toString()).isEmpty();
+    assertThat(run("put", "-h")).isZero();
+    assertThat(run("cert", "issue", "--help")).isZero();
+  }
+
+  @Test
+  void aMistakeInTheConnectionIsJsonIfThatWasAskedFor(@TempDir Path folder) {
+    String dir = folder.toString();
+    assertThat(
+            run(
+                "get", "t", "k", "--json", "--node", "a", "--url", "a:1", "--ca", dir, "--cert",
+                dir, "--key", dir))
+        .isEqualTo(2);
+    assertThat(out.toString()).startsWith("{\"error\":\"BAD_REQUEST\"");
+  }
+
+  private int run(String... words) {
+    return Main.commandLine()
+        .setOut(new PrintWriter(out, true))
+        .setErr(new PrintWriter(new StringWriter()))
+        .execute(words);
+  }
+}

@@ -1,0 +1,26 @@
+# One rule for a client's own writes
+
+The nodes and the Java client each had their own record of a client's Pending writes, and each forgot a lost one too early: on
+a question about another write, on any read with `after`, or for a read that nobody waited for. Both now use `wire.OwnWrites`.
+
+**An ID goes only when it is Committed, or a caller has been told of it.** Failing one read for each of 60,000 lost writes would
+be useless. A term loses a suffix of its log, so the notice names the client's *first* lost write of a term and speaks for
+the later ones. Any other news, such as a status reply, speaks for one ID, and clears a term only if that was its one loss.
+
+**A node checks the reply, and does not rewrite the request.** It used to add an `after`. There is room for only one, which is
+why a caller's own `after` switched the rule off. No waiting is needed: a node says Pending only once it shows the write, so a later
+read there can lack it only through a rollback.
+
+**Who is "the client"?**
+
+| Caller | Remembered by |
+| --- | --- |
+| The Java client | Itself, across nodes. Its writes carry `ahead_of_reads`, so the node keeps no record and it is not told twice |
+| A session | Its connection |
+| HTTPS and unary gRPC | The connection, and also the identity on that node, as a pool reads on any of its connections |
+
+The identity's notice goes to its first current read without `after`, which may be another program's. The connection
+that wrote is told as well. Reads with `after` are spared the identity's notice: the manual has always told pools to pass it,
+and such a program may take any `ROLLED_BACK` to be about the ID that it named. The lab's own probe did.
+
+Not chosen: telling every connection of the identity, which fails as many reads as a pool has connections.
