@@ -106,6 +106,16 @@ public final class FairQueue<K, T> {
     }
   }
 
+  /** Removes the matching items, wherever they stand. It looks at all of them. */
+  public void removeIf(Predicate<T> remove) {
+    for (Line<K, T> line : turns) {
+      size -= line.items.size();
+      line.items.removeIf(remove);
+      size += line.items.size();
+    }
+    turns.removeIf(line -> line.items.isEmpty());
+  }
+
   public void forEachOldest(Consumer<T> action) {
     turns.forEach(line -> action.accept(line.items.getFirst()));
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -195,9 +196,19 @@ final class Backlog {
 
   /** Removes and returns each identity's oldest waiting writes, for as long as they match. */
   List<Submission> removeOldest(Predicate<Submission> matches) {
+    return remove(matches, queue::removeWhile);
+  }
+
+  /** Removes and returns all the waiting writes that match. */
+  List<Submission> removeAll(Predicate<Submission> matches) {
+    return remove(matches, queue::removeIf);
+  }
+
+  private List<Submission> remove(
+      Predicate<Submission> matches, Consumer<Predicate<Submission>> fromQueue) {
     List<Submission> removed = removeSetAside(matches);
     int first = removed.size();
-    queue.removeWhile(write -> matches.test(write) && removed.add(write));
+    fromQueue.accept(write -> matches.test(write) && removed.add(write));
     removed.subList(first, removed.size()).forEach(Backlog::leaveQueue);
     return removed;
   }

@@ -444,7 +444,7 @@ public final class Proposer {
     Submission next;
     while (offers.hasRoom() && (next = backlog.start(nowNanos)) != null) {
       boolean wanted = !next.write.abandoned();
-      if (wanted && (next.onlyTerm == Submission.ANY_TERM || contact.leads(next.onlyTerm))) {
+      if (wanted && mayBeOffered(next)) {
         runner.write = next;
         runner.inRun = true;
         runner.term = contact.term();
@@ -456,6 +456,10 @@ public final class Proposer {
       replies.fail(next, wanted ? NOT_LEADING : QUEUED_TOO_LONG);
     }
     return false;
+  }
+
+  private boolean mayBeOffered(Submission write) {
+    return write.onlyTerm == Submission.ANY_TERM || contact.leads(write.onlyTerm);
   }
 
   private void handIn(Runner run, Submission write) {
@@ -490,6 +494,10 @@ public final class Proposer {
     }
     if (outOfTouch) {
       replies.giveUpOnUntold();
+    }
+    if (!contact.hasLeader()) {
+      // At once, or their own proposers would hear of the next leader first, and be left in doubt.
+      backlog.removeAll(write -> !mayBeOffered(write)).forEach(w -> replies.fail(w, NOT_LEADING));
     }
     backlog
         .removeOldest(w -> w.write.abandoned() || nowNanos - w.submittedNanos > LONGEST_QUEUE_NANOS)

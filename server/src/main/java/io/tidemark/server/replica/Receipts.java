@@ -21,7 +21,7 @@ final class Receipts {
   /** A message ends once it holds this much, as answers can carry large results. */
   private static final int MESSAGE_BYTES = 1 << 20;
 
-  /** About what an answer takes without a result, if it is a refusal. */
+  /** About what an answer takes without its result or text. */
   private static final int ANSWER_BYTES = 256;
 
   private static final long LONGEST_HOLD_NANOS = 5_000_000;
@@ -172,6 +172,8 @@ final class Receipts {
         if (answer instanceof Sequenced.Decided(_, _, Outcome.Applied applied)
             && applied.result() instanceof Result.Returned(var json)) {
           room -= json.length();
+        } else if (answer instanceof Sequenced.Decided(_, _, Outcome.Refused(var error))) {
+          room -= error.getMessage().length();
         }
       }
       if (told == answers.size()) {

@@ -7,6 +7,7 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Prepared;
 import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.ReadTimer;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.Shipping;
@@ -44,6 +45,9 @@ public final class Runner {
   /** From when it is handed a write until it sets about handing that in. */
   volatile boolean inRun;
 
+  /** That of the latest run. */
+  volatile ReadTimer reads;
+
   // The proposer sets these before a run, under its lock.
   @Nullable Submission write;
   Mode mode = Mode.UNRUN;
@@ -67,6 +71,7 @@ public final class Runner {
     this.store = store;
     this.preparer = preparer;
     this.interrupt = interrupt;
+    reads = preparer.newReadTimer();
   }
 
   /** Hands in the last run and takes the next write. Once it returns false, the spell is over. */
@@ -86,6 +91,7 @@ public final class Runner {
   /** Runs user code and may wait for the disk. It holds no lock, and never throws. */
   public void run() {
     Request request = request();
+    reads = preparer.newReadTimer();
     error = null;
     prepared = null;
     result = null;
@@ -93,13 +99,13 @@ public final class Runner {
     flat.truncate(0);
     try {
       if (mode == Mode.LEADING) {
-        prepared = Slot.prepare(preparer, head(), request);
+        prepared = Slot.prepare(preparer, head(), request, reads);
         result = prepared.proposed;
         return;
       }
       if (mode == Mode.EARLY && Shipping.isWorthRunning(request.operation())) {
         Snapshot head = head();
-        Prepared<?> run = preparer.prepareEarly(head, request);
+        Prepared<?> run = preparer.prepareEarly(head, request, reads);
         duplicate = run.duplicate();
         result = Shipping.putRun(head, run, flat) ? run.result() : null;
       }

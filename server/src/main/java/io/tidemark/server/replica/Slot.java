@@ -5,6 +5,7 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Prepared;
 import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.ReadTimer;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.Shipping;
@@ -29,9 +30,9 @@ public final class Slot {
   private Slot() {}
 
   /** Runs the request, or takes over the run that it carries. */
-  static Slot prepare(Preparer preparer, Snapshot head, Request request) {
+  static Slot prepare(Preparer preparer, Snapshot head, Request request, ReadTimer reads) {
     var slot = new Slot();
-    slot.run = preparer.prepare(head, request, slot);
+    slot.run = preparer.prepare(head, request, slot, reads);
     slot.proposed = slot.run.result();
     return slot;
   }
@@ -48,7 +49,7 @@ public final class Slot {
 
   private static Slot arrived(Preparer preparer, Snapshot head, Request request) {
     if (request.operation() instanceof Operation.Shipped) {
-      return prepare(preparer, head, request);
+      return prepare(preparer, head, request, preparer.newReadTimer());
     }
     var slot = new Slot();
     slot.request = request;

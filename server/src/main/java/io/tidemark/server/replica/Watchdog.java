@@ -1,6 +1,5 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,8 +8,10 @@ import java.util.function.Consumer;
 
 /**
  * Refuses the calls that run past their time limit. That says nothing of the state, so even a
- * follower may say it, and no other node is tried. A procedure that blocks cannot be made to stop,
- * so it keeps its executor, and those of its calls that find no other are refused too.
+ * follower may say it, and no other node is tried unless this one's disk was at fault. A procedure
+ * that blocks cannot be made to stop, so it keeps its executor. Those of its calls that find no
+ * other are sent elsewhere: they have not even been looked up, and may be resends of Committed
+ * writes.
  */
 final class Watchdog {
   private static final long LEAST_PAUSE_NANOS = 100_000_000;
@@ -61,7 +62,8 @@ final class Watchdog {
     }
     blocked = String.join(", ", stuck.stream().distinct().sorted().toList());
     for (Submission call : backlog.removeSetAside(each -> stuck.contains(describe(each)))) {
-      fail(call, describe(call) + " is blocked: its earlier calls have not returned");
+      String message = describe(call) + " is blocked here: its earlier calls have not returned";
+      replies.fail(call, TidemarkException.unavailable(message));
     }
   }
 
@@ -69,16 +71,11 @@ final class Watchdog {
   boolean refuseIfOverdue(Runner runner, Submission write, long nowNanos) {
     if (!runner.overdue && nowNanos - write.startedNanos > limit.toNanos()) {
       runner.overdue = true;
-      String message =
-          "%s ran past its limit of %d ms".formatted(describe(write), limit.toMillis());
-      note.accept(message + " for " + write.write.request().caller().name());
-      fail(write, message);
+      TidemarkException error = runner.reads.overdue(describe(write));
+      note.accept(error.getMessage() + " for " + write.write.request().caller().name());
+      replies.fail(write, error);
     }
     return runner.overdue;
-  }
-
-  private void fail(Submission write, String message) {
-    replies.fail(write, new TidemarkException(ErrorCode.PROCEDURE_FAILED, message));
   }
 
   private static String describe(Submission write) {

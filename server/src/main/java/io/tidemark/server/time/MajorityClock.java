@@ -30,6 +30,9 @@ public final class MajorityClock implements InstantSource {
   /** A node whose own clock is this near the majority's uses it, so that time runs smoothly. */
   private static final long TOLERANCE_MILLIS = 500;
 
+  /** Clocks this near each other settle the time, whichever of them is wrong. */
+  private static final long AGREEMENT_MILLIS = 2000;
+
   /** Clocks that differ by more than this are not both right. */
   private static final long DISAGREEMENT_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -93,14 +96,14 @@ public final class MajorityClock implements InstantSource {
       return;
     }
     long reached = times[times.length - quorum];
-    // Among a bare majority, nothing says which of two clocks is the wrong one.
-    boolean isClear = times[quorum - 1] - reached <= DISAGREEMENT_MILLIS;
-    if (isClear || !everClear) {
-      agreed = new Reading(reached, now);
-      hasAgreed = true;
-    }
-    everClear |= isClear;
-    supported = isClear;
+    long highest = times[quorum - 1];
+    // With every report these two are the median. Among a bare majority either may be the wrong
+    // clock, so the time goes on as it was for as long as it lies between them.
+    agreed =
+        new Reading(everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : reached, now);
+    hasAgreed = true;
+    everClear |= highest - reached <= AGREEMENT_MILLIS;
+    supported = highest - reached <= DISAGREEMENT_MILLIS;
   }
 
   /** The time, if a majority's recent reports support it. */

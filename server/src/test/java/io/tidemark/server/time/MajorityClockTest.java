@@ -48,6 +48,20 @@ class MajorityClockTest {
     assertThat(clock.millis()).isEqualTo(trueMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"300, 0", "-300, 0", "0, 300", "0, -300"})
+  void oneWrongClockChangesNothingOnceAnotherNodeHasStopped(long ownSeconds, long peerSeconds) {
+    ownError = ownSeconds * 1000;
+    clock.hear("c", trueMillis, clock.stamp());
+    for (int second = 0; second < 20; second++) {
+      clock.hear("b", trueMillis + peerSeconds * 1000, clock.stamp());
+      clock.update("a", VOTERS);
+      trueMillis += 1000;
+    }
+
+    assertThat(clock.supportedMillis()).hasValue(trueMillis);
+  }
+
   @Test
   void anAnswerThatWasHeldUpDoesNotSetTheTimeBack() {
     long stamp = clock.stamp();

@@ -52,6 +52,7 @@ final class Draft implements StoredTransaction {
 
   private final Catalogs catalogs;
   private final Snapshot snapshot;
+  private final ReadTimer reads;
   private final TransactionOptions options;
   private final Attempt<?> attempt;
   private final Request request;
@@ -82,7 +83,9 @@ final class Draft implements StoredTransaction {
       TransactionOptions options,
       Attempt<?> attempt,
       Snapshot snapshot,
+      ReadTimer reads,
       Forecast forecast) {
+    this.reads = reads;
     this.catalogs = catalogs;
     this.snapshot = snapshot;
     this.options = options;
@@ -91,7 +94,7 @@ final class Draft implements StoredTransaction {
     this.monitor = attempt.preparer.monitor();
     this.nowMillis = attempt.millis;
     this.startNanos = options.nanoClock().getAsLong();
-    this.footprint = new Footprint(snapshot, forecast, this::step);
+    this.footprint = new Footprint(snapshot, reads, forecast, this::step);
     this.requestId = request.requestId();
   }
 
@@ -103,7 +106,7 @@ final class Draft implements StoredTransaction {
   @Override
   public Catalog catalog() {
     if (catalog == null) {
-      catalog = catalogs.at(snapshot);
+      catalog = reads.time(() -> catalogs.at(snapshot));
     }
     return catalog;
   }
@@ -344,10 +347,7 @@ final class Draft implements StoredTransaction {
 
   void requireInTime(long elapsedNanos) {
     if (elapsedNanos > options.timeLimit().toNanos()) {
-      throw new TidemarkException(
-          ErrorCode.PROCEDURE_FAILED,
-          "%s ran past its limit of %s ms"
-              .formatted(RunFailures.nameOf(request), options.timeLimit().toMillis()));
+      throw reads.overdue(RunFailures.nameOf(request));
     }
   }
 

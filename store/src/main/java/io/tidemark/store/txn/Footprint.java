@@ -53,6 +53,7 @@ final class Footprint implements StoredReader {
   }
 
   private final Snapshot snapshot;
+  private final ReadTimer reads;
   private final Forecast forecast;
   private final Runnable onProgress;
   private final List<Access> accesses = new ArrayList<>(8);
@@ -78,8 +79,9 @@ final class Footprint implements StoredReader {
    * @param forecast the writes of the runs ahead of this one in a rerun, not yet sequenced
    * @param onProgress called for each row of a scan, so that a long one can be stopped
    */
-  Footprint(Snapshot snapshot, Forecast forecast, Runnable onProgress) {
+  Footprint(Snapshot snapshot, ReadTimer reads, Forecast forecast, Runnable onProgress) {
     this.snapshot = snapshot;
+    this.reads = reads;
     this.forecast = forecast;
     this.onProgress = onProgress;
   }
@@ -120,7 +122,8 @@ final class Footprint implements StoredReader {
   /** Reads a value. The run stands as long as the value does, whoever rewrites it meanwhile. */
   byte @Nullable [] value(StoredKey key) {
     if (Settings.covers(key.bytes(), key.bytes().length) && known(key) == null) {
-      Versioned setting = snapshot.readSetting(key); // The sequencer checks all settings at once.
+      // The sequencer checks all settings at once.
+      Versioned setting = reads.time(() -> snapshot.readSetting(key));
       return setting == null ? null : setting.value();
     }
     Access access = access(key);
@@ -172,7 +175,7 @@ final class Footprint implements StoredReader {
 
   private Cursor rowsBefore(Span span, Order order) {
     forecast.requireKnown(span);
-    return forecast.over(snapshot.cursor(span, order), span, order);
+    return forecast.over(reads.timed(() -> snapshot.cursor(span, order)), span, order);
   }
 
   /** For a run that is of no use if it reads a range, and so is stopped before it does. */
@@ -277,7 +280,7 @@ final class Footprint implements StoredReader {
       if (ahead != null && ahead.isFetched) {
         access.fetched = ahead.fetched;
       } else {
-        access.fetched = snapshot.read(access.key);
+        access.fetched = reads.time(() -> snapshot.read(access.key));
       }
       access.isFetched = true;
       byte[] stored = access.fetched == null ? null : access.fetched.value();

@@ -69,6 +69,11 @@ public final class Preparer {
     return new Preparer(catalogs, options, code);
   }
 
+  /** For one run. */
+  public ReadTimer newReadTimer() {
+    return new ReadTimer(options);
+  }
+
   /** How long one run may take. */
   public Duration timeLimit() {
     return options.timeLimit();
@@ -81,17 +86,22 @@ public final class Preparer {
    * @param token comes back with the outcome
    */
   public <T> Prepared<T> prepare(Snapshot snapshot, Request request, T token) {
+    return prepare(snapshot, request, token, newReadTimer());
+  }
+
+  /** The same, for a caller that watches the run from another thread. */
+  public <T> Prepared<T> prepare(Snapshot snapshot, Request request, T token, ReadTimer reads) {
     Attempt<T> attempt = new Attempt<>(this, request, token, wallMillis());
     return request.operation() instanceof Operation.Shipped(Bytes run)
         ? adopt(attempt, snapshot, Shipment.decode(run.array(), code, request.caller()))
-        : run(attempt, snapshot, Forecast.NONE);
+        : run(attempt, snapshot, reads, Forecast.NONE);
   }
 
   /** Runs the request on a follower. It stops at its first range, which only the leader checks. */
-  public Prepared<Request> prepareEarly(Snapshot snapshot, Request request) {
+  public Prepared<Request> prepareEarly(Snapshot snapshot, Request request, ReadTimer reads) {
     var attempt = new Attempt<>(this, request, request, wallMillis());
     attempt.isEarly = true;
-    return run(attempt, snapshot, Forecast.NONE);
+    return run(attempt, snapshot, reads, Forecast.NONE);
   }
 
   /**
@@ -146,7 +156,7 @@ public final class Preparer {
   public Result query(Snapshot snapshot, Principal caller, Operation.Call call) {
     Request request = Request.of(caller, call);
     var attempt = new Attempt<>(this, request, request, wallMillis());
-    Draft draft = new Draft(catalogs, options, attempt, snapshot, Forecast.NONE);
+    Draft draft = new Draft(catalogs, options, attempt, snapshot, newReadTimer(), Forecast.NONE);
     try {
       Result result =
           resultOf(
@@ -187,8 +197,8 @@ public final class Preparer {
   }
 
   /** Throws only {@link VersionNotYetKnown}, and only if there is a forecast. */
-  <T> Prepared<T> run(Attempt<T> attempt, Snapshot snapshot, Forecast forecast) {
-    Draft draft = new Draft(catalogs, options, attempt, snapshot, forecast);
+  <T> Prepared<T> run(Attempt<T> attempt, Snapshot snapshot, ReadTimer reads, Forecast forecast) {
+    Draft draft = new Draft(catalogs, options, attempt, snapshot, reads, forecast);
     if (attempt.isEarly) {
       draft.footprint().stopAtRanges();
     }
@@ -198,7 +208,7 @@ public final class Preparer {
     try {
       requireWriter(attempt.request);
       record = RequestRecord.of(attempt.request, attempt.millis);
-      ending = execute(attempt, record, draft, snapshot);
+      ending = execute(attempt, record, draft, snapshot, reads);
       runNanos = draft.finish();
       draft.requireInTime(runNanos);
     } catch (Throwable e) { // Whatever user code throws, a stack overflow too, harms only itself.
@@ -227,10 +237,12 @@ public final class Preparer {
     return prepared;
   }
 
-  private Ending execute(Attempt<?> attempt, RequestRecord record, Draft draft, Snapshot snapshot) {
+  private Ending execute(
+      Attempt<?> attempt, RequestRecord record, Draft draft, Snapshot snapshot, ReadTimer reads) {
     Request request = attempt.request;
     if (request.requestId() != null) {
-      Outcome earlier = record.answerIn(snapshot::read, request.requestId());
+      Outcome earlier =
+          record.answerIn(key -> reads.time(() -> snapshot.read(key)), request.requestId());
       if (earlier != null) {
         return new Ending.Answered(earlier);
       }

@@ -39,7 +39,7 @@ public final class Rerun<T> {
       for (int i = 0; i < calls().size() && nanos < TURN_NANOS; i++) {
         Attempt<T> call = calls().get(i);
         call.moveOnTo(call.preparer.wallMillis());
-        Prepared<T> run = call.preparer.run(call, snapshot, forecast);
+        Prepared<T> run = call.preparer.run(call, snapshot, call.preparer.newReadTimer(), forecast);
         runs.add(run);
         nanos += run.runNanos;
         forecastToWrite.set(i, i + 1 < calls().size() && forecast.add(run));

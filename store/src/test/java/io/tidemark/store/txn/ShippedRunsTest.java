@@ -255,7 +255,12 @@ class ShippedRunsTest {
   void anEarlyRunIsStoppedAtItsScanAndCountsForNothingEvenIfItCatchesThat() {
     Request request = request("1", "stubborn", 0);
     try (Snapshot snapshot = leader.store.snapshot()) {
-      assertThat(leader.preparer.prepareEarly(snapshot, request).result()).isNull();
+      assertThat(
+              leader
+                  .preparer
+                  .prepareEarly(snapshot, request, leader.preparer.newReadTimer())
+                  .result())
+          .isNull();
     }
 
     assertThat(leader.execute(leader.ship(request)).applied().result().json().asUtf8())

@@ -221,8 +221,10 @@ class WritePathTest {
     s.await("refusals", () -> blocked.stream().allMatch(Attempt::over));
     assertThat(blocked)
         .extracting(Attempt::refusal)
-        .allMatch(error -> error.code() == ErrorCode.PROCEDURE_FAILED)
-        .allMatch(error -> error.getMessage().contains("sim.block"));
+        .allMatch(error -> error.getMessage().contains("sim.block"))
+        .extracting(error -> List.of(error.getMessage().contains("past its limit"), error.code()))
+        .containsOnly(
+            List.of(true, ErrorCode.PROCEDURE_FAILED), List.of(false, ErrorCode.UNAVAILABLE));
     assertThat(follower.running().reception().proposer().blocked()).contains("sim.block");
     assertThat(s.count("run at the leader")).isZero();
     commit(s, write(s, follower, 5, false, Kind.PLAIN));

@@ -11,7 +11,9 @@ import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.ledger.Capture;
 import io.tidemark.ledger.Freeze;
+import io.tidemark.ledger.Hold;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
@@ -19,8 +21,10 @@ import io.tidemark.ledger.Tables;
 import io.tidemark.ledger.Transfer;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.txn.Result;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,9 +35,13 @@ class CallingTheLedgerTest {
   private static final Table ORDERS = Table.of("shop.orders", Table.Layout.SMALL);
   private static final Bytes ORDER = Bytes.utf8("north/order");
 
-  @AutoClose final EmbeddedStore store = EmbeddedStore.inMemory(new Ledger(), new Shop());
+  private final AtomicLong millis = new AtomicLong(1_800_000_000_000L);
 
-  private static final class Shop implements Application {
+  @AutoClose
+  final EmbeddedStore store =
+      EmbeddedStore.inMemory(() -> Instant.ofEpochMilli(millis.get()), new Ledger(), new Shop());
+
+  private final class Shop implements Application {
     @Override
     public String name() {
       return "shop";
@@ -52,7 +60,14 @@ class CallingTheLedgerTest {
           new Procedure<>("shop.forge", Transfer.class, Shop::forge),
           new Procedure<>("shop.loop", Transfer.class, (tx, pay) -> tx.call("shop.loop", pay)),
           new Procedure<>("shop.ask", Map.class, (tx, which) -> tx.call(Ledger.ACCOUNT, which)),
+          new Procedure<>("shop.dawdle", Capture.class, this::dawdle),
           Procedure.query("shop.peek", Transfer.class, Shop::buy));
+    }
+
+    private Object dawdle(Transaction tx, Capture capture) {
+      tx.call(Ledger.CAPTURE, capture);
+      millis.addAndGet(300);
+      return null;
     }
 
     private static Object buy(Transaction tx, Transfer pay) {
@@ -103,6 +118,16 @@ class CallingTheLedgerTest {
         .isEqualTo(new Result.Declined("bank_frozen"));
     assertThat(store.get(Tables.AVAILABLE, Keys.balance("north/1", "EUR")))
         .isEqualTo(Bytes.ofLong(100));
+  }
+
+  @Test
+  void aHoldThatExpiresDuringItsCaptureIsNotCaptured() {
+    long expiry = millis.get() + 300;
+    store.call(
+        NORTH, Ledger.HOLD, new Hold("north/h", "north/1", "south/1", 9, "EUR", expiry, null));
+
+    assertThat(store.call(NORTH, "shop.dawdle", new Capture("north/h", 9L, null, null)).result())
+        .isEqualTo(new Result.Declined("hold_expired"));
   }
 
   @Test

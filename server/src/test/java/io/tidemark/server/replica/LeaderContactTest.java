@@ -1,0 +1,39 @@
+package io.tidemark.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.TermHistory;
+import org.junit.jupiter.api.Test;
+
+class LeaderContactTest {
+  private static final TermHistory TERMS = TermHistory.EMPTY.with(1, 1).with(2, 100);
+
+  private static Standing standing(long term, String leader, TxId applied) {
+    return new Standing(
+        term,
+        leader,
+        leader.equals("self"),
+        true,
+        applied,
+        applied,
+        TERMS,
+        applied,
+        Long.MAX_VALUE);
+  }
+
+  /** On an older state it would refuse the resend of a Committed write. */
+  @Test
+  void aNewLeaderRunsNothingUntilItHasAppliedAllThatEarlierLeadersWrote() {
+    Standing following = standing(1, "other", new TxId(1, 40));
+    var contact = new LeaderContact(following);
+    contact.update(following, true, 0);
+    assertThat(contact.canPropose()).isTrue();
+
+    contact.update(standing(2, "self", new TxId(1, 98)), true, 1);
+    assertThat(contact.canPropose()).isFalse();
+
+    contact.update(standing(2, "self", new TxId(2, 100)), true, 2);
+    assertThat(contact.canPropose()).isTrue();
+  }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxStatus;
+import io.tidemark.server.replica.Write;
+import io.tidemark.sim.Bank.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A planned change of leader fails no write, on any node, with or without a request ID. */
+class HandOverTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void everyWriteIsCommittedWhileTheLeadGoesRound(int voters) {
+    var s = new Scenario(voters);
+    var attempts = new ArrayList<Attempt>();
+
+    for (Machine next : s.allBut(s.leader()).reversed()) {
+      writeEverywhere(s, attempts, 100);
+      var transfer = s.leader().running().reception().transferLeadership(next.name());
+      while (!transfer.isDone()) {
+        writeEverywhere(s, attempts, 1);
+      }
+      assertThat(transfer).isCompletedWithValue(next.name());
+    }
+    writeEverywhere(s, attempts, 100);
+    s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
+
+    assertThat(attempts).extracting(Attempt::refusal).containsOnlyNulls();
+    assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
+  }
+
+  private static void writeEverywhere(Scenario s, List<Attempt> attempts, int rounds) {
+    for (int round = 0; round < rounds; round++) {
+      for (Machine at : s.cluster.machines()) {
+        Kind kind = s.world.chance(0.2) ? Kind.SCANS : Kind.PLAIN;
+        Bank.Move move = s.clients.newMove().as(s.world.chance(0.5), 0, kind);
+        attempts.addAll(s.clients.write(at.running(), List.of(move), Write.Wait.FINAL));
+      }
+      s.run(ofMillis(5));
+    }
+  }
+}
