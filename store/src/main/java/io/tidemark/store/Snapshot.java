@@ -50,6 +50,16 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
   private final Supplier<WindowView> latest;
   private final Heads heads;
   private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile @Nullable Guard guard;
+
+  /** What an owner of the store adds for a reader that no server stands in front of. */
+  public interface Guard {
+    /** Whether a version below the watermark would survive a crash. */
+    boolean isDurable(TxId version);
+
+    /** Throws if the table is stored otherwise than it says. */
+    void requireStoredSo(Table table);
+  }
 
   Snapshot(View base, WindowView window, TxId version, Supplier<WindowView> latest, Heads heads) {
     this.base = base;
@@ -66,6 +76,12 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
     return new Snapshot(committed, empty, committed.position(), () -> empty, new Heads());
   }
 
+  /** Returns this snapshot, which from now on asks the guard. */
+  public Snapshot guardedBy(Guard asked) {
+    guard = asked;
+    return this;
+  }
+
   public TxId version() {
     return version;
   }
@@ -73,7 +89,10 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
   /** Whether this node knows by now that the version is committed. */
   public boolean isCommitted() {
     // In this order, so that a watermark that passed a replacement is not taken for this version's.
-    return latest.get().committed().seqno() >= version.seqno() && !isRolledBack();
+    Guard asked = guard;
+    return latest.get().committed().seqno() >= version.seqno()
+        && (asked == null || asked.isDurable(version))
+        && !isRolledBack();
   }
 
   public boolean isRolledBack() {
@@ -93,7 +112,7 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
 
   /** The key's value with its version, or null if it is absent. */
   public @Nullable Row row(Table table, Bytes key) {
-    return row(new StoredTable(table), key);
+    return row(stored(table), key);
   }
 
   private @Nullable Row row(StoredTable table, Bytes key) {
@@ -104,7 +123,7 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
 
   /** A row for each key, in the same order, and null for each that is absent. */
   public List<@Nullable Row> rows(Table table, List<Bytes> keys) {
-    StoredTable stored = new StoredTable(table);
+    StoredTable stored = stored(table);
     List<@Nullable Row> rows = new ArrayList<>(keys.size());
     for (Bytes key : keys) {
       rows.add(row(stored, key));
@@ -114,12 +133,12 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
 
   @Override
   public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
-    return new StoredTable(table).scan(this, range, order, limit, Long.MAX_VALUE);
+    return stored(table).scan(this, range, order, limit, Long.MAX_VALUE);
   }
 
   /** A page of a scan, which ends early once its keys and values come to {@code maxBytes}. */
   public List<Row> scan(Table table, KeyRange range, int limit, long maxBytes) {
-    return new StoredTable(table).scan(this, range, Order.FORWARD, limit, maxBytes);
+    return stored(table).scan(this, range, Order.FORWARD, limit, maxBytes);
   }
 
   @Override
@@ -130,8 +149,9 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
 
   /** The table with the builds that its indexes had at this version, which may be older ones. */
   public StoredTable withIndexes(Table table) {
+    StoredTable bare = stored(table);
     Declaration declared = Declaration.of(table.name(), this);
-    return declared == null ? new StoredTable(table) : new StoredTable(table, declared);
+    return declared == null ? bare : new StoredTable(table, declared);
   }
 
   @Override
@@ -145,7 +165,7 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
    */
   public List<Revision> revisions(Table table, Bytes key, int limit) {
     requireReadable();
-    StoredKey stored = new StoredTable(table).key(key);
+    StoredKey stored = stored(table).key(key);
     RevisionPage page = new RevisionPage(limit);
     window.forEachRevision(stored, baseSeqno, version.seqno(), page::add);
     if (page.room() > 0) {
@@ -272,6 +292,14 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
     if (!closed.getAndSet(true)) {
       base.close();
     }
+  }
+
+  private StoredTable stored(Table table) {
+    Guard asked = guard;
+    if (asked != null) {
+      asked.requireStoredSo(table);
+    }
+    return new StoredTable(table);
   }
 
   private static ScanRange rangeOf(Span span, Order order) {

@@ -61,6 +61,7 @@ public final class EmbeddedStore implements AutoCloseable {
   public static final Principal OWNER = new Principal("embedded", Role.ADMIN);
 
   private final Engine engine;
+  private final @Nullable StoreFolder folder;
   private final DeployedCatalogs catalogs;
   private final Store store;
   private final Preparer preparer;
@@ -76,14 +77,20 @@ public final class EmbeddedStore implements AutoCloseable {
   private volatile LocalWriter writer;
   private volatile boolean closed;
 
+  /** The store's own watermark moves before a commit reaches the disk, and this one after. */
+  private volatile TxId durable;
+
   /** Guarded by the drain's lock. */
   private boolean isCommitInDoubt;
 
   private record Tables(String name, List<Table> tables, List<Procedure<?>> procedures)
       implements Application {}
 
-  private EmbeddedStore(Engine engine, OwnCode code, TransactionOptions options) {
+  private EmbeddedStore(
+      Engine engine, @Nullable StoreFolder folder, OwnCode code, TransactionOptions options) {
     this.engine = engine;
+    this.folder = folder;
+    this.durable = engine.position();
     this.clock = options.wallClock();
     this.store = new Store(engine, WindowLimits.defaults());
     this.catalogs = new DeployedCatalogs(store, List.of(), code);
@@ -107,10 +114,17 @@ public final class EmbeddedStore implements AutoCloseable {
   public static EmbeddedStore open(
       Path folder, EngineOptions options, InstantSource clock, Application... applications) {
     OwnCode code = OwnCode.of(List.of(applications));
-    return start(
-        RocksEngine.open(folder, options),
-        code,
-        optionsWith(clock).withRequestRetention(options.requestRetention()));
+    StoreFolder files = StoreFolder.open(folder);
+    try {
+      return start(
+          RocksEngine.open(files.state(), options, InstantSource.system()),
+          files,
+          code,
+          optionsWith(clock).withRequestRetention(options.requestRetention()));
+    } catch (RuntimeException e) {
+      files.close();
+      throw e;
+    }
   }
 
   /** A store for tests of procedures. It keeps every version on the heap until it is dropped. */
@@ -128,8 +142,14 @@ public final class EmbeddedStore implements AutoCloseable {
   }
 
   static EmbeddedStore start(Engine engine, OwnCode code, TransactionOptions options) {
+    return start(engine, null, code, options);
+  }
+
+  private static EmbeddedStore start(
+      Engine engine, @Nullable StoreFolder folder, OwnCode code, TransactionOptions options) {
     try {
-      EmbeddedStore store = new EmbeddedStore(engine, code, options);
+      EmbeddedStore store = new EmbeddedStore(engine, folder, code, options);
+      engine.holdHistory(() -> store.durable.seqno());
       store.execute(Request.of(OWNER, Terms.beginAfter(store.store.head())));
       store.activate(code);
       store.commit(); // The new term is durable before it names anything, so no ID is ever reused.
@@ -150,7 +170,7 @@ public final class EmbeddedStore implements AutoCloseable {
     }
     while (true) {
       Operation step;
-      try (Snapshot head = snapshot()) {
+      try (Snapshot head = head()) {
         step = upgrades.nextStep(head, census);
       }
       if (step == null) {
@@ -169,7 +189,7 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** The key's value at the head, or null if it is absent. */
   public @Nullable Bytes get(Table table, Bytes key) {
-    try (Snapshot snapshot = snapshot()) {
+    try (Snapshot snapshot = head()) {
       return snapshot.get(catalogs.at(snapshot).stored(table).table(), key);
     }
   }
@@ -193,22 +213,22 @@ public final class EmbeddedStore implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public TxId update(Consumer<Transaction> body) {
-    AtomicReference<@Nullable RuntimeException> thrown = new AtomicReference<>();
+    AtomicReference<@Nullable Throwable> thrown = new AtomicReference<>();
     Operation operation =
         new Operation.Inline(
             tx -> {
               try {
                 thrown.set(null);
                 body.accept(tx);
-              } catch (RuntimeException e) {
+              } catch (Throwable e) {
                 thrown.set(e);
                 throw new Decline("thrown");
               }
             });
     Outcome.Applied applied = execute(Request.of(OWNER, operation));
     if (applied.result() instanceof Result.Declined(String reason, _)) {
-      RuntimeException own = thrown.get();
-      throw own != null ? own : new Decline(reason);
+      Throwable own = thrown.get();
+      throw own != null ? rethrow(own) : new Decline(reason);
     }
     return applied.id();
   }
@@ -235,7 +255,7 @@ public final class EmbeddedStore implements AutoCloseable {
   public Outcome.Applied execute(Request request) {
     LocalWriter current = writer;
     Prepared<LocalWriter.Reply> prepared;
-    try (Snapshot snapshot = snapshot()) {
+    try (Snapshot snapshot = head()) {
       prepared = preparer.prepare(snapshot, request, new LocalWriter.Reply());
     }
     return switch (current.sequence(prepared)) {
@@ -246,22 +266,21 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** The state with all that is pending. Close it. */
   public Snapshot snapshot() {
-    requireOpen();
-    return store.snapshot();
+    return guarded(head());
   }
 
   /** The state at the last commit. Close it. */
   public Snapshot committedSnapshot() {
     requireOpen();
-    return store.committedSnapshot();
+    return guarded(store.snapshotAt(durable));
   }
 
   /** The state at a pending version, or at a committed one within the history's retention. */
   public Snapshot snapshotAt(TxId version) {
-    try (Snapshot head = snapshot()) {
+    try (Snapshot head = head()) {
       Terms.requireKept(version, head.version(), head);
     }
-    return store.snapshotAt(version);
+    return guarded(store.snapshotAt(version));
   }
 
   /**
@@ -308,7 +327,8 @@ public final class EmbeddedStore implements AutoCloseable {
       if (closed) {
         return;
       }
-      try (engine) {
+      try (folder;
+          engine) {
         synchronized (writerLock) {
           writer.close();
         }
@@ -340,9 +360,27 @@ public final class EmbeddedStore implements AutoCloseable {
       more = store.drain();
     }
     engine.maintain();
-    TxId durable = engine.flush();
+    durable = engine.flush();
+    if (folder != null) {
+      folder.recordCommit(durable);
+    }
     isCommitInDoubt = false;
     return durable;
+  }
+
+  private Snapshot head() {
+    requireOpen();
+    return store.snapshot();
+  }
+
+  private Snapshot guarded(Snapshot snapshot) {
+    return snapshot.guardedBy(new ReaderGuard(snapshot, () -> durable));
+  }
+
+  /** Throws anything as it is. Other languages' lambdas throw checked exceptions freely. */
+  @SuppressWarnings("unchecked")
+  private static <E extends Throwable> RuntimeException rethrow(Throwable thrown) throws E {
+    throw (E) thrown;
   }
 
   private void requireOpen() {

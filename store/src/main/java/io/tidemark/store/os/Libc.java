@@ -2,6 +2,8 @@ package io.tidemark.store.os;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 
 /** Functions of the C library. */
@@ -18,5 +20,17 @@ public final class Libc {
       String name, FunctionDescriptor signature, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+  }
+
+  /** The words for an error number, in the process's locale. */
+  @SuppressWarnings("restricted")
+  public static String describe(int errno) {
+    var signature = FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
+    try {
+      var text = (MemorySegment) function("strerror", signature).invokeExact(errno);
+      return text.reinterpret(Integer.MAX_VALUE).getString(0);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call strerror", e);
+    }
   }
 }

@@ -1,10 +1,12 @@
 package io.tidemark.store.embedded;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
@@ -20,6 +22,7 @@ import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.TransactionOptions;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -206,5 +209,73 @@ class EmbeddedStoreTest {
     assertThatThrownBy(() -> store.put(FRUIT, APPLE, RED)).hasMessageContaining("declares");
     store.close();
     assertThatThrownBy(() -> store.get(STOCK, APPLE)).hasMessage("the store is closed");
+  }
+
+  @Test
+  void nothingIsShownAsCommittedUntilItIsOnDisk() {
+    AtomicReference<Runnable> beforeFlush = new AtomicReference<>(() -> {});
+    Engine real = new MemoryEngine();
+    Engine engine =
+        Reflection.newProxy(
+            Engine.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("flush")) {
+                requireNonNull(beforeFlush.getAndSet(() -> {})).run();
+              }
+              return method.invoke(real, arguments);
+            });
+    Table plain = Table.of("plain", Table.Layout.LARGE);
+    try (var store =
+        EmbeddedStore.start(engine, OwnCode.of(List.of()), TransactionOptions.DEFAULT)) {
+      store.put(plain, APPLE, RED);
+      store.commit();
+      TxId green = store.put(plain, APPLE, GREEN);
+      List<String> seen = new ArrayList<>();
+      Runnable look =
+          () -> {
+            try (Snapshot committed = store.committedSnapshot();
+                Snapshot newest = store.snapshotAt(green)) {
+              seen.add(committed.get(plain, APPLE) + " " + newest.isCommitted());
+            }
+          };
+      beforeFlush.set(
+          () -> {
+            look.run();
+            throw new IllegalStateException("the disk is full");
+          });
+      assertThatThrownBy(store::commit).hasMessageContaining("full");
+      look.run();
+      store.commit();
+      look.run();
+      assertThat(seen).containsExactly(RED + " false", RED + " false", GREEN + " true");
+    }
+  }
+
+  @Test
+  void anErrorFromTheBodyIsThrownAsItIs() {
+    var mine = new AssertionError("mine");
+    try (EmbeddedStore store = EmbeddedStore.inMemory()) {
+      assertThatThrownBy(
+              () ->
+                  store.update(
+                      _ -> {
+                        throw mine;
+                      }))
+          .isSameAs(mine);
+    }
+  }
+
+  @Test
+  void aSnapshotRefusesATableUnderAnotherLayout() {
+    try (EmbeddedStore store = EmbeddedStore.open(folder, STOCK)) {
+      store.put(STOCK, APPLE, RED);
+    }
+    Table other = Table.of(STOCK.name(), Table.Layout.LARGE);
+    try (EmbeddedStore store = EmbeddedStore.open(folder);
+        Snapshot now = store.snapshot()) {
+      assertThatThrownBy(() -> now.get(other, APPLE)).hasMessageContaining("layout SMALL");
+      assertThatThrownBy(() -> now.scan(other, KeyRange.ALL, 1)).hasMessageContaining("layout");
+      assertThat(now.get(STOCK, APPLE)).isEqualTo(RED);
+    }
   }
 }

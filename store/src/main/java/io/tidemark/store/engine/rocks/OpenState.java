@@ -52,7 +52,11 @@ final class OpenState implements AutoCloseable {
   /** Larger pieces leave the processor's cache, and smaller ones make more layers. */
   private static final long MOST_PIECE_BYTES = 16 << 20;
 
+  /** Left free beyond what the write buffers will take. */
+  static final long RESERVE_BYTES = 32 << 20;
+
   private final Database database;
+  private final LongSupplier freeBytes;
   private final InstantSource clock;
   private final HotCache hot;
   private final KeySurvey survey;
@@ -82,6 +86,7 @@ final class OpenState implements AutoCloseable {
     long lastFlush = StagedFiles.recover(database);
     long bufferBytes = Tuning.writeBufferBytes(options.memoryBytes());
     this.database = database;
+    this.freeBytes = freeBytes;
     this.clock = clock;
     historyBytes = options.historyBytes();
     UndoRun.dropBlocksAfter(head.position(), database);
@@ -158,6 +163,7 @@ final class OpenState implements AutoCloseable {
     }
     for (List<Batch> piece : Drain.split(fresh, pieceBytes)) {
       for (int done = 0; done < piece.size(); ) {
+        requireReserve();
         List<Batch> taken = drain.take(piece.subList(done, piece.size()), 4 * pieceBytes);
         applyPiece(taken);
         done += taken.size();
@@ -268,6 +274,16 @@ final class OpenState implements AutoCloseable {
 
   private Head head() {
     return new Head(position(), oldest());
+  }
+
+  private void requireReserve() {
+    if (freeBytes.getAsLong() < RESERVE_BYTES + flusher.unflushedBytes()) {
+      flusher.flush();
+      if (freeBytes.getAsLong() < RESERVE_BYTES) {
+        throw new EngineException(
+            EngineException.Kind.DISK_FULL, "the state's disk has under 32 MiB free", null);
+      }
+    }
   }
 
   private void applyPiece(List<Batch> piece) {

@@ -29,7 +29,6 @@ final class PinnedStates implements AutoCloseable {
   PinnedStates(Path root, Function<Path, OpenState> opener) {
     this.root = root;
     this.opener = opener;
-    delete(root);
   }
 
   /** Keeps the state that {@code checkpoint} writes into the folder that it is given. */

@@ -27,9 +27,6 @@ import java.util.function.LongSupplier;
 
 /** The engine that a node runs: RocksDB without its write-ahead log, plus undo records. */
 public final class RocksEngine implements Engine {
-  /** Left free, so that what is already buffered can usually still be flushed. */
-  private static final long RESERVE_BYTES = 32 << 20;
-
   /** With less free, space that is no longer needed is given back at once. */
   private static final long AMPLE_BYTES = 2L << 30;
 
@@ -54,6 +51,7 @@ public final class RocksEngine implements Engine {
     this.options = options;
     this.clock = clock;
     this.freeBytes = freeBytes;
+    folder.dropPinned();
     this.pinnedStates =
         new PinnedStates(
             folder.pinned(), kept -> openState(kept, EngineOptions.LEAST_MEMORY_BYTES));
@@ -67,7 +65,10 @@ public final class RocksEngine implements Engine {
 
   /** The same, with the clock that history ages by. */
   public static RocksEngine open(Path folder, EngineOptions options, InstantSource clock) {
-    StateFolder files = new StateFolder(folder);
+    return open(new StateFolder(folder), options, clock);
+  }
+
+  public static RocksEngine open(StateFolder files, EngineOptions options, InstantSource clock) {
     return new RocksEngine(files, options, clock, files::freeBytes, Shortcut.ALL);
   }
 
@@ -97,13 +98,30 @@ public final class RocksEngine implements Engine {
     return state.database().damage();
   }
 
+  /** Takes note of damage that was found in a checkpoint, whose files are the state's own. */
+  public void noteDamage(EngineException found) {
+    state.database().noteDamage(found);
+  }
+
+  /**
+   * How much others must leave free on the disk. Giving up history takes a flush, so a disk without
+   * room for one would stay full.
+   */
+  public long neededBytes() {
+    return state.flusher().unflushedBytes() + OpenState.RESERVE_BYTES / 2;
+  }
+
+  /**
+   * Throws whatever has made RocksDB stop taking writes. It resumes by itself only after a full
+   * disk, not a quota, and only with four write buffers' room. Opening it again always does.
+   */
+  public void requireWritable() {
+    state.database().requireWritable();
+  }
+
   @Override
   public synchronized void apply(List<Batch> batches) {
     requireOpen();
-    if (freeBytes.getAsLong() < RESERVE_BYTES) {
-      throw new EngineException(
-          EngineException.Kind.DISK_FULL, "the state's disk has under 32 MiB free", null);
-    }
     state.apply(batches);
   }
 
@@ -226,9 +244,9 @@ public final class RocksEngine implements Engine {
 
   @Override
   public synchronized void close() {
+    pinnedStates.close();
     if (!closed) {
       closed = true;
-      pinnedStates.close();
       state.close();
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +70,6 @@ class FlushTest {
     Path blocked = block(obstacle);
     assertThatThrownBy(rig.engine::flush).isInstanceOf(EngineException.class);
     assertReadsAsTheModel(rig);
-    // It waits for the second try, which has begun by itself.
     assertThatThrownBy(() -> rig.engine.checkpoint(temp.resolve("checkpoint")))
         .isInstanceOf(EngineException.class);
     MoreFiles.deleteRecursively(blocked);
@@ -78,6 +79,49 @@ class FlushTest {
     assertThat(rig.engine.flush()).isEqualTo(versions.getLast());
     rig.restart();
     assertReadsAsTheModel(rig);
+  }
+
+  @Test
+  void theFirstFlushAfterTheCauseIsGoneSucceeds() throws IOException {
+    writeEveryTable();
+    Path blocked = block("staged-2-append");
+    assertThatThrownBy(rig.engine::flush).isInstanceOf(EngineException.class);
+    // Returns only after whatever the flushing thread had begun.
+    assertThatThrownBy(() -> rig.engine.checkpoint(temp.resolve("checkpoint")))
+        .isInstanceOf(EngineException.class);
+    MoreFiles.deleteRecursively(blocked);
+    assertThat(rig.engine.flush()).isEqualTo(versions.getLast());
+  }
+
+  @Test
+  void aStagedFileThatIsDamagedAfterACrashGetsNoNewChecksum() throws IOException {
+    writeEveryTable();
+    Random random = new Random(1);
+    rig.commit(
+        writer -> {
+          for (int i = 0; i < 5000; i++) {
+            writer.write(Rig.key(BALANCES, "k" + i), Longs.toByteArray(random.nextLong()));
+          }
+        });
+    rig.engine.flush();
+    Path copy = rig.filesOnDisk(temp.resolve("crashed"));
+    Path staged = copy.resolve("db/staged-2-small");
+    byte[] bytes = Files.readAllBytes(staged);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(staged, bytes);
+    assertThatThrownBy(() -> new Rig(copy, Rig.SMALLEST).close())
+        .isInstanceOfSatisfying(
+            EngineException.class,
+            e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
+  }
+
+  @Test
+  void noMoreIsBufferedThanTheDiskHasRoomFor() {
+    rig.freeBytes = 33 << 20;
+    rig.put(Rig.SPACES.get(3), "first", "x".repeat(600_000));
+    TxId buffered = rig.put(Rig.SPACES.get(3), "second", "x".repeat(600_000));
+    rig.put(Rig.SPACES.get(3), "third", "x");
+    assertThat(rig.engine.flushed()).isGreaterThanOrEqualTo(buffered);
   }
 
   @Test

@@ -40,6 +40,7 @@ public final class WriteBuffer {
   private long batchedBytes;
   private int layers;
   private boolean written;
+  private volatile boolean flushed;
   private long firstMillis;
   private long firstNanos;
 
@@ -90,6 +91,14 @@ public final class WriteBuffer {
 
   public boolean isEmpty() {
     return !written;
+  }
+
+  public void noteFlushed() {
+    flushed = true;
+  }
+
+  public boolean isFlushed() {
+    return flushed;
   }
 
   public long bytes() {

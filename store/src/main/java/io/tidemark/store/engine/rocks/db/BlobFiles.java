@@ -9,7 +9,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.rocksdb.CompressionType;
 
 /**
  * Checks a file of separated values that has no checksum of its own, as in release 0.1.0. RocksDB's
@@ -20,6 +22,8 @@ import java.util.zip.CRC32C;
  * key and the value.
  */
 final class BlobFiles {
+  private static final int MAGIC = 2_395_959;
+  private static final int VERSION = 1;
   private static final int HEADER_BYTES = 30;
   private static final int FOOTER_BYTES = 32;
   private static final int RECORD_FIELDS_BYTES = 24;
@@ -31,7 +35,7 @@ final class BlobFiles {
     try {
       verifyFile(file);
     } catch (IOException e) {
-      throw Failures.of(e, file);
+      throw Failures.ofReading(e, file);
     }
   }
 
@@ -39,7 +43,7 @@ final class BlobFiles {
     long left = Files.size(file) - HEADER_BYTES - FOOTER_BYTES;
     require(left >= 0, file);
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 20)) {
-      in.skipNBytes(HEADER_BYTES);
+      require(isHeader(in.readNBytes(HEADER_BYTES)), file);
       while (left > 0) {
         var header = ByteBuffer.wrap(in.readNBytes(RECORD_HEADER_BYTES)).order(LITTLE_ENDIAN);
         int fieldsChecksum = checksum(header.array(), RECORD_FIELDS_BYTES);
@@ -51,7 +55,18 @@ final class BlobFiles {
         int bodyChecksum = header.getInt(RECORD_FIELDS_BYTES + Integer.BYTES);
         require(checksum(body, body.length) == bodyChecksum, file);
       }
+      var footer = ByteBuffer.wrap(in.readNBytes(FOOTER_BYTES)).order(LITTLE_ENDIAN);
+      int checkedBytes = FOOTER_BYTES - Integer.BYTES;
+      require(checksum(footer.array(), checkedBytes) == footer.getInt(checkedBytes), file);
     }
+  }
+
+  /** It has no checksum, but is the same in every file of the one column that has such files. */
+  private static boolean isHeader(byte[] bytes) {
+    ByteBuffer expected = ByteBuffer.allocate(HEADER_BYTES).order(LITTLE_ENDIAN);
+    expected.putInt(MAGIC).putInt(VERSION).putInt(Column.stored().indexOf(Column.LARGE));
+    expected.put((byte) 0).put(CompressionType.LZ4_COMPRESSION.getValue());
+    return Arrays.equals(bytes, expected.array());
   }
 
   /** CRC-32C, rotated and offset as RocksDB stores it. */
@@ -63,7 +78,7 @@ final class BlobFiles {
 
   private static void require(boolean intact, Path file) {
     if (!intact) {
-      throw new EngineException(EngineException.Kind.DAMAGED, file + " has a damaged value", null);
+      throw new EngineException(EngineException.Kind.DAMAGED, file + " is damaged", null);
     }
   }
 }

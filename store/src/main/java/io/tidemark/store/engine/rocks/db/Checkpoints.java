@@ -41,7 +41,10 @@ public final class Checkpoints {
     return contents.head;
   }
 
-  /** Every file, by name. Only those that have no recorded checksum are read. */
+  /**
+   * Every file, by name. Only those that have no recorded checksum are read. Data files among them
+   * are checked first, or the checksum would vouch for their damage.
+   */
   public static List<StateFile> filesOf(Path folder) {
     Map<String, OptionalInt> recorded = open(folder).files;
     List<StateFile> files = new ArrayList<>();
@@ -49,11 +52,14 @@ public final class Checkpoints {
       for (Path file : MoreFiles.listFiles(folder).stream().sorted().toList()) {
         String name = file.getFileName().toString();
         OptionalInt sum = recorded.getOrDefault(name, OptionalInt.empty());
+        if (sum.isEmpty() && recorded.containsKey(name)) {
+          DataFiles.check(file, sum, _ -> {});
+        }
         int crc = sum.isPresent() ? sum.getAsInt() : DataFiles.checksum(file, _ -> {});
         files.add(new StateFile(name, Files.size(file), crc));
       }
     } catch (IOException e) {
-      throw Failures.of(e, folder);
+      throw Failures.ofReading(e, folder);
     }
     return files;
   }

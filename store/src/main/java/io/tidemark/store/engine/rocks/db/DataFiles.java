@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks.db;
 
 import com.google.common.primitives.Ints;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.EngineOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -19,7 +20,6 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
@@ -28,7 +28,7 @@ import org.rocksdb.SstFileReader;
 /**
  * RocksDB's table and blob files, which never change, and their checks. Each file gets a checksum
  * of all its bytes as it is written. Files that release 0.1.0 wrote have none, and are checked
- * block by block, which passes over their filters.
+ * block by block.
  */
 public final class DataFiles {
   /** The Java binding lists table files only, so blob files are read from a description. */
@@ -78,7 +78,7 @@ public final class DataFiles {
             EngineException.Kind.DAMAGED, file + " does not match its checksum", null);
       }
     } catch (IOException e) {
-      throw Failures.of(e, file);
+      throw Failures.ofReading(e, file);
     }
   }
 
@@ -99,8 +99,9 @@ public final class DataFiles {
       BlobFiles.verify(file);
       return;
     }
-    try (Options options = new Options();
-        SstFileReader table = new SstFileReader(options)) {
+    // Under these options, opening reads each part of a filter, which the check itself passes over.
+    try (Tuning tuning = new Tuning(EngineOptions.LEAST_MEMORY_BYTES);
+        SstFileReader table = new SstFileReader(tuning.file(Column.LARGE))) {
       table.open(file.toString());
       table.verifyChecksum();
     } catch (RocksDBException e) {

@@ -1,15 +1,26 @@
 package io.tidemark.store.engine.rocks.db;
 
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.os.Libc;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Sorts RocksDB's and the file system's errors by what the node should do about them. */
 public final class Failures {
+  // Neither RocksDB nor Java gives the error number, only the C library's words for it.
+  private static final String ENOENT = Libc.describe(2);
+  private static final String EIO = Libc.describe(5);
+  private static final String ENOSPC = Libc.describe(28);
+  private static final String EDQUOT = Libc.describe(122);
+
+  /** How RocksDB names a read that failed, as against a write or a sync. */
+  private static final Pattern READING = Pattern.compile("While (pread|reading) ");
+
   private Failures() {}
 
   static EngineException of(RocksDBException cause, Path folder) {
@@ -27,6 +38,15 @@ public final class Failures {
     return new EngineException(kind, "the state in " + folder + ": " + cause, cause);
   }
 
+  /**
+   * For the failure of a read. A sector that cannot be read is as lost as one that reads wrongly.
+   */
+  static EngineException ofReading(IOException cause, Path file) {
+    return String.valueOf(cause.getMessage()).contains(EIO)
+        ? new EngineException(EngineException.Kind.DAMAGED, file + " cannot be read: " + EIO, cause)
+        : of(cause, file);
+  }
+
   private static EngineException.Kind kindOf(@Nullable Status status) {
     if (status == null) {
       return EngineException.Kind.FAILED;
@@ -35,12 +55,14 @@ public final class Failures {
     if (status.getSubCode() == Status.SubCode.NoSpace || isNoSpace(text)) {
       return EngineException.Kind.DISK_FULL;
     }
-    return status.getCode() == Status.Code.Corruption || text.contains("No such file")
+    return status.getCode() == Status.Code.Corruption
+            || text.contains(ENOENT)
+            || (text.contains(EIO) && READING.matcher(text).find())
         ? EngineException.Kind.DAMAGED
         : EngineException.Kind.FAILED;
   }
 
   private static boolean isNoSpace(@Nullable String message) {
-    return message != null && message.contains("No space left");
+    return message != null && (message.contains(ENOSPC) || message.contains(EDQUOT));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.db;
 
+import io.tidemark.api.Check;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
@@ -24,17 +25,30 @@ public final class StateFolder {
   private final Path root;
   private final Path database;
   private final Path incoming;
+  private final boolean replaceable;
 
   public StateFolder(Path root) {
+    this(root, true);
+  }
+
+  private StateFolder(Path root, boolean replaceable) {
+    this.replaceable = replaceable;
     this.root = root;
     this.database = root.resolve("db");
     this.incoming = root.resolve("incoming");
   }
 
+  /**
+   * For a state that no checkpoint ever replaces. Whatever lies beside {@code db} is left alone.
+   */
+  public static StateFolder amongOtherFiles(Path root) {
+    return new StateFolder(root, false);
+  }
+
   /** Finishes any replacement, and returns the database's folder. */
   public Path prepare() {
     try {
-      if (Files.exists(incoming)) {
+      if (replaceable && Files.exists(incoming)) {
         Trees.delete(database);
         Files.move(incoming, database, StandardCopyOption.ATOMIC_MOVE);
       }
@@ -50,6 +64,7 @@ public final class StateFolder {
 
   /** Commits to replacing the database at the next {@link #prepare}. */
   public void stage(Path checkpoint) {
+    Check.that(replaceable, "the folder is the engine's alone");
     try {
       for (Path file : list(checkpoint)) {
         sync(file);
@@ -65,6 +80,17 @@ public final class StateFolder {
   /** Where replaced states stay while they have pins. */
   public Path pinned() {
     return root.resolve("pinned");
+  }
+
+  /** Deletes the replaced states of an earlier process. */
+  public void dropPinned() {
+    try {
+      if (replaceable) {
+        Trees.delete(pinned());
+      }
+    } catch (IOException e) {
+      throw Failures.of(e, root);
+    }
   }
 
   public long freeBytes() {

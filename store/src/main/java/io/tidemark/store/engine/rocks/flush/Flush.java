@@ -93,6 +93,7 @@ final class Flush {
   /** Ends a flush that has been published, and lets go of the buffer's memory. */
   void end() {
     done = true;
+    buffer.noteFlushed();
     sealed.release();
     buffer.references().release();
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the write buffers: one that is being filled, and at most one that its own thread is
- * flushing. The engine's lock guards every call but {@link #flushed}, {@link #bytes} and {@link
+ * flushing. The engine's lock guards every call but {@link #flushed}, the sizes and {@link
  * #betweenFlushes}.
  */
 public final class Flusher implements AutoCloseable {
@@ -40,6 +40,9 @@ public final class Flusher implements AutoCloseable {
 
   private WriteBuffer open;
   private @Nullable Running running;
+
+  /** Whether a caller has been told that it failed, so that the next one makes a new try. */
+  private boolean hasThrown;
 
   /** One that has failed. Only the flushing thread uses this. */
   private @Nullable Flush unfinished;
@@ -84,13 +87,23 @@ public final class Flusher implements AutoCloseable {
     return allocated.stream().mapToLong(WriteBuffer::bytes).sum();
   }
 
+  /** About how much disk it would take to make all that was written durable. */
+  public long unflushedBytes() {
+    return allocated.stream()
+        .filter(buffer -> !buffer.isFlushed())
+        .mapToLong(WriteBuffer::bytes)
+        .sum();
+  }
+
   /** The buffer to write to. Waits if both are full. */
   public WriteBuffer withRoom() {
     advance();
     return open;
   }
 
-  /** Begins a flush if one is due. Throws what the last one met, and tries that one again. */
+  /**
+   * Begins a flush if one is due. Throws what the last one met, which the next call tries again.
+   */
   public void advance() {
     double fullness = open.fullness(clock.millis());
     if (fullness >= fullAt) {
@@ -179,17 +192,18 @@ public final class Flusher implements AutoCloseable {
     if (running != null) {
       Flush flush = running.flush;
       flush.hurry();
+      Future<?> end = hasThrown ? thread.submit(() -> run(flush)) : running.end;
       try {
-        Workers.await(running.end);
-        running = null;
+        Workers.await(end);
       } catch (RuntimeException e) {
         // A checkpoint may have finished it since.
         if (!flush.isDone()) {
-          start(flush);
+          hasThrown = true;
           throw e;
         }
-        running = null;
       }
+      running = null;
+      hasThrown = false;
     }
   }
 

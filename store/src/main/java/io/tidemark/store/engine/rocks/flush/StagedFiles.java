@@ -9,6 +9,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.buffer.Layers;
 import io.tidemark.store.engine.rocks.buffer.RowMerge;
 import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.Failures;
 import io.tidemark.store.engine.rocks.db.MetaKey;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,10 @@ public record StagedFiles(long number, List<Column> columns, @Nullable Segment s
     byte[] record = database.live().get(Column.META, MetaKey.STAGED_FILES.key());
     StagedFiles last = record == null ? new StagedFiles(0, List.of(), null) : decode(record);
     last.deleteOthers(database.folder());
+    // Ingesting gives a file a new checksum, of whatever it holds by now.
+    for (Column column : last.columns) {
+      DataFiles.check(last.path(database.folder(), column), OptionalInt.empty(), _ -> {});
+    }
     last.ingest(database);
     return last.number;
   }

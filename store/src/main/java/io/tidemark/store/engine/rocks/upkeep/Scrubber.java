@@ -99,10 +99,6 @@ public final class Scrubber implements AutoCloseable {
       }
       if (e.kind() == EngineException.Kind.DAMAGED) {
         database.noteDamage(e);
-      } else if (String.valueOf(e.getMessage()).contains("Input/output error")) {
-        // A sector that cannot be read is as lost as one that reads wrongly.
-        database.noteDamage(
-            new EngineException(EngineException.Kind.DAMAGED, path + " cannot be read", e));
       } else {
         LOG.error("A file of the state cannot be checked: {}", e.getMessage());
       }

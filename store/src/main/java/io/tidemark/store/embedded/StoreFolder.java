@@ -1,0 +1,131 @@
+package io.tidemark.store.embedded;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hashing;
+import io.tidemark.api.TxId;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.db.Checkpoints;
+import io.tidemark.store.engine.rocks.db.Failures;
+import io.tidemark.store.engine.rocks.db.StateFolder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * An embedded store's folder, which may hold its program's files too. It is locked, and keeps a
+ * second record of the last commit: RocksDB takes some damage to its list of files for a torn
+ * write, and opens an earlier state without a word.
+ */
+final class StoreFolder implements AutoCloseable {
+  private static final String LOCK = "tidemark.lock";
+  private static final String COMMITTED = "tidemark.committed";
+  private static final int ID_BYTES = 2 * Long.BYTES;
+
+  private final Path root;
+  private final StateFolder state;
+  private final FileChannel lock;
+  private TxId recorded = TxId.ZERO;
+
+  private StoreFolder(Path root, StateFolder state, FileChannel lock) {
+    this.root = root;
+    this.state = state;
+    this.lock = lock;
+  }
+
+  /** Refuses a folder that is in use, or whose state lacks a commit, and then changes nothing. */
+  static StoreFolder open(Path root) {
+    StateFolder state = StateFolder.amongOtherFiles(root);
+    Path database = state.prepare();
+    try {
+      var folder =
+          new StoreFolder(root, state, FileChannel.open(root.resolve(LOCK), CREATE, WRITE));
+      try {
+        folder.lock();
+        folder.requireLastCommit(database);
+        return folder;
+      } catch (IOException | RuntimeException e) {
+        folder.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw Failures.of(e, root);
+    }
+  }
+
+  StateFolder state() {
+    return state;
+  }
+
+  /** Takes a position that the engine has made durable. A crash may leave the one before. */
+  void recordCommit(TxId position) {
+    if (position.equals(recorded)) {
+      return;
+    }
+    var record = ByteBuffer.allocate(ID_BYTES + Integer.BYTES);
+    record.putLong(position.term()).putLong(position.seqno()).putInt(checksum(record.array()));
+    Path draft = root.resolve(COMMITTED + ".new");
+    try {
+      StateFolder.sync(Files.write(draft, record.array()));
+      Files.move(draft, root.resolve(COMMITTED), StandardCopyOption.ATOMIC_MOVE);
+      recorded = position;
+    } catch (IOException e) {
+      throw Failures.of(e, root);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw Failures.of(e, root);
+    }
+  }
+
+  /** Within a process RocksDB's lock goes by the path's text, and Java's by the file. */
+  private void lock() throws IOException {
+    try {
+      if (lock.tryLock() == null) {
+        throw refusal(EngineException.Kind.FAILED, "is open in another process");
+      }
+    } catch (OverlappingFileLockException _) {
+      throw refusal(EngineException.Kind.FAILED, "is already open in this process");
+    }
+  }
+
+  /** Comes before the engine's opening, which would delete the files that it does not know of. */
+  private void requireLastCommit(Path database) throws IOException {
+    Path file = root.resolve(COMMITTED);
+    if (!Files.exists(file)) {
+      return;
+    }
+    var record = ByteBuffer.wrap(Files.readAllBytes(file));
+    if (record.limit() != ID_BYTES + Integer.BYTES
+        || record.getInt(ID_BYTES) != checksum(record.array())) {
+      throw refusal(
+          EngineException.Kind.DAMAGED,
+          "has a damaged " + COMMITTED + "; delete that to open the state unchecked");
+    }
+    recorded = new TxId(record.getLong(), record.getLong());
+    TxId found = Checkpoints.headOf(database).position();
+    if (found.seqno() < recorded.seqno()) {
+      throw refusal(
+          EngineException.Kind.DAMAGED,
+          "is damaged: it ends at %s, but %s was committed".formatted(found, recorded));
+    }
+  }
+
+  private EngineException refusal(EngineException.Kind kind, String reason) {
+    return new EngineException(kind, "the store in " + root + " " + reason, null);
+  }
+
+  private static int checksum(byte[] record) {
+    return Hashing.crc32c().hashBytes(record, 0, ID_BYTES).asInt();
+  }
+}

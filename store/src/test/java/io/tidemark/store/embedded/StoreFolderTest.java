@@ -1,0 +1,95 @@
+package io.tidemark.store.embedded;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.engine.EngineException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoreFolderTest {
+  private static final Table NOTES = Table.of("notes", Table.Layout.LARGE);
+  private static final Bytes KEY = Bytes.utf8("key");
+  private static final int RECORD_HEADER_BYTES = 7;
+
+  @TempDir Path temp;
+  private Path folder;
+
+  @BeforeEach
+  void commitARow() {
+    folder = temp.resolve("data");
+    try (EmbeddedStore store = EmbeddedStore.open(folder, NOTES)) {
+      store.put(NOTES, KEY, KEY);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"incoming", "pinned"})
+  void theProgramsOwnFoldersAreLeftAlone(String name) throws IOException {
+    Path own = Files.writeString(Files.createDirectory(folder.resolve(name)).resolve("a"), "mine");
+    assertHasTheRow();
+    assertThat(own).hasContent("mine");
+  }
+
+  @Test
+  void aFolderThatIsOpenIsRefusedUnderAnyName() throws IOException {
+    Path link = Files.createSymbolicLink(temp.resolve("link"), folder);
+    try (EmbeddedStore store = EmbeddedStore.open(folder, NOTES)) {
+      for (Path name : List.of(link, folder.resolve("."), folder)) {
+        assertThatThrownBy(() -> EmbeddedStore.open(name, NOTES).close())
+            .hasMessageContaining("already open");
+      }
+      store.put(NOTES, KEY, KEY);
+    }
+    assertHasTheRow();
+  }
+
+  @Test
+  void aFlippedBitInTheListOfFilesLosesNoCommitInSilence() throws IOException {
+    Path database = folder.resolve("db");
+    Path manifest = database.resolve(Files.readString(database.resolve("CURRENT")).strip());
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(LITTLE_ENDIAN);
+    int last = 0;
+    for (int at = 0; at < bytes.limit(); at += RECORD_HEADER_BYTES + bytes.getChar(at + 4)) {
+      last = at;
+    }
+    byte[] flipped = bytes.array().clone();
+    flipped[last + 5] ^= 0x40;
+    Files.write(manifest, flipped);
+    List<Path> files = MoreFiles.listFiles(database);
+
+    assertThatThrownBy(() -> EmbeddedStore.open(folder, NOTES).close())
+        .isInstanceOfSatisfying(
+            EngineException.class,
+            e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
+
+    assertThat(MoreFiles.listFiles(database)).containsExactlyInAnyOrderElementsOf(files);
+    Files.write(manifest, bytes.array());
+    assertHasTheRow();
+  }
+
+  @Test
+  void aStoreWhoseDatabaseIsGoneDoesNotOpenEmpty() throws IOException {
+    MoreFiles.deleteRecursively(folder.resolve("db"));
+    assertThatThrownBy(() -> EmbeddedStore.open(folder, NOTES).close())
+        .isInstanceOf(EngineException.class);
+  }
+
+  private void assertHasTheRow() {
+    try (EmbeddedStore store = EmbeddedStore.open(folder, NOTES)) {
+      assertThat(store.get(NOTES, KEY)).isEqualTo(KEY);
+    }
+  }
+}
