@@ -3,6 +3,7 @@ package io.tidemark.log;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.log.disk.Disk;
+import io.tidemark.log.disk.UnreadableException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -59,6 +60,14 @@ public record Envelope(String magic, int oldestVersion, int version, String what
 
   /** Like {@link #unwrap}, for the envelope that starts a file. */
   public Optional<ByteBuffer> read(Disk.File file) {
+    try {
+      return readWhole(file);
+    } catch (UnreadableException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<ByteBuffer> readWhole(Disk.File file) {
     var prefix = ByteBuffer.allocate(PREFIX_BYTES);
     file.read(0, prefix);
     long total = (long) prefix.getInt(LENGTH_OFFSET) + OVERHEAD_BYTES;

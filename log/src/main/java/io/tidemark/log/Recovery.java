@@ -117,7 +117,10 @@ final class Recovery {
           file.sync();
         }
       }
-      boolean intact = newest ? !cursor.wasSyncedHere() : position.equals(expected);
+      boolean intact =
+          newest
+              ? !cursor.isUnreadableHere() && !cursor.wasSyncedHere()
+              : position.equals(expected);
       if (!intact) {
         noteLoss(cursor.describeDamage());
       }

@@ -1,17 +1,22 @@
 package io.tidemark.log;
 
 import io.tidemark.log.disk.Disk;
+import io.tidemark.log.disk.UnreadableException;
 import java.nio.ByteBuffer;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Walks a segment's records in order. The only parser of them, for recovery and readers alike. */
 final class SegmentCursor implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int BLOCK_BYTES = 4096;
 
   private final Segment segment;
   private final Disk.File file;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).limit(0);
+  private final NavigableSet<Long> unreadableBlocks = new TreeSet<>();
   private int bufferOffset;
 
   private long seqno;
@@ -46,7 +51,7 @@ final class SegmentCursor implements AutoCloseable {
     int start = offset + RecordHeader.BYTES;
     int buffered = Math.min(payload.capacity(), buffer.limit() - (start - bufferOffset));
     payload.put(buffer.slice(start - bufferOffset, buffered));
-    file.read(start + (long) buffered, payload);
+    read(start + (long) buffered, payload);
     if (payload.hasRemaining()) {
       return null;
     }
@@ -89,6 +94,15 @@ final class SegmentCursor implements AutoCloseable {
     return search(later -> later.syncedOffset() > offset) != null;
   }
 
+  /** Whether the disk has lost some of the record at the cursor, which so is no torn write. */
+  boolean isUnreadableHere() {
+    fill(offset);
+    RecordHeader header = header();
+    long end = (long) offset + RecordHeader.BYTES + (header == null ? 0 : header.payloadBytes());
+    Long block = unreadableBlocks.ceiling((long) offset / BLOCK_BYTES);
+    return block != null && block * BLOCK_BYTES < end;
+  }
+
   private record Found(RecordHeader header, int offset) {}
 
   /** Looks for an intact header at every byte of the rest of the file. */
@@ -113,9 +127,30 @@ final class SegmentCursor implements AutoCloseable {
   }
 
   private void fill(int from) {
-    file.read(from, buffer.clear());
+    read(from, buffer.clear());
     buffer.flip();
     bufferOffset = from;
+  }
+
+  /**
+   * Gives zeros for each block that the disk has lost, so that its records fail their checksums.
+   */
+  private void read(long from, ByteBuffer into) {
+    int start = into.position();
+    try {
+      file.read(from, into);
+    } catch (UnreadableException _) {
+      long end = Math.min(file.size(), from + into.position(start).remaining());
+      for (long at = from; at < end; at += BLOCK_BYTES - at % BLOCK_BYTES) {
+        var block = ByteBuffer.allocate((int) Math.min(end - at, BLOCK_BYTES - at % BLOCK_BYTES));
+        try {
+          file.read(at, block);
+        } catch (UnreadableException _) {
+          unreadableBlocks.add(at / BLOCK_BYTES);
+        }
+        into.put(block.array());
+      }
+    }
   }
 
   @Override

@@ -114,6 +114,53 @@ class DamageTest {
     assertThat(after.log().positionAt(last)).isEqualTo(before.log().positionAt(last));
   }
 
+  @Property(tries = 500)
+  void aSectorThatCannotBeReadIsReportedEvenInTheLastWrite(@ForAll long seed) {
+    var random = new Random(seed);
+    var disk = new SimulatedDisk(random);
+    var before = SegmentedLog.open(disk, TINY, random, 0);
+    before.log().saveVote(new Vote(1, "a", true));
+    List<Entry> written = Entries.fill(before, 1, 30, random);
+    String victim = disk.list().get(random.nextInt(disk.list().size()));
+    disk.makeUnreadable(victim, random.nextLong(disk.open(victim).size()));
+
+    var after = SegmentedLog.open(disk, TINY, random, 0);
+
+    assertThat(after.damage()).isNotEmpty();
+    assertThat(after.isIntact()).isFalse();
+    assertIsARunOf(written, Entries.readAll(after.reader()));
+  }
+
+  @Example
+  void aSectorThatCannotBeReadCostsOnlyItsOwnRecords() {
+    var random = new Random(5);
+    var disk = new SimulatedDisk(random);
+    var options = new LogOptions(1 << 20, 0, Long.MAX_VALUE);
+    var before = SegmentedLog.open(disk, options, random, 0);
+    while (before.diskBytes() < 30_000) {
+      Entries.fill(before, 1, 10, random);
+    }
+    long flushed = before.log().last().seqno();
+    List<Entry> needed = Entries.fill(before, 1, 3, random);
+    disk.makeUnreadable(disk.list().getFirst(), 10_000);
+
+    assertThatThrownBy(() -> Entries.readAll(before.reader()))
+        .isInstanceOf(DamagedLogException.class);
+    var after = SegmentedLog.open(disk, options, random, flushed);
+    assertThat(after.damage()).isEmpty();
+    assertThat(after.reader().read(flushed, Integer.MAX_VALUE)).isEqualTo(needed);
+  }
+
+  @Example
+  void aLongTornTailIsNoDamageThoughTheEngineIsAhead() {
+    var random = new Random(6);
+    var disk = new SimulatedDisk(random);
+    var before = SegmentedLog.open(disk, TINY, random, 0);
+    long last = Entries.fill(before, 1, 1, random).getLast().lastSeqno();
+    overwrite(disk, disk.list().getFirst(), before.diskBytes(), new byte[200_000]);
+    assertThat(SegmentedLog.open(disk, TINY, random, last + 1).damage()).isEmpty();
+  }
+
   @Example
   void aLossIsRememberedAfterTheDamageIsCutAway() {
     var random = new Random(4);

@@ -56,7 +56,11 @@ public interface Disk {
   interface File extends AutoCloseable {
     long size();
 
-    /** Fills {@code into}, or stops short at the end of the file. */
+    /**
+     * Fills {@code into}, or stops short at the end of the file.
+     *
+     * @throws UnreadableException if the disk has lost some of those bytes
+     */
     void read(long offset, ByteBuffer into);
 
     /** Writes all of {@code from}. */

@@ -20,6 +20,10 @@ import java.util.List;
 /** A folder of the real file system. */
 public final class FileDisk implements Disk {
   private static final long NEARLY_FULL_BYTES = 1 << 20;
+
+  /** The log is cut at what cannot be read, so one error is not believed. */
+  private static final int READ_TRIES = 3;
+
   private static final OpenOption DIRECT = directOption();
 
   private final Path folder;
@@ -171,13 +175,24 @@ public final class FileDisk implements Disk {
 
     @Override
     public void read(long offset, ByteBuffer into) {
-      try {
-        // Stops at the size, because direct I/O refuses a read from the middle of a block.
-        for (int read = 0; read >= 0 && into.hasRemaining() && offset < size(); offset += read) {
-          read = channel.read(into, offset);
+      // Stops at the size, because direct I/O refuses a read from the middle of a block.
+      for (int read = 0; read >= 0 && into.hasRemaining() && offset < size(); offset += read) {
+        read = readSome(offset, into);
+      }
+    }
+
+    private int readSome(long offset, ByteBuffer into) {
+      for (int tries = 1; ; tries++) {
+        try {
+          return channel.read(into, offset);
+        } catch (IOException e) {
+          if (!String.valueOf(e.getMessage()).contains("Input/output error")) {
+            throw new UncheckedIOException("cannot read " + path, e);
+          }
+          if (tries == READ_TRIES) {
+            throw new UnreadableException(path.toString(), e);
+          }
         }
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot read " + path, e);
       }
     }
 

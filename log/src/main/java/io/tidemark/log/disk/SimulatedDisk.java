@@ -48,6 +48,11 @@ public final class SimulatedDisk implements Disk {
     return copy;
   }
 
+  /** Makes every read fail that covers this byte of a file. */
+  public synchronized void makeUnreadable(String name, long offset) {
+    ((Content) open(name)).unreadableAt = offset;
+  }
+
   /** Flips one random bit of one random file, if there is any. */
   public synchronized void flipBit() {
     List<Content> candidates = files.values().stream().filter(file -> file.size > 0).toList();
@@ -147,6 +152,7 @@ public final class SimulatedDisk implements Disk {
     private int syncedSize;
     private int dirtyFrom = Integer.MAX_VALUE;
     private int dirtyTo;
+    private long unreadableAt = NEVER;
 
     Content(byte[] bytes) {
       current = bytes;
@@ -187,6 +193,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void read(long offset, ByteBuffer into) {
       synchronized (SimulatedDisk.this) {
+        if (offset <= unreadableAt && unreadableAt < offset + into.remaining()) {
+          throw new UnreadableException("a simulated file", new IOException("a bad sector"));
+        }
         if (offset < size) {
           into.put(current, (int) offset, (int) Math.min(into.remaining(), size - offset));
         }

@@ -1,0 +1,13 @@
+package io.tidemark.log.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The disk has lost a sector that a read needed. The rest of the file may be sound. */
+public final class UnreadableException extends UncheckedIOException {
+  private static final long serialVersionUID = 1;
+
+  UnreadableException(String where, IOException cause) {
+    super("cannot read " + where, cause);
+  }
+}
