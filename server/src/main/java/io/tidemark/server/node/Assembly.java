@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import com.google.common.primitives.Longs;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.api.TxId;
@@ -30,7 +31,6 @@ import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.DeployedCatalogs;
-import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.history.History;
 import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.TransactionOptions;
@@ -38,7 +38,6 @@ import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,6 +64,7 @@ final class Assembly implements AutoCloseable {
   private final ArchiveService archive;
   private final Peers peers;
   private final ReplicaService replica;
+  private final Repair repair;
   private volatile NodeConfig config;
   private volatile Membership members;
 
@@ -91,7 +91,8 @@ final class Assembly implements AutoCloseable {
       builtIn.add(new HotKeysQuery(monitor.hotKeys()));
       var catalog = new DeployedCatalogs(store, builtIn, applications);
       var revocations = new Revocations(store, catalog.builtIn());
-      Set<String> logged = LoggedRevocations.read(storage.log(), store.head(), catalog.builtIn());
+      TxId from = storage.hasState() ? store.head() : storage.log().log().base();
+      Set<String> logged = LoggedRevocations.read(storage.log(), from, catalog.builtIn());
       Predicate<Identity> revoked =
           id -> logged.contains(id.serial()) || revocations.isRevoked(id.principal(), id.serial());
       peers = own(new Peers(config, tls, revoked));
@@ -107,7 +108,15 @@ final class Assembly implements AutoCloseable {
           own(
               ArchiveService.of(
                   config, storage.engine(), storage.log().reader(), BootClock::nowNanos));
-      replica = startReplica(settings(tls), preparer, storage, store, onFailure);
+      var core = new CoreThread(onFailure);
+      var transfers =
+          own(new Transfers(() -> this.config, peers, storage.engine(), storage.log().reader()));
+      LongSupplier wanted = () -> logNeededAfter(transfers);
+      var disks =
+          own(new DiskThreads(storage, store, core, wanted, archive::logNeededAfter, onFailure));
+      var installation = new Installation(storage, store, core, disks.betweenDrains());
+      repair = new Repair(config.name(), storage, transfers, installation);
+      replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
       own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
       own(new Sealing(config, clock, store, replica, catalog, archive, onFailure));
       archive.start(replica, () -> Revocations.rowsAt(replica.standing().committed(), store));
@@ -153,18 +162,9 @@ final class Assembly implements AutoCloseable {
     peers.reconfigure(changed);
   }
 
-  /** Damage that a read has met. */
-  Optional<EngineException> damage() {
-    return storage.engine().damage();
-  }
-
-  /** Whether the cluster can do without this node's state now. */
-  boolean canBeSpared() {
-    return replica
-        .report()
-        .thenApply(report -> Repair.mayBegin(config.name(), report, Instant.now()))
-        .completeOnTimeout(false, 1, TimeUnit.SECONDS)
-        .join();
+  /** Gets on with any repair, and says when the storage must be opened again, and how. */
+  Optional<Opening> stepRepair() {
+    return repair.step(replica, !config.peers().isEmpty());
   }
 
   /** Stopping takes seconds, in which an election must not fall to this node. */
@@ -174,7 +174,7 @@ final class Assembly implements AutoCloseable {
   }
 
   /** Hands leadership over if this node has it, so that stopping it costs no election. */
-  void stepAside() {
+  private void stepAside() {
     if (replica.standing().leading()) {
       try {
         LOG.info("Handed over to {}", replica.transferLeadership(null).get(5, TimeUnit.SECONDS));
@@ -197,6 +197,11 @@ final class Assembly implements AutoCloseable {
     }
   }
 
+  private long logNeededAfter(Transfers transfers) {
+    return Longs.min(
+        transfers.logNeededAfter(), repair.logNeededAfter(), history.oldestPinnedSeqno());
+  }
+
   private Settings settings(NodeTls tls) throws IOException {
     return Settings.of(
         new NodeId(config.name(), tls.identity().generation()),
@@ -209,16 +214,11 @@ final class Assembly implements AutoCloseable {
   private ReplicaService startReplica(
       Settings settings,
       Preparer preparer,
-      Storage storage,
       Store store,
+      CoreThread core,
+      Transfers transfers,
+      DiskThreads disks,
       Consumer<Throwable> onFailure) {
-    var core = new CoreThread(onFailure);
-    var transfers =
-        own(new Transfers(() -> config, peers, storage.engine(), storage.log().reader()));
-    LongSupplier wanted = () -> Math.min(transfers.logNeededAfter(), history.oldestPinnedSeqno());
-    var disks =
-        own(new DiskThreads(storage, store, core, wanted, archive::logNeededAfter, onFailure));
-    var installation = new Installation(storage, store, core, disks.betweenDrains());
     var proposing =
         own(new Proposing(config.name(), peers, core, new Rehearsal(store, preparer), onFailure));
     var environment =
@@ -229,7 +229,7 @@ final class Assembly implements AutoCloseable {
                 peers,
                 core,
                 proposing,
-                (leader, through) -> transfers.checkpointNeeded(leader, through, installation),
+                (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
                 this::mayServe,
                 onFailure));
     var replica =

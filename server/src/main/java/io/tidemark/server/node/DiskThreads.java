@@ -23,6 +23,7 @@ final class DiskThreads implements AutoCloseable {
   private static final long FULL_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Storage storage;
+  private final Room room;
   private final Store store;
   private final CoreThread core;
   private final LongSupplier transfersNeedAfter;
@@ -45,6 +46,7 @@ final class DiskThreads implements AutoCloseable {
       LongSupplier archiveNeedsAfter,
       Consumer<Throwable> onFailure) {
     this.storage = storage;
+    this.room = new Room(storage);
     this.store = store;
     this.core = core;
     this.archiveNeedsAfter = archiveNeedsAfter;
@@ -85,6 +87,9 @@ final class DiskThreads implements AutoCloseable {
   }
 
   private long writeLog() {
+    if (room.isLeftToTheEngine(System.nanoTime())) {
+      return FULL_RETRY_NANOS;
+    }
     return switch (storage.log().writer().step()) {
       case IDLE, DISK_FULL -> FULL_RETRY_NANOS;
       case SYNCED -> {
@@ -119,7 +124,7 @@ final class DiskThreads implements AutoCloseable {
       engineFull = false;
       return more ? 0 : Math.max(0, DRAIN_NANOS - (System.nanoTime() - startNanos));
     } catch (EngineException e) {
-      if (e.kind() != EngineException.Kind.DISK_FULL) {
+      if (Mishap.of(e) != Mishap.DISK_FULL || room.isMissedByTheEngine(startNanos)) {
         throw e;
       }
       if (!engineFull) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node. A supervisor thread takes up changed certificates and addresses, and starts the node
- * afresh if its data turns out to be damaged. Any other failure halts the process at once: what is
- * on disk is always fit for a crash, and what is in memory can no longer be trusted.
+ * One node. A supervisor thread takes up changed certificates and addresses, and starts the node's
+ * parts afresh after a repair, or a {@link Mishap} of the disk. Any other failure halts the process
+ * at once: what is on disk is always fit for a crash, and what is in memory can no longer be
+ * trusted.
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -38,13 +40,15 @@ public final class Node implements AutoCloseable {
   private final DataFolder folder;
   private final Witness witness;
   private final DutyLoop supervisor = new DutyLoop("supervisor", this::supervise, Node::halt);
-  private final AtomicReference<@Nullable Throwable> damage = new AtomicReference<>();
+  private final AtomicReference<@Nullable Opening> due = new AtomicReference<>();
   private final CountDownLatch stopped = new CountDownLatch(1);
 
   private NodeConfig config;
-  private Assembly assembly;
+
+  /** Null while the disk has no room to open the storage again. */
+  private @Nullable Assembly assembly;
+
   private String lastComplaint = "";
-  private boolean awaitsRepair;
 
   private Node(Path configFile) throws IOException {
     this.configFile = configFile;
@@ -58,7 +62,7 @@ public final class Node implements AutoCloseable {
           new JarLibrary(
               folder.path().resolve("applications"), config.applications(), BuiltIn.load());
       witness = Witness.open(config.witness(), config.lineage(), config.name());
-      assembly = assemble();
+      assembly = assemble(Opening.AS_IT_IS);
     } catch (IOException | RuntimeException e) {
       folder.close();
       throw e;
@@ -81,11 +85,11 @@ public final class Node implements AutoCloseable {
       try {
         return new Node(configFile);
       } catch (IOException | RuntimeException e) {
-        if (!Storage.isDiskFull(e)) {
+        if (Mishap.of(e) != Mishap.DISK_FULL) {
           throw e;
         }
         if (!told) {
-          LOG.error("The disk is full. The node starts once there is space: {}", e.getMessage());
+          sayDiskIsFull(e);
         }
         Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(RELOAD_NANOS));
       }
@@ -101,82 +105,85 @@ public final class Node implements AutoCloseable {
   public synchronized void close() {
     if (stopped.getCount() > 0) {
       supervisor.close();
-      assembly.retire();
-      assembly.close();
+      if (assembly != null) {
+        assembly.retire();
+        assembly.close();
+      }
       folder.close();
       stopped.countDown();
     }
   }
 
-  private Assembly assemble() throws IOException {
-    try {
-      return assembleAsItIs();
-    } catch (RuntimeException e) {
-      if (!Storage.isDamage(e)) {
-        throw e;
-      }
-      setAside(e);
-      return assembleAsItIs();
-    }
-  }
-
-  private Assembly assembleAsItIs() throws IOException {
+  private Assembly assemble(Opening opening) throws IOException {
     var clock = new MajorityClock(InstantSource.system(), BootClock::nowNanos);
-    return new Assembly(
-        config,
-        tls,
-        applications,
-        clock,
-        Storage.open(config, folder, witness, FoundingPermit.beside(configFile), clock),
-        this::failed);
+    var parts =
+        new Salvage.Parts() {
+          @Override
+          public Storage open(boolean withState) {
+            var permit = FoundingPermit.beside(configFile);
+            return Storage.open(config, folder, witness, permit, clock, withState);
+          }
+
+          @Override
+          public Assembly startOn(Storage storage) throws IOException {
+            return new Assembly(config, tls, applications, clock, storage, Node.this::failed);
+          }
+        };
+    return new Salvage(folder, witness, !config.peers().isEmpty(), parts).assemble(opening);
   }
 
-  private void setAside(Throwable cause) throws IOException {
-    if (config.peers().isEmpty()) {
-      throw new IOException(
-          "the data is damaged, and there is no peer to repair it from; restore a backup", cause);
-    }
-    LOG.error("The data is damaged, and will be copied from a peer: {}", cause.getMessage());
-    Storage.setAside(folder, witness);
-  }
-
+  /** Takes whatever has ended one of the node's threads. */
   private void failed(Throwable failure) {
-    if (!Storage.isDamage(failure)) {
+    Mishap mishap = Mishap.of(failure);
+    // What follows from an earlier failure goes with the parts that are about to be closed.
+    if (mishap == Mishap.BROKEN && (due.get() == null || failure instanceof Error)) {
       halt(failure);
     }
-    damage.compareAndSet(null, failure);
+    LOG.error("The node opens its storage again: {}", failure.toString());
+    due.compareAndSet(
+        null, mishap == Mishap.STATE_DAMAGED ? Opening.WITHOUT_STATE : Opening.AS_IT_IS);
     supervisor.wake();
   }
 
-  private void repairWhenSpared(Throwable found) {
-    if (!awaitsRepair) {
-      awaitsRepair = true;
-      LOG.error(
-          "A read has met damage. This node will copy the state afresh once all other members are"
-              + " up and a majority can do without it: {}",
-          found.getMessage());
-      assembly.stepAside();
-    } else if (assembly.canBeSpared()) {
-      failed(found);
-    }
-  }
-
   private long supervise() {
-    assembly.damage().ifPresent(this::repairWhenSpared);
-    Throwable found = damage.get();
-    if (found != null) {
-      try {
-        assembly.close();
-        setAside(found);
-        damage.set(null);
-        awaitsRepair = false;
-        assembly = assemble();
-      } catch (IOException e) {
-        halt(e);
+    Assembly running = assembly;
+    if (running != null && due.get() == null) {
+      Optional<Opening> planned = running.stepRepair();
+      if (planned.isPresent()) {
+        running.retire();
+        due.set(planned.get());
       }
+    }
+    Opening opening = due.get();
+    if (opening != null) {
+      reopen(opening);
     }
     reload();
     return RELOAD_NANOS;
+  }
+
+  private void reopen(Opening opening) {
+    Assembly running = assembly;
+    if (running != null) {
+      running.close();
+      assembly = null;
+    }
+    due.set(null);
+    try {
+      assembly = assemble(opening);
+    } catch (IOException | RuntimeException e) {
+      if (Mishap.of(e) != Mishap.DISK_FULL) {
+        halt(e);
+      }
+      if (running != null) {
+        sayDiskIsFull(e);
+      }
+      due.set(opening);
+    }
+  }
+
+  private static void sayDiskIsFull(Exception failure) {
+    LOG.error("The disk is full. The node starts once there is space: {}", failure.getMessage());
   }
 
   /** A file that is being rewritten may be unreadable for a moment, so the old settings stay. */
@@ -186,7 +193,7 @@ public final class Node implements AutoCloseable {
         LOG.info("Took up a new certificate");
       }
       NodeConfig read = ConfigFile.read(configFile);
-      if (!read.members().equals(config.members())) {
+      if (assembly != null && !read.members().equals(config.members())) {
         config = config.withAddresses(config.listen(), read.members());
         assembly.reconfigure(config);
         LOG.info("Took up the new list of members and addresses");

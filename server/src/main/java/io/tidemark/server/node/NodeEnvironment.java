@@ -132,6 +132,16 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public boolean hasState() {
+    return storage.hasState();
+  }
+
+  @Override
+  public boolean needsRepair() {
+    return storage.needsRepair();
+  }
+
+  @Override
   public void checkpointNeeded(String source, long throughSeqno) {
     onCheckpointNeeded.accept(source, throughSeqno);
   }

@@ -1,13 +1,11 @@
 package io.tidemark.server.node;
 
-import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.log.DamagedLogException;
+import io.tidemark.api.TxId;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
-import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Memory;
@@ -27,39 +25,29 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's engine and log, known to belong together. */
+/**
+ * A node's engine and log, known to belong together.
+ *
+ * @param hasState false if the engine is an empty one, which stands in for a state that is lost
+ */
 record Storage(
-    DataFolder folder, RocksEngine engine, SegmentedLog log, Witness witness, FoundingPermit permit)
+    DataFolder folder,
+    RocksEngine engine,
+    SegmentedLog log,
+    Witness witness,
+    FoundingPermit permit,
+    boolean hasState)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
   private static final String SET_ASIDE = "damaged";
-
-  /** Whether the failure, or what caused it, is damage to stored data. */
-  static boolean isDamage(Throwable failure) {
-    return Throwables.getCausalChain(failure).stream()
-        .anyMatch(
-            cause ->
-                cause instanceof DamagedLogException
-                    || (cause instanceof EngineException e
-                        && e.kind() == EngineException.Kind.DAMAGED));
-  }
-
-  /** Whether a failure was for lack of space, and so passes once there is some. */
-  static boolean isDiskFull(Throwable failure) {
-    return Throwables.getCausalChain(failure).stream()
-        .anyMatch(
-            cause ->
-                cause instanceof DiskFullException
-                    || (cause instanceof EngineException e
-                        && e.kind() == EngineException.Kind.DISK_FULL));
-  }
 
   static Storage open(
       NodeConfig config,
       DataFolder folder,
       Witness witness,
       FoundingPermit permit,
-      InstantSource clock) {
+      InstantSource clock,
+      boolean hasState) {
     folder.requireIdentity();
     NodeConfig.Budget budget = config.budget();
     Memory memory = Memory.given();
@@ -70,7 +58,7 @@ record Storage(
         memory.engineBytes(budget) >> 20);
     RocksEngine engine =
         RocksEngine.open(
-            folder.enginePath(),
+            hasState ? folder.enginePath() : standInPath(folder),
             new EngineOptions(
                 memory.engineBytes(budget),
                 budget.historyRetention(),
@@ -88,12 +76,15 @@ record Storage(
       for (String damage : log.damage()) {
         LOG.warn("The log is damaged, and its peers will repair it: {}", damage);
       }
-      log.continueFrom(engine.position(), () -> InstalledPosition.read(folder.path()));
+      if (hasState) {
+        requireWithinReach(engine.position(), log.log().base());
+        log.continueFrom(engine.position(), () -> InstalledPosition.read(folder.path()));
+      }
       // Until the log names the members, the configuration does, and so must not change.
       if (log.log().members().latest().isEmpty() && log.log().last().seqno() > 0) {
         folder.requireMembers(config.memberNames());
       }
-      var storage = new Storage(folder, engine, log, witness, permit);
+      var storage = new Storage(folder, engine, log, witness, permit, hasState);
       storage.spendPermitIfConfirmed();
       return storage;
     } catch (RuntimeException e) {
@@ -103,6 +94,23 @@ record Storage(
       engine.close();
       throw e;
     }
+  }
+
+  private static void requireWithinReach(TxId state, TxId logBase) {
+    if (state.seqno() < logBase.seqno()) {
+      throw new EngineException(
+          EngineException.Kind.DAMAGED,
+          "it ends at %s, and the log begins only after %s".formatted(state, logBase),
+          null);
+    }
+  }
+
+  static Path standInPath(DataFolder folder) {
+    return folder.path().resolve("stand-in");
+  }
+
+  boolean needsRepair() {
+    return !hasState || engine.damage().isPresent();
   }
 
   /** Says whether the node has been confirmed, so that the permit is now spent. */
@@ -137,9 +145,13 @@ record Storage(
     folder.claimAfresh();
   }
 
-  /** Deletes what was set aside. Call it once a peer is known to have the state. */
+  Path setAsidePath() {
+    return folder.path().resolve(SET_ASIDE);
+  }
+
+  /** Deletes what was set aside. Call it once a peer's state has matched its checksums. */
   void dropSetAside() throws IOException {
-    Trees.delete(folder.path().resolve(SET_ASIDE));
+    Trees.delete(setAsidePath());
   }
 
   @Override

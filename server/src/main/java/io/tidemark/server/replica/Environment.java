@@ -38,6 +38,18 @@ public interface Environment {
   /** Runs {@code work} on a thread that may wait for the disk, then {@code then} on the core's. */
   void offload(Runnable work, Runnable then);
 
+  /** False if the store only stands in for a state that is lost. The log still counts. */
+  default boolean hasState() {
+    return true;
+  }
+
+  /**
+   * Whether the state is lost, or some of it cannot be read. Such a node leaves the lead to others.
+   */
+  default boolean needsRepair() {
+    return false;
+  }
+
   /**
    * False while something outside the log, such as the archive, may know of commits that it lacks.
    */

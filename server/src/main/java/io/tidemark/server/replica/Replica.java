@@ -66,11 +66,15 @@ public final class Replica {
     this.environment = environment;
     this.clock = clock;
     applier = new Applier(log, store, environment, clock);
-    consensus = new Consensus(settings, log, store.head(), witness, new Outlet(), clock, random);
+    if (!environment.hasState()) {
+      applier.suspend();
+    }
+    TxId known = environment.hasState() ? store.head() : log.base();
+    consensus = new Consensus(settings, log, known, witness, new Outlet(), clock, random);
     writes = new WritePath(consensus, log, store, environment, settings.inFlightBytes());
     readIndexes = new ReadIndexClient(random.nextLong() >>> 2, this::sendLater);
     readIndexServer = new ReadIndexServer(consensus, this::sendLater);
-    reporter = new Reporter(consensus, store, applier, writes);
+    reporter = new Reporter(consensus, store, applier, writes, environment);
     utilization = new Utilization(clock.getAsLong());
     standing = currentStanding();
   }
@@ -117,7 +121,8 @@ public final class Replica {
       consensus.advance();
       behind = applier.follow(consensus.committed());
     }
-    consensus.applied(applier.applied().seqno(), applier.stuck(clock.getAsLong()));
+    consensus.applied(
+        applier.applied().seqno(), applier.stuck(clock.getAsLong()) || environment.needsRepair());
     readIndexServer.beginRounds();
 
     Standing now = currentStanding();

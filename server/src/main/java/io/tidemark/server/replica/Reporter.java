@@ -10,10 +10,17 @@ final class Reporter {
   private final Store store;
   private final Applier applier;
   private final WritePath writes;
+  private final Environment environment;
   private long lastLedTerm;
   private long leaderChanges;
 
-  Reporter(Consensus consensus, Store store, Applier applier, WritePath writes) {
+  Reporter(
+      Consensus consensus,
+      Store store,
+      Applier applier,
+      WritePath writes,
+      Environment environment) {
+    this.environment = environment;
     this.consensus = consensus;
     this.store = store;
     this.applier = applier;
@@ -51,6 +58,9 @@ final class Reporter {
   private String limit(Standing standing, Overview overview, boolean hasLease) {
     if (overview.waitingFor() != null) {
       return "waiting for " + overview.waitingFor();
+    }
+    if (environment.needsRepair()) {
+      return "its state is damaged or lost, and awaits a sound copy";
     }
     if (!standing.serving()) {
       return applier.suspended() ? "installing a checkpoint" : "catching up after a start";

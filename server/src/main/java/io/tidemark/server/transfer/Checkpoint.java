@@ -4,13 +4,16 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.engine.rocks.db.DataFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** A frozen copy of this node's committed state, kept in a folder until it is closed. */
@@ -44,6 +47,12 @@ record Checkpoint(Path folder, Manifest manifest) implements AutoCloseable {
       }
     }
     return chunk.encode(manifest, data.flip());
+  }
+
+  /** Reads one file, and throws {@code DAMAGED} unless it is as it was written. */
+  void check(int index) {
+    StateFile file = manifest.files().get(index);
+    DataFiles.check(folder.resolve(file.name()), OptionalInt.of(file.crc32c()), _ -> {});
   }
 
   @Override

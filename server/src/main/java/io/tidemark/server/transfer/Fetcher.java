@@ -38,6 +38,10 @@ final class Fetcher {
 
   private record Asked(Chunk chunk, CompletableFuture<byte[]> reply) {}
 
+  private interface Sink {
+    void take(Chunk chunk, byte[] encoded) throws IOException;
+  }
+
   private final Folders folders;
   private final Neighbours neighbours;
   private final CatchUp catchUp;
@@ -60,6 +64,11 @@ final class Fetcher {
   /** Any thread, also during an attempt. */
   void need(long throughSeqno) {
     neededSeqno = throughSeqno;
+  }
+
+  /** Lets the next attempt fetch what has been installed before, as that is now damaged. */
+  void forgetInstall() {
+    installedSeqno = -1;
   }
 
   /** Makes one attempt. The consensus core keeps asking for as long as it needs a checkpoint. */
@@ -103,11 +112,16 @@ final class Fetcher {
     var manifest = Manifest.decode(neighbours.ask(source, new Request.Offer(resumeId)).get());
     LogPosition position = manifest.position();
     var incoming = new Incoming(folders, manifest);
-    if (incoming.shortfallBytes() > 0) {
-      installer.makeRoom();
+    long shortfall = incoming.shortfallBytes(installer.reserveBytes());
+    if (shortfall > 0 && shortfall <= installer.spareBytes()) {
+      LOG.info(
+          "There is no room for the checkpoint from {}. Checking it before making some", source);
+      download(source, incoming, incoming::check);
+      installer.makeRoom(shortfall);
+      shortfall = incoming.shortfallBytes(installer.reserveBytes());
     }
-    if (incoming.shortfallBytes() > 0) {
-      waitForRoom(source, incoming);
+    if (shortfall > 0) {
+      waitForRoom(source, shortfall);
       return;
     }
     LOG.info(
@@ -117,7 +131,7 @@ final class Fetcher {
         incoming.missingBytes(),
         manifest.totalBytes());
     unfinishedSource = source;
-    download(source, incoming);
+    download(source, incoming, incoming::write);
     unfinishedSource = null;
 
     var _ = neighbours.ask(source, new Request.Done());
@@ -141,13 +155,13 @@ final class Fetcher {
     catchUp.begin();
   }
 
-  private void waitForRoom(String source, Incoming incoming) throws InterruptedException {
+  private void waitForRoom(String source, long shortfallBytes) throws InterruptedException {
     var _ = neighbours.ask(source, new Request.Done());
     neighbours.hold(Request.Hold.NOTHING);
     LOG.error(
-        "This node cannot catch up: a checkpoint needs {} more bytes in {}. Free that much; or, if"
-            + " all other members are up, stop this node and start it with an empty data folder",
-        incoming.shortfallBytes(),
+        "This node cannot catch up yet: a checkpoint needs {} more bytes in {}. If its own state"
+            + " takes that much, it gives that up once all other members are up",
+        shortfallBytes,
         folders.data());
     Thread.sleep(WAIT_FOR_ROOM);
   }
@@ -163,7 +177,7 @@ final class Fetcher {
     }
   }
 
-  private void download(String source, Incoming incoming)
+  private void download(String source, Incoming incoming, Sink sink)
       throws IOException, ExecutionException, InterruptedException {
     Manifest manifest = incoming.manifest();
     long totalBytes = manifest.totalBytes();
@@ -181,7 +195,12 @@ final class Fetcher {
             "the log after it was trimmed, as a disk is short. A newer one will share most files");
       }
       Asked oldest = asked.remove();
-      incoming.write(oldest.chunk(), oldest.reply().get());
+      try {
+        sink.take(oldest.chunk(), oldest.reply().get());
+      } catch (Incoming.DamagedFileException e) {
+        var _ = neighbours.ask(source, new Request.Doubt(oldest.chunk().file()));
+        throw e;
+      }
       int bytes = oldest.chunk().dataBytes(manifest);
       doneBytes += bytes;
       if (doneBytes % REPORT_EVERY_BYTES < bytes) {

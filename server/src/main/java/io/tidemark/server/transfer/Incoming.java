@@ -1,5 +1,6 @@
 package io.tidemark.server.transfer;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.log.UnknownFormatException;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
@@ -90,19 +91,31 @@ final class Incoming {
         .sum();
   }
 
-  /** How much more free disk the missing files need. */
-  long shortfallBytes() {
-    return Math.max(0, missingBytes() - disk.freeBytes());
+  /** How much more free disk the missing files need, if they are to leave some. */
+  long shortfallBytes(long reserveBytes) {
+    return Math.max(0, missingBytes() + reserveBytes - disk.freeBytes());
   }
 
-  void write(Chunk chunk, byte[] encoded) throws IOException {
+  /** Takes the next chunk without storing it, and returns its data. */
+  @CanIgnoreReturnValue
+  ByteBuffer check(Chunk chunk, byte[] encoded) throws IOException {
     ByteBuffer data = chunk.decode(manifest, encoded);
     StateFile target = chunk.fileIn(manifest);
-    long end = chunk.offset() + data.remaining();
     if (chunk.offset() == 0) {
       checksum.reset();
     }
     checksum.update(data.duplicate());
+    if (chunk.offset() + data.remaining() == target.bytes()
+        && (int) checksum.getValue() != target.crc32c()) {
+      throw new DamagedFileException(target);
+    }
+    return data;
+  }
+
+  void write(Chunk chunk, byte[] encoded) throws IOException {
+    ByteBuffer data = check(chunk, encoded);
+    StateFile target = chunk.fileIn(manifest);
+    long end = chunk.offset() + data.remaining();
     try (Disk.File file = chunk.offset() == 0 ? disk.create(PARTIAL) : disk.open(PARTIAL)) {
       file.write(chunk.offset(), data);
       if (end == target.bytes() || end % SYNC_EVERY_BYTES == 0) {
@@ -110,9 +123,6 @@ final class Incoming {
       }
     }
     if (end == target.bytes()) {
-      if ((int) checksum.getValue() != target.crc32c()) {
-        throw new DamagedFileException(target);
-      }
       disk.rename(PARTIAL, target.name());
       whole.add(target.name());
     }

@@ -20,6 +20,9 @@ sealed interface Request {
   /** The reply is the encoded chunk. */
   record Read(long checkpointId, Chunk chunk) implements Request {}
 
+  /** The file with this index arrived whole, and did not match its checksum. */
+  record Doubt(int file) implements Request {}
+
   /** The checkpoint is no longer needed. */
   record Done() implements Request {}
 
@@ -31,6 +34,7 @@ sealed interface Request {
       case Offer(long resumeId) -> out.setOffer(resumeId);
       case Read(long id, Chunk chunk) ->
           out.getReadBuilder().setCheckpoint(id).setFile(chunk.file()).setOffset(chunk.offset());
+      case Doubt(int file) -> out.setDoubt(file);
       case Done() -> out.setDone(true);
     }
     return out.build().toByteArray();
@@ -44,6 +48,7 @@ sealed interface Request {
       case HOLD -> new Hold(in.getHold());
       case OFFER -> new Offer(in.getOffer());
       case READ -> new Read(read.getCheckpoint(), new Chunk(read.getFile(), read.getOffset()));
+      case DOUBT -> new Doubt(in.getDoubt());
       case DONE -> new Done();
       case KIND_NOT_SET -> throw new IllegalArgumentException("unknown transfer request");
     };

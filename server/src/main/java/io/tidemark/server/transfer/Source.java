@@ -3,7 +3,8 @@ package io.tidemark.server.transfer;
 import com.google.common.primitives.Longs;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogReader;
-import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -28,7 +29,7 @@ final class Source {
 
   private final Folders folders;
 
-  private final Engine engine;
+  private final RocksEngine engine;
   private final LogReader log;
   private final Pacer pacer;
   private final Map<String, Hold> holds = new ConcurrentHashMap<>();
@@ -38,7 +39,7 @@ final class Source {
   /** With no writes to make way for, as after a restore, it sends as fast as it can. */
   private volatile boolean committing;
 
-  Source(Folders folders, Engine engine, LogReader log, Pacer pacer) {
+  Source(Folders folders, RocksEngine engine, LogReader log, Pacer pacer) {
     this.folders = folders;
 
     this.engine = engine;
@@ -65,7 +66,16 @@ final class Source {
         if (committing) {
           awaitTurn(chunk.dataBytes(checkpoint.manifest()));
         }
-        yield checkpoint.read(chunk);
+        try {
+          yield checkpoint.read(chunk);
+        } catch (IOException e) {
+          check(peer, chunk.file());
+          throw e;
+        }
+      }
+      case Request.Doubt(int file) -> {
+        check(peer, file);
+        yield new byte[0];
       }
       case Request.Done() -> {
         discard(offered.remove(peer));
@@ -80,7 +90,7 @@ final class Source {
       return kept;
     }
     hold(peer, engine.flushed().seqno());
-    Checkpoint fresh = Checkpoint.take(folders.outgoing(), engine, log);
+    Checkpoint fresh = take();
     Manifest manifest = fresh.manifest();
     hold(peer, manifest.position().seqno());
     discard(offered.put(peer, fresh));
@@ -90,6 +100,36 @@ final class Source {
         manifest.position().id(),
         manifest.totalBytes());
     return fresh;
+  }
+
+  private Checkpoint take() throws IOException {
+    try {
+      return Checkpoint.take(folders.outgoing(), engine, log);
+    } catch (EngineException e) {
+      noteIfDamage(e);
+      throw e;
+    }
+  }
+
+  /** A checkpoint's files are the engine's own, so this node too must hear of their damage. */
+  private void check(String peer, int file) {
+    Checkpoint checkpoint = offered.get(peer);
+    try {
+      if (checkpoint != null) {
+        checkpoint.check(file);
+      }
+    } catch (EngineException e) {
+      // One that was discarded meanwhile has lost its files.
+      if (offered.containsValue(checkpoint)) {
+        noteIfDamage(e);
+      }
+    }
+  }
+
+  private void noteIfDamage(EngineException failure) {
+    if (failure.kind() == EngineException.Kind.DAMAGED) {
+      engine.noteDamage(failure);
+    }
   }
 
   private void hold(String peer, long seqno) {

@@ -9,6 +9,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -32,8 +33,20 @@ public final class Transfers implements AutoCloseable {
     void install(Path folder, LogPosition position)
         throws IOException, ExecutionException, InterruptedException;
 
-    /** A peer offers its state, and there is no room for it. Deletes whatever can be spared. */
-    default void makeRoom() throws IOException {}
+    /** How much disk a checkpoint must leave free. */
+    default long reserveBytes() {
+      return 0;
+    }
+
+    /** The most that {@link #makeRoom} could free. */
+    default long spareBytes() {
+      return 0;
+    }
+
+    /**
+     * A peer's state has matched its checksums, and lacks this much room. Frees it, now or soon.
+     */
+    default void makeRoom(long bytes) throws IOException {}
   }
 
   private static final long BYTES_PER_SECOND = 320L << 20;
@@ -49,7 +62,7 @@ public final class Transfers implements AutoCloseable {
   private final Engine engine;
 
   /** Opens the transfer lane. The data folder must be locked already. */
-  public Transfers(Supplier<NodeConfig> config, Peers peers, Engine engine, LogReader log) {
+  public Transfers(Supplier<NodeConfig> config, Peers peers, RocksEngine engine, LogReader log) {
     var folders = new Folders(config.get().data());
     source =
         new Source(
@@ -86,12 +99,26 @@ public final class Transfers implements AutoCloseable {
    */
   public void checkpointNeeded(String leader, long throughSeqno, Installer installer) {
     fetcher.need(throughSeqno);
+    begin(() -> {}, leader, throughSeqno, installer);
+  }
+
+  /** Likewise, to replace a damaged state, which may have come that far itself. */
+  public void copyNeeded(String leader, long throughSeqno, Installer installer) {
+    begin(fetcher::forgetInstall, leader, throughSeqno, installer);
+  }
+
+  public boolean isFetching() {
+    return fetching.get();
+  }
+
+  private void begin(Runnable first, String leader, long throughSeqno, Installer installer) {
     if (threads.isShutdown() || !fetching.compareAndSet(false, true)) {
       return;
     }
     threads.execute(
         () -> {
           try {
+            first.run();
             fetcher.attempt(leader, throughSeqno, installer);
           } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();

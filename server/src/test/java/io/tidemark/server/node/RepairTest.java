@@ -20,7 +20,7 @@ class RepairTest {
 
   @Test
   void everyNodeGetsATurnWellApartFromTheOthers() {
-    Report healthy = report(2, Set.of());
+    Report healthy = report(Set.of(), false);
     for (String one : NAMES) {
       assertThat(secondsOf(one, healthy)).isNotEmpty();
       for (String other : NAMES.subList(0, NAMES.indexOf(one))) {
@@ -32,19 +32,19 @@ class RepairTest {
   }
 
   @Test
-  void nobodyBeginsWhileAnotherCatchesUpOrNoneCanBeSpared() {
-    assertThat(secondsOf("a", report(1, Set.of("b")))).isEmpty();
-    assertThat(secondsOf("a", report(0, Set.of()))).isEmpty();
+  void nobodyBeginsWhileAnotherCatchesUpOrNoOtherStateIsSound() {
+    assertThat(secondsOf("a", report(Set.of("b"), false))).isEmpty();
+    assertThat(secondsOf("a", report(Set.of(), true))).isEmpty();
   }
 
   private static List<Integer> secondsOf(String node, Report report) {
     return IntStream.range(0, 200)
-        .filter(second -> Repair.mayBegin(node, report, Instant.ofEpochSecond(second)))
+        .filter(second -> Repair.mayGiveUp(node, report, Instant.ofEpochSecond(second)))
         .boxed()
         .toList();
   }
 
-  private static Report report(int spare, Set<String> unconfirmed) {
+  private static Report report(Set<String> unconfirmed, boolean stalled) {
     TxId zero = TxId.ZERO;
     return new Report(
         new Standing(1, "a", false, true, zero, zero, TermHistory.EMPTY, zero, 0),
@@ -52,14 +52,14 @@ class RepairTest {
         zero,
         true,
         true,
-        spare,
+        0,
         "",
-        NAMES.stream().map(name -> voter(name, !unconfirmed.contains(name))).toList(),
+        NAMES.stream().map(name -> voter(name, !unconfirmed.contains(name), stalled)).toList(),
         new Report.Counters(0, 0, 0, 0, 0));
   }
 
-  private static Overview.Member voter(String name, boolean confirmed) {
+  private static Overview.Member voter(String name, boolean confirmed, boolean stalled) {
     return new Overview.Member(
-        new NodeId(name, 0), Suffrage.VOTER, true, confirmed, false, false, 0, null);
+        new NodeId(name, 0), Suffrage.VOTER, true, confirmed, stalled, false, 0, null);
   }
 }

@@ -237,20 +237,66 @@ class TransfersTest {
   @Test
   void aFileThatRottedAtItsSourceIsNeverInstalled() throws IOException {
     Member leader = start("e1", machine("e1").commit(2, 20));
-    Machine rotten = machine("w1").commit(2, 20);
-    rotten.engine.flush();
-    try (Stream<Path> files = Files.walk(rotten.data.enginePath())) {
-      Path file = files.filter(path -> path.toString().endsWith(".blob")).findFirst().orElseThrow();
-      byte[] bytes = Files.readAllBytes(file);
-      bytes[bytes.length / 2] ^= 1;
-      Files.write(file, bytes);
-    }
-    Member near = start("w1", rotten);
+    Member near = start("w1", rotten(machine("w1").commit(2, 20)));
     Member behind = startBehind("e1", "w1");
 
     catchUp(behind, 10, into(behind));
     assertThat(near.sentBytes()).isGreaterThan(100_000);
     assertThat(behind.machine.digest()).isEqualTo(leader.machine.digest());
+    await("the source knows of its damage", () -> near.machine.engine.damage().isPresent());
+  }
+
+  @Test
+  void roomIsMadeOnlyForAStateThatHasMatchedItsChecksums() throws IOException {
+    Member near = start("w1", rotten(machine("w1").commit(2, 20)));
+    Member behind = startBehind("w1");
+    var roomsMade = new AtomicInteger();
+    var cramped =
+        new Transfers.Installer() {
+          @Override
+          public void install(Path folder, LogPosition position) {
+            behind.machine.engine.replaceWith(folder);
+            installed.complete(position);
+          }
+
+          @Override
+          public long reserveBytes() {
+            return roomsMade.get() == 0 ? 1L << 60 : 0;
+          }
+
+          @Override
+          public long spareBytes() {
+            return Long.MAX_VALUE;
+          }
+
+          @Override
+          public void makeRoom(long bytes) {
+            roomsMade.incrementAndGet();
+          }
+        };
+    await(
+        "the only source turns out to be damaged",
+        () -> {
+          behind.transfers.checkpointNeeded("e1", 10, cramped);
+          return near.machine.engine.damage().isPresent();
+        });
+    assertThat(roomsMade).hasValue(0);
+
+    Member leader = start("e1", machine("e1").commit(2, 20));
+    catchUp(behind, 10, cramped);
+    assertThat(roomsMade).hasValue(1);
+    assertThat(behind.machine.digest()).isEqualTo(leader.machine.digest());
+  }
+
+  private static Machine rotten(Machine machine) throws IOException {
+    machine.engine.flush();
+    try (Stream<Path> files = Files.walk(machine.data.enginePath())) {
+      Path file = files.filter(path -> path.toString().endsWith(".blob")).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    }
+    return machine;
   }
 
   @Test
@@ -358,7 +404,7 @@ class TransfersTest {
   }
 
   @Test
-  void aReplicaWithoutRoomTriesToMakeSomeAndHoldsNobodysLog() throws IOException {
+  void aReplicaThatCannotMakeEnoughRoomDeletesNothingAndHoldsNobodysLog() throws IOException {
     Machine giver = machine("e1").commit(1, 3);
     Source source = sourceOn(giver);
     var huge = List.of(new StateFile("huge", 1L << 60, 0));
@@ -380,7 +426,12 @@ class TransfersTest {
           }
 
           @Override
-          public void makeRoom() {
+          public long spareBytes() {
+            return 1 << 20;
+          }
+
+          @Override
+          public void makeRoom(long bytes) {
             roomsMade.incrementAndGet();
           }
         };
@@ -392,7 +443,7 @@ class TransfersTest {
           return asked.contains(new Request.Done());
         });
 
-    assertThat(roomsMade).hasValue(1);
+    assertThat(roomsMade).hasValue(0);
     assertThat(installed).isNotDone();
     await("the hold ends", () -> source.sweep(System.nanoTime()) == Long.MAX_VALUE);
   }

@@ -1,5 +1,7 @@
 package io.tidemark.lab.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,10 +15,16 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Makes one node's disk slow or full, without root and without the node's help: a small C library,
- * preloaded into its process, stands between it and the system calls that write and sync.
+ * Makes one node's disk slow, small, full or unreadable, without root and without the node's help:
+ * a small C library, preloaded into its process, stands between it and the system calls that read,
+ * write and sync.
  */
 public final class FaultyDisk {
+  private static final int EIO = 5;
+  private static final int ENOSPC = 28;
+  private static final int EDQUOT = 122;
+  private static final int PATH_PART_BYTES = 64;
+
   private final Path library;
   private final Path data;
   private final Path switchFile;
@@ -57,17 +65,39 @@ public final class FaultyDisk {
 
   /** Adds this much to every sync. */
   public void slow(Duration delay) throws IOException {
-    set(Math.toIntExact(delay.toMillis()), false);
+    set(Math.toIntExact(delay.toMillis()), 0, 0, 0, "");
   }
 
   /** Fails every write that would make a file grow. */
   public void fill() throws IOException {
-    set(0, true);
+    fillFor("");
   }
 
-  /** Ends either fault. */
+  /** Likewise, for the files that have this in their paths. */
+  public void fillFor(String pathPart) throws IOException {
+    set(0, ENOSPC, 0, 0, pathPart);
+  }
+
+  /** Fails the same writes as a quota does, while the disk shows room. */
+  public void exhaustQuota() throws IOException {
+    set(0, EDQUOT, 0, 0, "");
+  }
+
+  /**
+   * Fails every read at an offset, as a bad sector does, in files that have this in their paths.
+   */
+  public void makeUnreadable(String pathPart) throws IOException {
+    set(0, 0, EIO, 0, pathPart);
+  }
+
+  /** Lets the data folder's files take this much in all. */
+  public void shrinkTo(int mebibytes) throws IOException {
+    set(0, 0, 0, mebibytes, "");
+  }
+
+  /** Ends any fault. */
   public void mend() throws IOException {
-    set(0, false);
+    set(0, 0, 0, 0, "");
   }
 
   Map<String, String> environment() {
@@ -77,9 +107,12 @@ public final class FaultyDisk {
         "FAULTY_DISK_FOLDER", data.toString());
   }
 
-  private void set(int syncDelayMillis, boolean full) throws IOException {
-    var state = ByteBuffer.allocate(8).order(ByteOrder.nativeOrder());
-    state.putInt(syncDelayMillis).putInt(full ? 1 : 0);
+  private void set(int syncDelayMillis, int writeError, int readError, int capacityMib, String only)
+      throws IOException {
+    var state =
+        ByteBuffer.allocate(4 * Integer.BYTES + PATH_PART_BYTES).order(ByteOrder.nativeOrder());
+    state.putInt(syncDelayMillis).putInt(writeError).putInt(readError).putInt(capacityMib);
+    state.put(only.getBytes(UTF_8)).put((byte) 0);
     // Never truncated, because the node has it mapped.
     Files.write(switchFile, state.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }

@@ -1,12 +1,12 @@
-/* Preloaded into a node to make its disk slow or full, without root. See FaultyDisk.java.
+/* Preloaded into a node to make its disk slow, small, full or unreadable, without root. See FaultyDisk.java.
  *
- * FAULTY_DISK_SWITCH names a file of two 32-bit integers: the milliseconds added to each sync, and
- * whether the disk is full. Only files under FAULTY_DISK_FOLDER are affected. As on a real full
- * disk, a write fails only if it would make its file grow. */
+ * FAULTY_DISK_SWITCH names a file that holds a struct state. Only files under FAULTY_DISK_FOLDER
+ * are affected. As on a real full disk, a write fails only if it would make its file grow. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <ftw.h>
 #include <limits.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -20,7 +20,10 @@
 
 struct state {
   int32_t sync_delay_ms;
-  int32_t full;
+  int32_t write_error;  /* As errno, or 0. */
+  int32_t read_error;   /* Likewise. */
+  int32_t capacity_mib; /* Or 0 for the real disk's. */
+  char only[64];        /* A part of the path of every file that is affected. */
 };
 
 static const struct state healthy;
@@ -43,15 +46,32 @@ __attribute__((constructor)) static void attach(void) {
 static int is_on_disk(int fd) {
   char link[32], path[PATH_MAX] = {0};
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-  return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, folder, strlen(folder));
+  return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, folder, strlen(folder)) &&
+         strstr(path, (const char *)disk->only);
+}
+
+static __thread int64_t used;
+
+static int add_size(const char *path, const struct stat *file, int kind, struct FTW *where) {
+  if (kind == FTW_F && file->st_nlink) used += file->st_size / file->st_nlink;
+  return 0;
+}
+
+static int64_t free_bytes(void) {
+  int64_t capacity = (int64_t)disk->capacity_mib << 20;
+  used = 0;
+  nftw(folder, add_size, 8, FTW_PHYS);
+  return used < capacity ? capacity - used : 0;
 }
 
 /* An offset of -1 is the file's own position. */
 static int lacks_space(int fd, off_t offset, size_t bytes) {
   struct stat file;
-  if (!disk->full || !is_on_disk(fd) || fstat(fd, &file)) return 0;
-  if ((offset < 0 ? lseek(fd, 0, SEEK_CUR) : offset) + (off_t)bytes <= file.st_size) return 0;
-  errno = ENOSPC;
+  int error = disk->write_error;
+  if ((!error && !disk->capacity_mib) || !is_on_disk(fd) || fstat(fd, &file)) return 0;
+  off_t growth = (offset < 0 ? lseek(fd, 0, SEEK_CUR) : offset) + (off_t)bytes - file.st_size;
+  if (growth <= 0 || (!error && growth <= free_bytes())) return 0;
+  errno = error ? error : ENOSPC;
   return 1;
 }
 
@@ -86,6 +106,17 @@ ssize_t pwrite(int fd, const void *data, size_t bytes, off_t offset) {
   return pwrite64(fd, data, bytes, offset);
 }
 
+ssize_t pread64(int fd, void *data, size_t bytes, off64_t offset) {
+  int error = disk->read_error;
+  if (!error || !is_on_disk(fd)) return REAL(pread64)(fd, data, bytes, offset);
+  errno = error;
+  return -1;
+}
+
+ssize_t pread(int fd, void *data, size_t bytes, off_t offset) {
+  return pread64(fd, data, bytes, offset);
+}
+
 int fsync(int fd) {
   stall(fd);
   return REAL(fsync)(fd);
@@ -99,6 +130,8 @@ int fdatasync(int fd) {
 /* The node asks this about its data folder, for its status. */
 int statvfs64(const char *path, struct statvfs64 *volume) {
   int result = REAL(statvfs64)(path, volume);
-  if (result == 0 && disk->full && !strcmp(path, folder)) volume->f_bavail = 0;
+  if (result == 0 && disk->capacity_mib && !strncmp(path, folder, strlen(folder)))
+    volume->f_bavail = free_bytes() / volume->f_frsize;
+  if (result == 0 && disk->write_error == ENOSPC && !strcmp(path, folder)) volume->f_bavail = 0;
   return result;
 }

@@ -82,6 +82,7 @@ class DamagedReplicaIT {
       for (String node : names) {
         Path current = Path.of(cluster.file().node(node).data(), "engine", "db", "CURRENT");
         Files.writeString(current, "garbage");
+        LocalCluster.delete(Path.of(cluster.file().node(node).data(), "log"));
       }
 
       cluster.start(names);
