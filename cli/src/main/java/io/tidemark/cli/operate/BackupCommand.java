@@ -2,6 +2,8 @@ package io.tidemark.cli.operate;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -18,6 +20,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -78,11 +81,29 @@ public final class BackupCommand extends ClientCommand {
 
   private StateDigest save() throws IOException, InterruptedException {
     TxId version = at == null ? null : TxId.parse(at);
+    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+    Path partial = folder.resolve(file.getFileName() + ".partial");
+    // A file of its own, as closing any stream of the partial one would release a lock on that.
+    Path lockFile = folder.resolve(file.getFileName() + ".partial.lock");
+    try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new IOException("another backup is writing to " + partial);
+      }
+      try {
+        return save(version, folder, partial);
+      } finally {
+        if (!Files.exists(partial)) {
+          Files.deleteIfExists(lockFile);
+        }
+      }
+    }
+  }
+
+  private StateDigest save(@Nullable TxId version, Path folder, Path partial)
+      throws IOException, InterruptedException {
     if (Files.exists(file, NOFOLLOW_LINKS)) {
       throw exists();
     }
-    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
-    Path partial = folder.resolve(file.getFileName() + ".partial");
     if (!resume) {
       create(partial);
     }
@@ -120,8 +141,7 @@ public final class BackupCommand extends ClientCommand {
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     } catch (FileAlreadyExistsException e) {
       throw new IOException(
-          partial + " is a backup that is running or was interrupted; --resume it, or delete it",
-          e);
+          partial + " is a backup that was interrupted; --resume it, or delete it", e);
     }
   }
 

@@ -37,8 +37,12 @@ public interface ArchiveService extends AutoCloseable {
   /** The log after this sequence number must not leave the disk. Call it every second or so. */
   long logNeededAfter();
 
-  /** A restore from the archive can reach this sequence number. Zero with no archive. */
-  long archivedSeqno();
+  /**
+   * How far the record after a sequence number may leave the nodes: a restore can reach that point,
+   * and the archive has all the log on the way. The leader asks again and again, and the answer may
+   * at first be too low.
+   */
+  long retirableAfter(long seqno);
 
   /** Whether this node wrote the archive's last chunk. */
   boolean isWriter();

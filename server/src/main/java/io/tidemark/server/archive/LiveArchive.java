@@ -35,12 +35,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the {@link Archiver} and the {@link StateCopier}, each on a thread of its own. */
+/**
+ * Gives the {@link Archiver}, the {@link StateCopier} and the {@link UnbrokenLog} a thread each.
+ */
 final class LiveArchive implements ArchiveService, Archiver.Host {
   private static final Duration BUSY_PAUSE = Duration.ofSeconds(1);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(3);
@@ -52,6 +55,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   private static final String LOG_JOB = "taking the log";
   private static final String STATE_JOB = "taking the state";
+  private static final String SURVEY_JOB = "listing its log";
+
+  /** A survey lists all the log that is not retired, so it rests this many times as long. */
+  private static final int SURVEY_REST = 20;
 
   private final NodeConfig config;
   private final ArchiveConfig settings;
@@ -61,6 +68,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final ArchiveHealth health;
   private final Bookmark bookmark;
   private final ArchivedLog archived;
+  private final UnbrokenLog unbroken;
   private final Archiver archiver;
   private final StateCopier copier;
   private final ExecutorService threads =
@@ -76,6 +84,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private volatile @Nullable String contradiction;
   private volatile long revocationsSeqno;
 
+  /** Counts the steps in which the archive was found to hold what it is thought to. */
+  private final AtomicLong looks = new AtomicLong();
+
   LiveArchive(
       NodeConfig config, ArchiveConfig settings, Engine engine, LogReader log, LongSupplier clock)
       throws IOException {
@@ -88,6 +99,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
     archived = new ArchivedLog(archive, health::damaged);
+    unbroken = new UnbrokenLog(archive, archived, settings.retention(), InstantSource.system());
     TxId through = bookmark.read().orElse(log.base());
     archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
     Trees.delete(folder.resolve("state"));
@@ -108,6 +120,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     replica = running;
     threads.execute(() -> repeat(LOG_JOB, () -> takeLog(revocations), wake));
     threads.execute(() -> repeat(STATE_JOB, this::takeState, new Semaphore(0)));
+    threads.execute(() -> repeat(SURVEY_JOB, this::survey, new Semaphore(0)));
   }
 
   private interface Job {
@@ -149,7 +162,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       }
       saveRevocations(revocations.get());
       revocationsSeqno = standing.committed().seqno();
-      if (archiver.step()) {
+      boolean more = archiver.step();
+      looks.incrementAndGet();
+      if (more) {
         return Duration.ZERO;
       }
       return archivedSeqno() < standing.committed().seqno() ? BUSY_PAUSE : IDLE_PAUSE;
@@ -173,6 +188,13 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       copier.step();
     }
     return BUSY_PAUSE;
+  }
+
+  private Duration survey() throws IOException {
+    long start = System.nanoTime();
+    Standing standing = standing();
+    unbroken.survey(standing.terms(), standing.leading() ? archivedSeqno() : 0);
+    return BUSY_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
   private TxId findEnd() throws IOException {
@@ -205,7 +227,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   }
 
   @Override
-  public long archivedSeqno() {
+  public long retirableAfter(long seqno) {
+    return Math.min(unbroken.reachAfter(seqno), archivedSeqno());
+  }
+
+  /** A restore from the archive can reach this sequence number. */
+  private long archivedSeqno() {
     Archiver.Progress progress = archiver.progress();
     return progress.restorable() ? progress.through().seqno() : 0;
   }
@@ -234,18 +261,19 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   @Override
   public CompletableFuture<TxId> sync(TxId through) {
     archiver.hurry(through.seqno());
-    return whenArchived(through, SYNC_WAIT.dividedBy(SYNC_POLL));
+    return whenArchived(through, looks.get(), SYNC_WAIT.dividedBy(SYNC_POLL));
   }
 
-  private CompletableFuture<TxId> whenArchived(TxId id, long pollsLeft) {
-    if (Math.min(archivedSeqno(), revocationsSeqno) >= id.seqno()) {
+  /** What was found before the question does not count: the archive may have gone since. */
+  private CompletableFuture<TxId> whenArchived(TxId id, long looksBefore, long pollsLeft) {
+    if (looks.get() > looksBefore && Math.min(archivedSeqno(), revocationsSeqno) >= id.seqno()) {
       return CompletableFuture.completedFuture(archiver.progress().through());
     }
     String problem = health.problem();
     if (pollsLeft == 0) {
       return CompletableFuture.failedFuture(
           TidemarkException.unavailable(
-              "the archive does not hold %s yet%s"
+              "the archive is not known to hold %s%s"
                   .formatted(id, problem.isEmpty() ? "" : ": " + problem)));
     }
     if (pollsLeft % 10 == 0) {
@@ -253,7 +281,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     }
     Executor later = CompletableFuture.delayedExecutor(SYNC_POLL.toNanos(), TimeUnit.NANOSECONDS);
     return CompletableFuture.completedFuture(id)
-        .thenComposeAsync(_ -> whenArchived(id, pollsLeft - 1), later);
+        .thenComposeAsync(_ -> whenArchived(id, looksBefore, pollsLeft - 1), later);
   }
 
   @Override

@@ -23,8 +23,8 @@ record NoArchive(LogReader local) implements ArchiveService {
   }
 
   @Override
-  public long archivedSeqno() {
-    return 0;
+  public long retirableAfter(long seqno) {
+    return seqno;
   }
 
   @Override

@@ -175,13 +175,10 @@ public final class StateCopier {
    */
   private void prune(long nowMillis) throws IOException {
     List<StateCopy.Listed> copies = StateCopy.list(archive);
-    int firstKept = -1;
-    for (int i = 0; retention != null && i < copies.size(); i++) {
-      if (copies.get(i).read(archive).millis() > nowMillis - retention.toMillis()) {
-        break;
-      }
-      firstKept = i;
-    }
+    int firstKept =
+        retention == null
+            ? -1
+            : StateCopy.countUntil(archive, copies, nowMillis - retention.toMillis()) - 1;
     if (firstKept < 0) {
       return;
     }

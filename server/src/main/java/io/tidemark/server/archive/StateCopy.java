@@ -68,6 +68,15 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
         .toList();
   }
 
+  /** How many of the listed copies, from the oldest on, are dated no later than this. */
+  static int countUntil(Archive archive, List<Listed> copies, long millis) throws IOException {
+    int count = 0;
+    while (count < copies.size() && copies.get(count).read(archive).millis() <= millis) {
+      count++;
+    }
+    return count;
+  }
+
   static List<Place> placesIn(List<File> files) {
     return files.stream()
         .flatMap(

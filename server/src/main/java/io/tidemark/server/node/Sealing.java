@@ -59,7 +59,7 @@ final class Sealing implements AutoCloseable {
   private static long check(Sealer sealer, Catalogs catalogs, ArchiveService archive, File data) {
     try {
       boolean isShort = data.getUsableSpace() < SHORT_SHARE * data.getTotalSpace();
-      sealer.check(archive.archivedSeqno(), isShort);
+      sealer.check(archive::retirableAfter, isShort);
       // The archive's writer is one node, and a follower if there is one.
       long start = System.nanoTime();
       if (archive.isWriter() && sealer.summarise(catalogs)) {

@@ -9,6 +9,7 @@ import io.tidemark.server.replica.Write;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.period.PeriodKeeper;
 import io.tidemark.store.period.Summariser;
 import io.tidemark.store.txn.Operation;
@@ -17,6 +18,7 @@ import io.tidemark.store.txn.Request;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Has a node, while it leads, seal the periods that its {@link PeriodKeeper} finds due. It also
@@ -45,8 +47,12 @@ public final class Sealer {
     this.replica = replica;
   }
 
-  /** Call it every second or so, from one thread that may wait for the disk. */
-  public void check(long archivedSeqno, boolean isDiskShort) {
+  /**
+   * Call it every second or so, from one thread that may wait for the disk.
+   *
+   * @param archivedAfter how far the archive holds the log after a sequence number, without a hole
+   */
+  public void check(LongUnaryOperator archivedAfter, boolean isDiskShort) {
     Standing standing = replica.standing();
     if (sealing.get() || !standing.serving()) {
       return;
@@ -59,6 +65,7 @@ public final class Sealer {
       if (now.isEmpty()) {
         return;
       }
+      long archivedSeqno = archivedAfter.applyAsLong(retiredSeqno(committed));
       var facts = new PeriodKeeper.Facts(now.getAsLong(), archivedSeqno, isDiskShort);
       seal = keeper.seal(committed, facts);
     }
@@ -82,6 +89,10 @@ public final class Sealer {
       replica.submit(List.of(new OwnWrite(Request.of(self, write), false, storing)));
     }
     return step instanceof Summariser.Step.Busy;
+  }
+
+  private static long retiredSeqno(Snapshot state) {
+    return Horizon.decode(state.get(Horizon.TABLE, Horizon.KEY)).retiredThrough().seqno();
   }
 
   /** The next check shows whether it took effect. */

@@ -16,6 +16,7 @@ import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -200,6 +201,50 @@ class ArchiveTest {
     withChunks(cluster, 2);
     assertRestores(cluster, cluster.committed.position());
     assertThatThrownBy(() -> assertRestores(cluster, early)).hasMessageContaining("no Committed");
+  }
+
+  @Test
+  void nothingMayRetireBeyondAHoleThatOnlyACopyOfTheStateBridges() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 20);
+    long early = cluster.committed.position().seqno();
+    assertThat(reachAfter(0, cluster, null)).isEqualTo(early);
+
+    store.objects.clear();
+    cluster.nodes.forEach(node -> node.restart(node.log.reader().base()));
+    withChunks(cluster, 10);
+    long last = cluster.committed.position().seqno();
+
+    assertRestores(cluster, cluster.committed.position());
+    assertThat(reachAfter(0, cluster, null)).isZero();
+    assertThat(reachAfter(early, cluster, null)).isEqualTo(last);
+    assertThat(reachAfter(0, cluster, Duration.ofDays(1))).isZero();
+    cluster.millis += Duration.ofDays(1).toMillis();
+    assertThat(reachAfter(0, cluster, Duration.ofDays(1))).as("past the retention").isEqualTo(last);
+  }
+
+  @Test
+  void theRecordRetiresAcrossARestoreOnlyIfTheArchiveHasTheEarlierLog() throws IOException {
+    ArchivedCluster parent = withChunks(founded(null), 5);
+    var engine = new MemoryEngine();
+    TermHistory terms = restore(ArchiveRestore.to(archive, anyId(parent)), engine);
+    LogPosition start = Restoration.resume(engine, terms, 1000, Map.of());
+    var restored = new ArchivedCluster(archive.in(1000), engine, start, null, random, scratch);
+    withChunks(restored, 5);
+
+    assertThat(reachAfter(0, restored, null)).isEqualTo(restored.committed.position().seqno());
+    store.objects.keySet().removeIf(name -> name.startsWith(archive.folder("log")));
+    assertThat(reachAfter(0, restored, null)).isZero();
+  }
+
+  private static long reachAfter(long seqno, ArchivedCluster cluster, @Nullable Duration retention)
+      throws IOException {
+    var log = new ArchivedLog(cluster.archive, _ -> {});
+    var unbroken =
+        new UnbrokenLog(
+            cluster.archive, log, retention, () -> Instant.ofEpochMilli(cluster.millis));
+    assertThat(unbroken.reachAfter(seqno)).as("before a survey").isEqualTo(seqno);
+    unbroken.survey(cluster.terms(), cluster.committed.position().seqno());
+    return unbroken.reachAfter(seqno);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
@@ -15,6 +16,7 @@ import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.cluster.Ports;
 import io.tidemark.log.LogOptions;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
@@ -114,6 +116,23 @@ class StateTransferIT {
     Run checked = run("backup", "--check", Files.write(backup, bytes));
     assertThat(checked.exit()).isEqualTo(1);
     assertThat(checked.output()).contains("damaged").hasLineCount(1);
+  }
+
+  @Test
+  void aBackupIsNotResumedWhileItsFirstRunLives() throws Exception {
+    var shell = new Shell(folder);
+    shell.ok("tidemark init --dir c a=127.0.0.1:" + Ports.find(3));
+    String resume = "tidemark backup --dir c --timeout 0.1 --resume saved";
+    try (var _ = shell.start("tidemark backup --dir c --timeout 600 saved")) {
+      Await.until(
+          "the first run",
+          Duration.ofMinutes(2),
+          () -> Files.exists(folder.resolve("saved.partial")));
+
+      assertThat(shell.run(resume).output()).contains("another backup is writing");
+    }
+    assertThat(shell.run(resume).output()).contains("UNAVAILABLE");
+    assertThat(folder).isDirectoryNotContaining("glob:**/saved*");
   }
 
   @Test
