@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * everyone in.
  */
 public record RuleReader(Catalogs catalogs, Snapshot snapshot) implements Reader {
+  /** The same without the snapshot's Pending writes, for as long as the snapshot is open. */
+  public RuleReader committed() {
+    return new RuleReader(catalogs, snapshot.committedPart());
+  }
+
   @Override
   public @Nullable Bytes get(Table table, Bytes key) {
     return snapshot.get(usable(table), key);

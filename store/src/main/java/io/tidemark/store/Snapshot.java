@@ -95,6 +95,14 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
         && !isRolledBack();
   }
 
+  /** As much of this snapshot as is committed. It shares this one's hold, so do not close it. */
+  Snapshot committedPart() {
+    TxId watermark = latest.get().committed();
+    return watermark.seqno() >= version.seqno()
+        ? this
+        : new Snapshot(base, window, watermark, latest, heads);
+  }
+
   public boolean isRolledBack() {
     return lineage().undid(version.seqno());
   }

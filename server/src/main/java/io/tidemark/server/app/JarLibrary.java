@@ -13,6 +13,7 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.Activation;
 import io.tidemark.store.app.ApplicationVersion;
@@ -20,11 +21,10 @@ import io.tidemark.store.app.Holdings;
 import io.tidemark.store.app.Library;
 import java.io.IOException;
 import java.net.URL;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -246,12 +246,8 @@ public final class JarLibrary implements Library {
         .toList();
   }
 
-  private void store(Path file, byte[] bytes) throws IOException {
-    Files.createDirectories(folder);
-    Path draft = folder.resolve("new");
-    Files.deleteIfExists(draft);
-    Files.write(draft, bytes, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  private void store(Path file, byte[] bytes) {
+    new FileDisk(folder).replace(file.getFileName().toString(), ByteBuffer.wrap(bytes));
   }
 
   private Path jar(String hash) {

@@ -72,9 +72,14 @@ final class Timekeeper implements AutoCloseable {
   private void receive(String from, Peer.Clock message) {
     if (message.hasEpochMillis()) {
       clock.hear(from, message.getEpochMillis(), message.getStamp());
+      if (message.hasSettledMillis()) {
+        clock.inherit(message.getSettledMillis(), message.getStamp());
+      }
       clock.update(self, voters());
     } else if (lane != null) { // A question may come before the constructor has returned.
-      lane.send(from, message.toBuilder().setEpochMillis(clock.ownMillis()).build());
+      Peer.Clock.Builder answer = message.toBuilder().setEpochMillis(clock.ownMillis());
+      clock.settledMillis().ifPresent(answer::setSettledMillis);
+      lane.send(from, answer.build());
     }
   }
 }

@@ -168,6 +168,8 @@ final class Backlog {
   /** Frees what a write holds until the leader answers it. */
   void answered(Submission write) {
     charge(write, 0);
+    write.share.results.release(write.awaitedBytes);
+    write.awaitedBytes = 0;
     if (write.unanswered) {
       write.unanswered = false;
       write.share.unanswered--;
@@ -235,6 +237,7 @@ final class Backlog {
     return share.running < 2 * (executors - running.size())
         && share.chargedBytes < credit - chargedBytes
         && share.raceWindow.admits(share.unanswered)
+        && share.results.hasRoom()
         && !isFlooding(share);
   }
 

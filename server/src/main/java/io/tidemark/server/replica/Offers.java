@@ -164,6 +164,9 @@ final class Offers {
       openSlots.add(run.prepared);
     } else {
       openFlat.put(run.flat.array(), 0, run.flat.size());
+      if (write.procedure != null && write.proposed == null) {
+        write.awaitedBytes = write.share.results.expectOne();
+      }
     }
   }
 
@@ -299,6 +302,10 @@ final class Offers {
 
   private void decided(Offer offer, Submission write, Outcome outcome, Sequenced message) {
     Share share = write.share;
+    if (write.awaitedBytes > 0) {
+      share.results.received(
+          outcome instanceof Outcome.Applied applied ? applied.result().body().length() : 0);
+    }
     if (ranAtLeader(write, outcome)) {
       long heldNanos = contact.nowNanos() - offer.receivedNanos;
       share.raceWindow.onRunByLeader(share.unanswered, message.busyPercent(), heldNanos);

@@ -21,6 +21,7 @@ public final class Share {
   long allowance = QUEUED_WRITES;
 
   final RaceWindow raceWindow = new RaceWindow();
+  final AwaitedResults results = new AwaitedResults();
 
   /** The credit that its writes hold. */
   long chargedBytes;

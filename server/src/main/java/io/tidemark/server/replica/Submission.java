@@ -36,6 +36,9 @@ final class Submission {
   /** The credit that it holds, from the start of its run until the leader's answer. */
   long chargedBytes;
 
+  /** What its result is expected to take, until the answer, if only the leader runs it. */
+  long awaitedBytes;
+
   /** When its run began. */
   long startedNanos;
 

@@ -71,9 +71,28 @@ public final class MajorityClock implements InstantSource {
   /** Takes a peer's answer to the question that had this stamp, unless that took too long. */
   public synchronized void hear(String peer, long millis, long stamp) {
     long now = nanos.getAsLong();
-    if (stamp <= now && now - stamp <= LONGEST_ROUND_TRIP.toNanos()) {
+    if (isPrompt(stamp, now)) {
       reports.put(peer, new Reading(millis, now));
     }
+  }
+
+  /** The time, if a majority's clocks have ever agreed on one. */
+  public synchronized OptionalLong settledMillis() {
+    return everClear ? OptionalLong.of(agreed.millisAt(nanos.getAsLong())) : OptionalLong.empty();
+  }
+
+  /** Goes on from a peer's {@link #settledMillis}, if this node has yet to see clocks agree. */
+  public synchronized void inherit(long millis, long stamp) {
+    long now = nanos.getAsLong();
+    if (!everClear && isPrompt(stamp, now)) {
+      agreed = new Reading(millis, now);
+      hasAgreed = true;
+      everClear = true;
+    }
+  }
+
+  private static boolean isPrompt(long stamp, long now) {
+    return stamp <= now && now - stamp <= LONGEST_ROUND_TRIP.toNanos();
   }
 
   /**

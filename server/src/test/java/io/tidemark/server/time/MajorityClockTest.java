@@ -63,6 +63,20 @@ class MajorityClockTest {
   }
 
   @Test
+  void aNodeThatStartsBesideOneSlowClockTakesTheTimeThatItsNodeHasKept() {
+    var slow = new MajorityClock(() -> Instant.ofEpochMilli(trueMillis - DAY), clock::stamp);
+    slow.hear("a", trueMillis, slow.stamp());
+    slow.hear("c", trueMillis, slow.stamp());
+    slow.update("b", VOTERS);
+
+    clock.hear("b", slow.ownMillis(), clock.stamp());
+    clock.inherit(slow.settledMillis().orElseThrow(), clock.stamp());
+    clock.update("a", VOTERS);
+
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+  }
+
+  @Test
   void anAnswerThatWasHeldUpDoesNotSetTheTimeBack() {
     long stamp = clock.stamp();
     long answered = trueMillis;

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.RuleReader;
@@ -95,13 +96,18 @@ final class ClientTransactions {
   /** A read set must be readable, or a conflict would tell of keys that are not the caller's. */
   private static void requireReadable(
       Catalog catalog, Principal caller, String table, Bytes key, Snapshot snapshot) {
-    if (!caller.readsEverything()
-        && !catalog
-            .table(table)
-            .readRule()
-            .allows(caller, key, new RuleReader(catalog, snapshot))) {
+    if (caller.readsEverything()) {
+      return;
+    }
+    ReadRule rule = catalog.table(table).readRule();
+    var rights = new RuleReader(catalog, snapshot);
+    if (!rule.allows(caller, key, rights)) {
       throw TidemarkException.forbidden(
           "%s may not read %s of table %s".formatted(caller.name(), key, table));
+    }
+    if (!rule.allows(caller, key, rights.committed())) {
+      throw TidemarkException.unavailable(
+          "the rights of %s are being changed; try again".formatted(caller.name()));
     }
   }
 }

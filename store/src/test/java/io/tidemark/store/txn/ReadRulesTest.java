@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** A read rule that cannot see what it looks up lets nobody in. */
+/** A read rule lets nobody in on what it cannot see, or on what may be undone. */
 class ReadRulesTest {
   private static final Principal ROGUE = new Principal("rogue", Role.MEMBER);
   private static final Bytes NAME = Bytes.utf8(ROGUE.name());
@@ -41,6 +41,22 @@ class ReadRulesTest {
     assertThat(outcome)
         .isInstanceOfSatisfying(
             Outcome.Refused.class, refused -> assertThat(refused.error().code()).isEqualTo(code));
+  }
+
+  @Test
+  void aRightThatIsStillPendingTestsNoVersion() {
+    Leader leader =
+        leader(
+            catalog ->
+                catalog.serve(
+                    new Leader.App("bars", List.of(BARRED), List.of()), StoredTable::new));
+    leader.execute(new Operation.Inline(tx -> tx.put(BARRED, NAME, NAME)));
+    leader.store.commit(leader.store.head());
+    leader.execute(new Operation.Inline(tx -> tx.delete(BARRED, NAME)));
+    assertRefused(peek(leader), ErrorCode.UNAVAILABLE);
+
+    leader.store.commit(leader.store.head());
+    assertThat(peek(leader)).isInstanceOf(Outcome.Applied.class);
   }
 
   @Test

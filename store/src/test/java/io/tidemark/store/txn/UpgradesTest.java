@@ -18,6 +18,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.IndexSpace;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.app.Activation;
 import io.tidemark.store.app.ApplicationVersion;
@@ -29,6 +30,7 @@ import io.tidemark.store.app.Library;
 import io.tidemark.store.app.Upgrades;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Leader.Reply;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
@@ -328,6 +330,45 @@ class UpgradesTest {
     leader.execute(Leader.call(Activation.PROCEDURE, new Activation.Wanted(v1)));
     settle();
     assertThat(deployment().active()).isEqualTo(v1);
+  }
+
+  @Test
+  void aNodeWithoutTheJarWithholdsItsTableFromTheVeryIdThatActivatesIt() {
+    var follower = new Store(new MemoryEngine(), WindowLimits.defaults());
+    var lacking =
+        new DeployedCatalogs(
+            follower,
+            List.of(),
+            new Library() {
+              @Override
+              public Holdings holdings() {
+                return new Holdings(Map.of(), Map.of());
+              }
+
+              @Override
+              public ApplicationVersion find(String application, String version) {
+                return null;
+              }
+            });
+    assertThat(lacking.table("rows").layout()).isEqualTo(Table.Layout.LARGE);
+
+    list(v1);
+    leader.log.forEach(follower::apply);
+
+    assertThatThrownBy(() -> lacking.table("rows")).hasMessageContaining("lacks version");
+  }
+
+  @Test
+  void theTableOfARemovedApplicationIsStillKnownAndNoMemberReadsIt() {
+    list(v1);
+    put(0, 1).applied();
+
+    list(Deployment.NONE);
+
+    Table left = catalogs.table("rows");
+    assertThat(left.layout()).isEqualTo(Table.Layout.SMALL);
+    assertThat(left.readRule().allows(new Principal("ann", Role.MEMBER), Bytes.utf8("ann/"), null))
+        .isFalse();
   }
 
   @Test

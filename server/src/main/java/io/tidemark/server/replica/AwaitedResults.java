@@ -1,0 +1,36 @@
+package io.tidemark.server.replica;
+
+import io.tidemark.api.Limits;
+
+/**
+ * The results that one identity expects from the leader. A call that only the leader can run costs
+ * a few bytes of credit, and may bring back a thousand times as many. A crowd of them would fill
+ * the link that everybody's answers come by, so they wait in their own identity's queue instead.
+ */
+final class AwaitedResults {
+  private static final long MOST_BYTES = 1 << 20;
+
+  /** The estimate follows a larger result at once, and a smaller one by this part each time. */
+  private static final int DECAY = 8;
+
+  private long estimateBytes = Limits.RESULT_BYTES;
+  private long awaitedBytes;
+
+  boolean hasRoom() {
+    return awaitedBytes < MOST_BYTES;
+  }
+
+  /** Returns what is to be given to {@link #release}. It is never zero. */
+  long expectOne() {
+    awaitedBytes += estimateBytes;
+    return estimateBytes;
+  }
+
+  void release(long bytes) {
+    awaitedBytes -= bytes;
+  }
+
+  void received(long bytes) {
+    estimateBytes = Math.max(bytes, estimateBytes - estimateBytes / DECAY);
+  }
+}

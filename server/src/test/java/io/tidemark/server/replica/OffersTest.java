@@ -1,0 +1,102 @@
+package io.tidemark.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Limits;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.log.TermHistory;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How many calls a follower leaves to the leader at once. */
+class OffersTest {
+  private static final TxId HEAD = new TxId(1, 1);
+
+  private record Call(Request request) implements Write {
+    @Override
+    public void settled(Outcome.Applied outcome, TxStatus status) {}
+
+    @Override
+    public void refused(TidemarkException reason) {
+      throw reason;
+    }
+  }
+
+  private final Standing standing =
+      new Standing(1, "leader", false, true, HEAD, HEAD, TermHistory.EMPTY.with(1, 1), HEAD, 1);
+  private final LeaderContact contact = new LeaderContact(standing);
+  private final Backlog backlog = new Backlog(8);
+  private final List<Proposal> sent = new ArrayList<>();
+  private final Offers offers =
+      new Offers(7, contact, backlog, new Replies(contact, backlog), sent::add);
+  private final Runner runner =
+      new Runner(null, null, new Preparer(Catalog.of(List.of())), false, () -> {});
+
+  OffersTest() {
+    contact.update(standing, true, 0);
+    backlog.beginTerm();
+  }
+
+  private void queue(String bank, int calls) {
+    var share = new Share();
+    var request =
+        Request.of(new Principal(bank, Role.MEMBER), new Operation.Call("list", Bytes.EMPTY));
+    for (int i = 0; i < calls; i++) {
+      backlog.add(new Submission(new Call(request), share, Submission.ANY_TERM, 0));
+    }
+  }
+
+  /** Proposes all that may start, and returns how many that was. */
+  private int propose() {
+    for (Submission next = backlog.start(0); next != null; next = backlog.start(0)) {
+      backlog.ran(next, 0);
+      offers.add(next, runner);
+    }
+    offers.sendOpen();
+    return sent.getLast().count();
+  }
+
+  private void answerWith(int resultBytes) {
+    Proposal last = sent.getLast();
+    var outcome =
+        new Outcome.Applied(HEAD, new Result.Returned(Bytes.utf8("1".repeat(resultBytes))), false);
+    List<Sequenced.Answer> answers =
+        IntStream.range(0, last.count())
+            .<Sequenced.Answer>mapToObj(i -> new Sequenced.Decided(last.number(), i, outcome))
+            .toList();
+    offers.take(new Sequenced(1, 7, last.number(), 1 << 20, 0, 1, answers));
+  }
+
+  @Test
+  void aBankAwaitsOnlyAMegabyteOfResultsAndOthersPassIt() {
+    queue("north", 4000);
+    assertThat(propose()).isEqualTo(16);
+    answerWith(Limits.RESULT_BYTES);
+    assertThat(propose()).isEqualTo(16);
+
+    queue("south", 1);
+    assertThat(propose()).isEqualTo(1);
+  }
+
+  @Test
+  void callsWithSmallResultsSoonGoInLargerNumbers() {
+    queue("north", 4000);
+    propose();
+    answerWith(10);
+
+    assertThat(propose()).isGreaterThan(100);
+  }
+}
