@@ -1,6 +1,6 @@
 # With one of three nodes stopped, one follower's slow clock set the leader's time back
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed.
 
 ## Found by
 
@@ -19,16 +19,18 @@ and it was believed unless the others were over ten minutes ahead.
 ## Fix
 
 Once clocks have agreed to within 2 s, the time goes on by the monotonic clock, and is only kept between the slowest and
-the fastest clock that could be the right one. With every report in, those are both the median, as before.
+the fastest clock that could be the right one. With every report in, those are both the median, as before. A node that
+has just started takes the time that a peer has kept.
 
 ## Test
 
 `MajorityClockTest.oneWrongClockChangesNothingOnceAnotherNodeHasStopped`. Seen to fail without the fix.
+`aNodeThatStartsBesideOneSlowClockTakesTheTimeThatItsNodeHasKept` needs the new methods, so it was not.
 
 ## Cost
 
-None.
+One more field in the answer about a clock.
 
 ## What is left
 
-A node that starts among a bare majority whose clocks disagree still goes by the slower.
+If a bare majority all start afresh with clocks that disagree, nothing says which is right, and they go by the slower.
