@@ -496,6 +496,7 @@ paths:
       summary: Vouches for this node's disk after a lost majority. For administrators.
       parameters:
         - {name: accept_risk, in: query, required: true, schema: {type: boolean, enum: [true]}}
+        - {name: nodes, in: query, description: "The voters to go on with, with commas between. Without it, all.", schema: {type: string}}
       responses: *done
 
   /v1/transfer-leader:

@@ -16,7 +16,9 @@ import io.tidemark.wire.v1.TransferLeaderRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -115,11 +117,18 @@ public final class Admin {
         Request.newBuilder().setTransferLeader(TransferLeaderRequest.newBuilder().setTo(to)));
   }
 
-  /** Vouches for a node's disk. If that disk is old, Committed writes may be lost. */
+  /** As {@link #recover(String, Collection)}, when every member answers. */
   public String recover(String node) {
-    return command(
-        Route.only(node),
-        Request.newBuilder().setRecover(RecoverRequest.newBuilder().setAcceptRisk(true)));
+    return recover(node, List.of());
+  }
+
+  /**
+   * Has a node go on with these members, and give up the others. It refuses unless they are exactly
+   * those that answer it. A Committed write that none of them holds is lost.
+   */
+  public String recover(String node, Collection<String> survivors) {
+    var request = RecoverRequest.newBuilder().setAcceptRisk(true).addAllNodes(survivors);
+    return command(Route.only(node), Request.newBuilder().setRecover(request));
   }
 
   /** Shuts out the certificate with this serial number, in hexadecimal. */

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * log's list of members, which may be out of date: the candidate decides whose votes count.
  */
 final class Ballots {
-
-  // Granted, and to be answered once the vote is on disk.
   private final HardState state;
   private final ReplicatedLog log;
   private final Host host;
+
+  // Granted, and to be answered once the vote is on disk.
   private @Nullable VoteRequest unanswered;
 
   Ballots(HardState state, ReplicatedLog log, Host host) {
@@ -55,7 +55,7 @@ final class Ballots {
 
   void advance() {
     if (unanswered != null && state.voteIsDurable()) {
-      if (unanswered.term() == state.term()) {
+      if (unanswered.term() == state.term() && state.confirmed()) {
         answer(unanswered);
       }
       unanswered = null;
@@ -64,7 +64,12 @@ final class Ballots {
 
   private void answer(VoteRequest request) {
     var vote =
-        new VoteGranted(state.origin(), request.from().boot(), request.term(), request.poll());
+        new VoteGranted(
+            state.origin(),
+            request.from().boot(),
+            request.term(),
+            request.poll(),
+            state.sightings());
     host.send(request.from().member(), vote);
   }
 }

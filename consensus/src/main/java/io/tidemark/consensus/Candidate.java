@@ -2,17 +2,20 @@ package io.tidemark.consensus;
 
 import static io.tidemark.consensus.Timing.NEVER;
 
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Poll;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Runs one poll. An election follows only a successful pre-vote, so a member that is cut off or
- * flapping never raises its term, and deposes nobody when it returns.
+ * flapping never raises its term, and deposes nobody when it returns. Nor does one whose voters are
+ * still syncing their votes, as they grant no pre-vote meanwhile; see {@link #hasWon}.
  */
 final class Candidate implements Role {
   private final Timing timing;
@@ -21,10 +24,12 @@ final class Candidate implements Role {
   private final Host host;
   private final Transitions next;
   private final Membership voters;
-  private final VoteRequest request;
+  private final long term;
+  private final Poll poll;
+  private final TxId last;
   private final boolean pinned;
-  private final long deadline;
-  private final Set<NodeId> backers = new HashSet<>();
+  private final Map<NodeId, Origin> backers = new HashMap<>();
+  private long deadline;
   private long askedAt = NEVER;
 
   Candidate(
@@ -44,41 +49,59 @@ final class Candidate implements Role {
     this.next = next;
     this.pinned = pinned;
     voters = log.membership();
-    long term = state.term() + 1;
+    this.poll = poll;
+    term = state.term() + 1;
     if (poll != Poll.PRE_VOTE) {
       state.enter(term);
       state.voteFor(settings.self());
     }
-    request = new VoteRequest(state.origin(), term, poll, log.last());
+    last = log.last();
     deadline = now + timing.poll();
   }
 
   void onVote(VoteGranted vote) {
-    if (vote.term() == request.term()
-        && vote.poll() == request.poll()
-        && voters.isVoter(vote.from().node())) {
-      backers.add(vote.from().node());
+    if (vote.term() == term && vote.poll() == poll && voters.isVoter(vote.from().node())) {
+      backers.put(vote.from().node(), vote.from());
     }
+  }
+
+  /** Votes count for as long as the term lasts, also after this role has timed out. */
+  boolean hasWon() {
+    // One voter may know that another has been superseded.
+    backers.values().removeIf(state.boots()::isSuperseded);
+    return backers.size() + 1 >= voters.quorum() && state.voteIsDurable();
+  }
+
+  long term() {
+    return term;
+  }
+
+  Role win(long now) {
+    return poll == Poll.PRE_VOTE
+        ? next.candidate(Poll.ELECTION, false, now)
+        : next.leader(pinned, now);
   }
 
   @Override
   public Role advance(long now) {
+    if (poll != Poll.PRE_VOTE && askedAt == NEVER) {
+      deadline = now + timing.poll(); // Its own vote's syncs take nothing from the voters' time.
+    }
     if (now >= deadline) {
       return next.unattached(now + roster.turn(now));
     }
     if (!state.voteIsDurable()) {
       return this;
     }
-    if (backers.size() + 1 >= voters.quorum()) {
-      return request.poll() == Poll.PRE_VOTE
-          ? next.candidate(Poll.ELECTION, false, now)
-          : next.leader(pinned, now);
+    if (hasWon()) {
+      return win(now);
     }
     // Asking again covers both a lost message and a voter whose promise had not quite run out.
     if (now - askedAt >= timing.heartbeat() / 2) {
       askedAt = now;
+      var request = new VoteRequest(state.origin(), term, poll, last, state.sightings());
       for (Contact other : roster.otherVoters()) {
-        if (!backers.contains(other.node())) {
+        if (!backers.containsKey(other.node())) {
           host.send(other.name(), request);
         }
       }

@@ -190,17 +190,26 @@ public final class Consensus {
   }
 
   /**
-   * Lets this node's roll call go on without the members that do not answer, and however many disks
-   * are empty. A commit that only those held is lost. The term jumps, so that no ID is used again,
-   * and the next leader marks the gap.
+   * Lets this node's roll call go on with the named members only, and however many of their disks
+   * are empty. A commit that only the others held is lost. The term jumps, so that no ID is used
+   * again, and the next leader marks the gap.
    *
-   * @return the names given up, or empty if this node is not calling the roll
-   * @throws IllegalArgumentException if no majority answers
+   * @param named empty for all members
+   * @return empty if this node is not calling the roll
+   * @throws IllegalArgumentException with nothing changed, unless the named ones are those that
+   *     answer, are a majority, and have something to go on from
    */
-  public Optional<Set<String>> recover() {
-    return roles.current() instanceof RollCall rollCall
-        ? Optional.of(rollCall.giveUpOnTheSilent(clock.getAsLong()))
-        : Optional.empty();
+  public Optional<RecoveryPlan> recover(Set<String> named) {
+    return rollCall().map(rollCall -> rollCall.recover(named, clock.getAsLong()));
+  }
+
+  /** What {@link #recover} would return or throw. It changes nothing. */
+  public Optional<RecoveryPlan> planRecovery(Set<String> named) {
+    return rollCall().map(rollCall -> rollCall.planRecovery(named, clock.getAsLong()));
+  }
+
+  private Optional<RollCall> rollCall() {
+    return roles.current() instanceof RollCall rollCall ? Optional.of(rollCall) : Optional.empty();
   }
 
   /** Whether a fetched checkpoint is still of use, that is, the log has not reached it anyway. */

@@ -60,6 +60,7 @@ final class CopySource {
               request.last(),
               log.anchorFor(request.last().term()),
               log.base(),
+              log.committed().seqno(),
               entries.stream().takeWhile(entry -> entry.lastSeqno() <= target.seqno()).toList());
       host.sendBulk(Route.direct(reply.from().member(), request.from().member()), reply);
     }

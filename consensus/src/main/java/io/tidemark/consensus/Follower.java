@@ -150,6 +150,7 @@ final class Follower implements Role {
       if (next == null) {
         break;
       }
+      state.boots().hear(next);
       log.append(next);
     }
     log.commit(Math.min(leaderCommitted, log.last().seqno()));

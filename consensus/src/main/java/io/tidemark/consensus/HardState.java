@@ -5,13 +5,14 @@ import static io.tidemark.consensus.Timing.NEVER;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.DiskState;
 import io.tidemark.consensus.message.Message.Origin;
+import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.log.Log;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
-import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +28,16 @@ final class HardState {
   private final Log disk;
   private final Host host;
   private final ReplicatedLog log;
-  private final long boot;
-  private final long startedAt;
+  private final Boots boots;
+  private final RandomGenerator random;
   private final long promiseNanos;
+  private long boot;
+  private long startedAt;
+  private boolean hasWitness;
   private long promisedUntil = NEVER;
   private boolean confirmed;
   private Origin origin;
-  private boolean recovering;
-  private Set<NodeId> givenUp = Set.of();
+  private @Nullable Recovery recovery;
 
   // What the disk was last seen to hold. Messages speak only of this, never of the disk itself.
   private WitnessState witnessed;
@@ -51,11 +54,15 @@ final class HardState {
     this.disk = disk;
     this.log = log;
     this.host = host;
+    this.random = random;
+    boots = new Boots(settings.self(), disk);
     startedAt = now;
+    hasWitness = witness != null;
     promiseNanos = settings.timing().promise();
     confirmed = witness != null && keeps(witness, disk.vote(), log);
-    boot = witness != null && confirmed ? witness.bootId() : random.nextLong();
+    boot = witness != null && confirmed ? boots.resume(witness.bootId()) : boots.next(random);
     origin = new Origin(settings.self(), boot, log.incarnation());
+    boots.hear(origin);
     witnessed = new WitnessState(boot, disk.durableVote(), disk.durable());
     if (confirmed) {
       // The last process may have synced more than it lived to tell the witness.
@@ -65,7 +72,7 @@ final class HardState {
       disk.saveVote(disk.vote().withIntact(false));
     }
     if (disk.last().term() > disk.vote().term()) {
-      disk.saveVote(new Vote(disk.last().term(), settings.self().toString(), disk.vote().intact()));
+      disk.saveVote(disk.vote().withBallot(disk.last().term(), settings.self().toString()));
     }
     host.note(
         confirmed
@@ -103,10 +110,51 @@ final class HardState {
     return origin;
   }
 
+  Boots boots() {
+    return boots;
+  }
+
+  /** What this member knows of all boots, its own included. */
+  List<Sighting> sightings() {
+    long held = confirmed ? Math.min(durable().seqno(), log.committed().seqno()) : 0;
+    boots.hear(new Sighting(settings.self(), boot, held));
+    return boots.all();
+  }
+
+  /**
+   * Goes on as a new boot, unconfirmed, if this member is known to have had a later one, or this
+   * boot to have held more than it does. Returns whether it did, so that the role must end.
+   */
+  boolean restartIfOutdated(long now) {
+    Sighting known = boots.own().orElseThrow();
+    boolean lacks = known.held() > log.last().seqno();
+    if (known.boot() == boot && !lacks) {
+      return false;
+    }
+    if (lacks) {
+      disk.saveVote(disk.vote().withIntact(false));
+    }
+    if (confirmed) {
+      host.note(
+          known.boot() == boot
+              ? "is unconfirmed: it once held more, so this machine has been set back"
+              : "is unconfirmed: its member has started since, from another disk");
+    }
+    confirmed = false;
+    recovery = null;
+    startedAt = now;
+    boot = boots.next(random);
+    origin = new Origin(settings.self(), boot, log.incarnation());
+    witnessed = new WitnessState(boot, witnessed.vote(), witnessed.durable());
+    boots.hear(origin);
+    return true;
+  }
+
+  /** Only a confirmed boot leaves a witness, so a permit beside one is a copy of a spent one. */
   DiskState diskState() {
     return disk.vote().intact()
         ? DiskState.INTACT
-        : settings.mayFound() ? DiskState.NEW : DiskState.LOST;
+        : settings.mayFound() && !hasWitness ? DiskState.NEW : DiskState.LOST;
   }
 
   long startedAt() {
@@ -152,14 +200,14 @@ final class HardState {
   /** Moves to a term, with a free vote, if it is later. */
   void enter(long term) {
     if (term > term()) {
-      disk.saveVote(new Vote(term, null, disk.vote().intact()));
+      disk.saveVote(disk.vote().withBallot(term, null));
     }
   }
 
   /** Gives this term's vote to a node, unless another has it, even one of the same name. */
   boolean voteFor(NodeId node) {
     if (disk.vote().votedFor() == null) {
-      disk.saveVote(new Vote(term(), node.toString(), disk.vote().intact()));
+      disk.saveVote(disk.vote().withBallot(term(), node.toString()));
     }
     return node.toString().equals(disk.vote().votedFor());
   }
@@ -175,6 +223,8 @@ final class HardState {
 
   void confirm(String how) {
     confirmed = true;
+    hasWitness = true;
+    recovery = null;
     host.witness(witnessed);
     host.note("is confirmed by " + how);
   }
@@ -193,22 +243,25 @@ final class HardState {
     return confirmed && !justStarted(now) && now >= promisedUntil;
   }
 
-  /** Lets roll calls go on without these nodes, and with any disks, at an operator's risk. */
-  void recoverWithout(Collection<NodeId> gone) {
-    recovering = true;
-    givenUp = Set.copyOf(gone);
+  /** It outlasts a roll call that has to begin again, but not this boot's confirmation. */
+  void setRecovery(@Nullable Recovery leave) {
+    recovery = leave;
+  }
+
+  boolean recoveryIsOutdatedBy(Report report) {
+    return recovery != null && recovery.isOutdatedBy(report);
   }
 
   boolean isRecovering() {
-    return recovering;
+    return recovery != null;
   }
 
   boolean isGivenUp(NodeId node) {
-    return givenUp.contains(node);
+    return recovery != null && recovery.givenUp().contains(node);
   }
 
   /** Ends a roll call that found no term above {@code highest}. */
   void adoptRollCall(long highest) {
-    enter(Math.max(highest, term()) + (recovering ? RECOVERY_TERM_JUMP : 0));
+    enter(Math.max(highest, term()) + (isRecovering() ? RECOVERY_TERM_JUMP : 0));
   }
 }

@@ -3,6 +3,8 @@ package io.tidemark.consensus;
 import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.consensus.message.Message.Heartbeat;
+import io.tidemark.consensus.message.Message.Sighting;
+import java.util.List;
 
 /**
  * A leader's heartbeats. A round is named by the time at which it was sent. Once a majority has
@@ -101,6 +103,7 @@ final class Heartbeats {
     state.promise(now); // The leader is one of its own majority.
     count();
     long commitTrip = followers.majorityTrip(_ -> true, now);
+    List<Sighting> sightings = state.sightings();
     for (Progress follower : followers.all()) {
       var heartbeat =
           new Heartbeat(
@@ -115,7 +118,8 @@ final class Heartbeats {
                   leaseUntil(),
                   follower.isVoter()
                       && Math.abs(follower.contact().roundTrip(now) - commitTrip)
-                          < timing.ackSlack()));
+                          < timing.ackSlack()),
+              sightings);
       host.send(follower.name(), heartbeat);
     }
   }

@@ -1,20 +1,15 @@
 package io.tidemark.consensus;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host.LogRead;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.log.Entry;
 import io.tidemark.log.NodeId;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Leads one term: appends its own entries, moves the watermark, and knows when to give way. */
 final class Leader implements Role {
-  private static final byte BOOT_ENTRY_VERSION = 1;
-
   private final Settings settings;
   private final Timing timing;
   private final HardState state;
@@ -147,10 +142,7 @@ final class Leader implements Role {
   private void admitBoots() {
     for (Progress follower : followers.all()) {
       if (follower.awaitsBootEntry()) {
-        byte[] name = follower.name().getBytes(UTF_8);
-        var payload = ByteBuffer.allocate(1 + Long.BYTES + name.length);
-        payload.put(BOOT_ENTRY_VERSION).putLong(follower.boot()).put(name);
-        log.appendOwn(term, Entry.Kind.BOOT, payload.array());
+        log.appendOwn(term, Entry.Kind.BOOT, Boots.entryFor(follower.node(), follower.boot()));
         follower.admitAt(log.last().seqno());
       }
     }

@@ -58,6 +58,8 @@ final class LogCopy {
     }
     if (log.alignTo(reply.anchor()) && log.last().equals(before)) {
       reply.entries().forEach(log::append);
+      // Or else all of it would stay in memory, as entries that may yet be undone.
+      log.commit(Math.min(reply.committed(), log.last().seqno()));
       checkpoint.check(source, reply.base(), now);
     }
     if (!log.last().equals(before)) {

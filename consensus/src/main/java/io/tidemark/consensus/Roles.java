@@ -8,6 +8,7 @@ import io.tidemark.consensus.message.Message.Append;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.CopyRequest;
 import io.tidemark.consensus.message.Message.GapRequest;
+import io.tidemark.consensus.message.Message.Gossip;
 import io.tidemark.consensus.message.Message.Handover;
 import io.tidemark.consensus.message.Message.Heartbeat;
 import io.tidemark.consensus.message.Message.Hello;
@@ -21,6 +22,7 @@ import io.tidemark.log.Entry;
 import io.tidemark.log.LogPosition;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the current role, hands each message to its owner, and applies the rules about terms.
@@ -31,11 +33,12 @@ import java.util.function.LongSupplier;
  * Unattached -> Candidate   it is a voter, and its turn has come
  * Candidate  -> Leader      a majority voted for it
  * Candidate  -> Unattached  the poll timed out
+ * Unattached -> Leader      the last votes of that poll came late
  * Leader     -> Unattached  it hears no majority, commits nothing, or has handed over
  * Follower   -> Unattached  the leader is silent
  * Follower   -> Candidate   the leader has handed over to it
  * any        -> Follower    a leader of this term or a later one speaks
- * any        -> Unattached  a later term has begun, or a checkpoint replaced the log
+ * any        -> Unattached  a later term has begun, a checkpoint replaced the log, or this boot is outdated
  * </pre>
  */
 final class Roles implements Transitions {
@@ -52,6 +55,9 @@ final class Roles implements Transitions {
   private final CopySource copySource;
   private Role current;
   private long lastFollowedTerm;
+
+  /** The election in which this boot has stood, while it can still be won. */
+  private @Nullable Candidate election;
 
   Roles(
       Settings settings,
@@ -92,11 +98,16 @@ final class Roles implements Transitions {
 
   @Override
   public Role candidate(Poll poll, boolean pinned, long now) {
-    return new Candidate(settings, state, log, roster, host, this, poll, pinned, now);
+    var candidate = new Candidate(settings, state, log, roster, host, this, poll, pinned, now);
+    if (poll != Poll.PRE_VOTE) {
+      election = candidate;
+    }
+    return candidate;
   }
 
   @Override
   public Role leader(boolean pinned, long now) {
+    election = null;
     return new Leader(settings, state, log, roster, health, reads, host, this, pinned, now);
   }
 
@@ -108,9 +119,13 @@ final class Roles implements Transitions {
   void advance() {
     state.observeDisk();
     long now = clock.getAsLong();
+    restartIfOutdated(now);
     health.update(state.durable().seqno(), log.last().seqno(), now);
     roster.advance(now);
     ballots.advance();
+    if (election != null && election.term() == state.term() && election.hasWon()) {
+      current = election.win(now);
+    }
     Role before;
     do {
       before = current;
@@ -129,6 +144,25 @@ final class Roles implements Transitions {
     }
     // Read after the message arrived: promises and stamps must never be dated before their cause.
     long now = clock.getAsLong();
+    state.boots().hear(from);
+    if (message instanceof Gossip gossip) {
+      gossip.sightings().forEach(state.boots()::hear);
+    }
+    restartIfOutdated(now);
+    // The answer to its hello tells a superseded boot that it is one.
+    if (!state.boots().isSuperseded(from) || message instanceof Hello) {
+      dispatch(message, now);
+    }
+  }
+
+  private void restartIfOutdated(long now) {
+    if (state.restartIfOutdated(now)) {
+      election = null;
+      current = unattachedAfter(timing.promise());
+    }
+  }
+
+  private void dispatch(Message message, long now) {
     switch (message) {
       case Append append -> onAppend(append, now);
       case Heartbeat heartbeat -> onHeartbeat(heartbeat, now);
@@ -144,11 +178,7 @@ final class Roles implements Transitions {
       }
       case LaterTerm later -> enter(later.term());
       case VoteRequest request -> onVoteRequest(request, now);
-      case VoteGranted vote -> {
-        if (current instanceof Candidate candidate && isThisBoot(vote.toBoot())) {
-          candidate.onVote(vote);
-        }
-      }
+      case VoteGranted vote -> onVote(vote);
       case Handover handover -> onHandover(handover, now);
       case Hello hello -> {
         roster.answer(hello, now);
@@ -176,6 +206,7 @@ final class Roles implements Transitions {
   void install(LogPosition checkpoint) {
     state.enter(checkpoint.id().term());
     log.reset(checkpoint);
+    election = null;
     state.observeDisk();
     host.note("installed the checkpoint at " + checkpoint.id());
     current = unattachedAfter(timing.promise());
@@ -213,6 +244,7 @@ final class Roles implements Transitions {
     }
     state.enter(term);
     lastFollowedTerm = term;
+    election = null;
     host.note("follows " + leader.member() + " in term " + term);
     var follower =
         new Follower(settings, state, log, roster, health, host, this, leader.member(), now);
@@ -231,6 +263,13 @@ final class Roles implements Transitions {
       if (ballots.grant(request) && current instanceof Unattached unattached) {
         unattached.giveWay(now);
       }
+    }
+  }
+
+  private void onVote(VoteGranted vote) {
+    Role poll = vote.poll() == Poll.PRE_VOTE ? current : election;
+    if (poll instanceof Candidate candidate && isThisBoot(vote.toBoot())) {
+      candidate.onVote(vote);
     }
   }
 

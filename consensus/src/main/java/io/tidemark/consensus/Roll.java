@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -71,8 +72,63 @@ final class Roll {
     return names;
   }
 
+  /**
+   * Those whose disks must yet take the caller's boot. Until then an earlier boot of it could make
+   * a majority with members that have forgotten this one.
+   */
+  List<NodeId> yetToRemember() {
+    List<NodeId> unaware =
+        boots().stream()
+            .map(Origin::node)
+            .filter(node -> !node.equals(own.from().node()))
+            .filter(node -> !Objects.requireNonNull(answers.get(node)).remembers())
+            .toList();
+    return lists.stream().allMatch(list -> unaware.size() + 1 < list.quorum())
+        ? List.of()
+        : unaware;
+  }
+
+  /**
+   * Throws unless an operator who names these can be obeyed: they are the members that answer, and
+   * those that are left out are silent. With no names, none may be.
+   */
+  void requireRecoverable(Set<String> named) {
+    var silent = new TreeSet<>(named);
+    answers.keySet().forEach(node -> silent.remove(node.name()));
+    absent().stream()
+        .map(NodeId::name)
+        .filter(name -> named.isEmpty() || named.contains(name))
+        .forEach(silent::add);
+    if (!silent.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s gets no answer from %s on the peer port. Mend that, or to give up what only they hold, name all the other nodes"
+              .formatted(own.from().member(), String.join(", ", silent)));
+    }
+    String unnamed =
+        boots().stream()
+            .map(Origin::member)
+            .filter(name -> !named.contains(name))
+            .collect(joining(", "));
+    if (!named.isEmpty() && !unnamed.isEmpty()) {
+      throw new IllegalArgumentException("name every node that runs, which includes " + unnamed);
+    }
+    if (!hasMajority()) {
+      throw new IllegalArgumentException(
+          "a majority must be left; start empty nodes in place of the lost ones first");
+    }
+    String obstacle = obstacle(true);
+    if (obstacle != null) {
+      throw new IllegalArgumentException(own.from().member() + " would still wait for " + obstacle);
+    }
+  }
+
+  /** Whether the disks that are lost or absent could have made a commit by themselves. */
+  boolean mayHaveLostACommit() {
+    return !isFounding() && lists.stream().anyMatch(this::mayHaveLostACommit);
+  }
+
   /** Whether a majority of the latest voters has answered. */
-  boolean hasMajority() {
+  private boolean hasMajority() {
     Membership latest = lists.getLast();
     return latest.voters().stream().filter(answers::containsKey).count() >= latest.quorum();
   }
@@ -106,7 +162,7 @@ final class Roll {
       return "an operator: the disks of %s are empty or damaged. Put them back, restore a backup, or make a new cluster with 'tidemark init'"
           .formatted(lost());
     }
-    if (vouched || isFounding() || lists.stream().noneMatch(this::mayHaveLostACommit)) {
+    if (vouched || !mayHaveLostACommit()) {
       return null;
     }
     return ("an operator: the disks of %s are empty or damaged, so Committed writes may be lost."

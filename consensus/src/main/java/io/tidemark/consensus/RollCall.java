@@ -70,6 +70,12 @@ final class RollCall implements Role {
   }
 
   void onReport(Report report) {
+    if (state.recoveryIsOutdatedBy(report)) {
+      host.note("calls its recovery off: " + report.from().member() + " has started or returned");
+      state.setRecovery(null);
+      previousPass = null;
+      copy = null;
+    }
     answers.merge(report.from().node(), report, (a, b) -> b.stamp() >= a.stamp() ? b : a);
   }
 
@@ -79,17 +85,32 @@ final class RollCall implements Role {
     }
   }
 
+  /** See {@link Consensus#planRecovery}. */
+  RecoveryPlan planRecovery(Set<String> named, long now) {
+    return planOf(recoverable(named, now));
+  }
+
   /** See {@link Consensus#recover}. */
-  Set<String> giveUpOnTheSilent(long now) {
+  RecoveryPlan recover(Set<String> named, long now) {
+    Roll roll = recoverable(named, now);
+    state.setRecovery(new Recovery(roll.boots(), roll.absent(), now));
+    return planOf(roll);
+  }
+
+  private Roll recoverable(Set<String> named, long now) {
     Roll roll = rollSince(now - timing.patience(), now);
-    if (!roll.hasMajority()) {
-      throw new IllegalArgumentException(
-          "a majority must be left; start empty nodes in place of the lost ones first");
-    }
-    state.recoverWithout(roll.absent());
-    var names = new TreeSet<String>();
-    roll.absent().forEach(node -> names.add(node.name()));
-    return names;
+    roll.requireRecoverable(named);
+    return roll;
+  }
+
+  private RecoveryPlan planOf(Roll roll) {
+    return new RecoveryPlan(
+        roll.boots().stream()
+            .map(Origin::member)
+            .filter(name -> !name.equals(settings.self().name()))
+            .toList(),
+        roll.absent().stream().map(NodeId::name).toList(),
+        roll.mayHaveLostACommit());
   }
 
   @Override
@@ -113,12 +134,12 @@ final class RollCall implements Role {
 
   private void call(long now) {
     Roll roll = rollSince(passBeganAt, now);
-    if (roll.absent().stream().allMatch(state::isGivenUp)) {
+    if (roll.absent().stream().allMatch(state::isGivenUp) && roll.yetToRemember().isEmpty()) {
       endPass(roll, now);
     }
     if (copy == null && now - askedAt >= timing.heartbeat()) {
       askedAt = now;
-      var hello = new Hello(state.origin(), now);
+      var hello = new Hello(state.origin(), now, state.sightings());
       var asked = new TreeSet<>(callers);
       asked.addAll(roll.othersToAsk());
       asked.forEach(name -> host.send(name, hello));
@@ -163,11 +184,17 @@ final class RollCall implements Role {
     if (copy != null) {
       return copy.waitingFor();
     }
-    List<NodeId> silent = rollSince(now - timing.patience(), now).absent();
-    if (silent.isEmpty()) {
-      return obstacle != null ? obstacle : "its roll call to finish";
+    Roll roll = rollSince(now - timing.patience(), now);
+    if (!roll.absent().isEmpty()) {
+      return "a leader, or an answer to its roll call from " + describe(roll.absent());
     }
-    return "a leader, or an answer to its roll call from "
-        + silent.stream().map(roster::describe).collect(joining(", "));
+    if (!roll.yetToRemember().isEmpty()) {
+      return "the disk of %s to record this start".formatted(describe(roll.yetToRemember()));
+    }
+    return obstacle != null ? obstacle : "its roll call to finish";
+  }
+
+  private String describe(List<NodeId> nodes) {
+    return nodes.stream().map(roster::describe).collect(joining(", "));
   }
 }

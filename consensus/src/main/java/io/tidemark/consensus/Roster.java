@@ -82,7 +82,7 @@ final class Roster {
   void advance(long now) {
     if (now - greetedAt >= timing.hello()) {
       greetedAt = now;
-      var hello = new Hello(state.origin(), now);
+      var hello = new Hello(state.origin(), now, state.sightings());
       others().forEach(contact -> host.send(contact.name(), hello));
     }
   }
@@ -107,7 +107,9 @@ final class Roster {
         log.latestMemberships(),
         log.members().changedAt() > 0,
         settings.region(),
-        settings.protocol());
+        settings.protocol(),
+        state.boots().isOnDisk(to),
+        state.sightings());
   }
 
   void onReport(Report report, long now) {

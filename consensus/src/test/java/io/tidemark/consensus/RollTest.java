@@ -55,6 +55,8 @@ class RollTest {
         List.of(MEMBERS),
         founded,
         "east",
-        Membership.FIRST_PROTOCOL);
+        Membership.FIRST_PROTOCOL,
+        true,
+        List.of());
   }
 }

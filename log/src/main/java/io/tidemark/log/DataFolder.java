@@ -160,11 +160,23 @@ public final class DataFolder implements AutoCloseable {
     disk.replace(IDENTITY_FILE, IDENTITY.wrap(UTF_8.encode(owner)));
   }
 
+  /** Records the member list of a folder that has never counted, and holds no entry. */
+  public void recordMembers(List<String> sortedNames) {
+    new FileDisk(path)
+        .replace(MEMBERS_FILE, MEMBERS.wrap(UTF_8.encode(String.join(", ", sortedNames))));
+  }
+
   /**
-   * Refuses any member list but the first that the folder was used with. A majority of other
-   * members could lack Committed writes, or elect a second leader.
+   * Refuses any member list but the recorded one. A majority of other members could lack Committed
+   * writes, or elect a second leader.
+   *
+   * @param confirmed whether the node has counted on this folder, which must then have a record
    */
-  public void requireMembers(List<String> sortedNames) {
+  public void requireMembers(List<String> sortedNames, boolean confirmed) {
+    if (confirmed && !Files.exists(path.resolve(MEMBERS_FILE))) {
+      throw new RefusedException(
+          path, "has lost its members file; copy that from another node, or use an empty folder");
+    }
     String given = String.join(", ", sortedNames);
     String found =
         recordOnce(new FileDisk(path), MEMBERS_FILE, MEMBERS, given)

@@ -41,6 +41,12 @@ public record MemberHistory(List<Step> steps) {
     return new NodeId(name, highest + 1);
   }
 
+  /** Whether the node was a member, and is in neither of the last two lists. */
+  public boolean hasLeft(NodeId node) {
+    return steps.stream().anyMatch(step -> step.membership().contains(node))
+        && steps.reversed().stream().limit(2).noneMatch(step -> step.membership().contains(node));
+  }
+
   MemberHistory with(long seqno, Membership membership) {
     return new MemberHistory(
         Stream.concat(steps.stream(), Stream.of(new Step(seqno, membership))).toList());

@@ -101,11 +101,21 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
         startSegment(at, reset);
         synced = new Synced(ticket, at, before.vote(), before.appendedBytes());
       }
-      case Change.SaveVote(long ticket, Vote vote) -> {
-        VoteFile.write(disk, vote);
-        synced = new Synced(ticket, before.end(), vote, before.appendedBytes());
-      }
+      case Change.SaveVote first -> saveVotes(first, before);
     }
+  }
+
+  /** Each write takes two syncs, so of the votes at the head of the queue only the last is made. */
+  private void saveVotes(Change.SaveVote first, Synced before) {
+    Change.SaveVote last = first;
+    for (Change change : taken) {
+      if (!(change instanceof Change.SaveVote save)) {
+        break;
+      }
+      last = save;
+    }
+    VoteFile.write(disk, last.vote());
+    synced = new Synced(last.ticket(), before.end(), last.vote(), before.appendedBytes());
   }
 
   /** Writes the appends at the head of the queue, as far as segment and buffer have room. */

@@ -3,6 +3,7 @@ package io.tidemark.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param votedFor a {@link NodeId} as text, or null if the vote is still free
  * @param intact whether the node has been confirmed on this disk, and no loss has been found since
+ * @param boots the latest boot of each member that the node has heard of
  */
-public record Vote(long term, @Nullable String votedFor, boolean intact) {
+public record Vote(long term, @Nullable String votedFor, boolean intact, Map<NodeId, Long> boots) {
   public static final Vote NONE = new Vote(0, null);
 
   private static final int NOBODY = -1;
@@ -20,6 +22,11 @@ public record Vote(long term, @Nullable String votedFor, boolean intact) {
     if (term < 0) {
       throw new IllegalArgumentException("negative term " + term);
     }
+    boots = Map.copyOf(boots);
+  }
+
+  public Vote(long term, @Nullable String votedFor, boolean intact) {
+    this(term, votedFor, intact, Map.of());
   }
 
   /** A vote on a disk that is not known to be intact. */
@@ -28,10 +35,18 @@ public record Vote(long term, @Nullable String votedFor, boolean intact) {
   }
 
   public Vote withIntact(boolean isIntact) {
-    return new Vote(term, votedFor, isIntact);
+    return new Vote(term, votedFor, isIntact, boots);
   }
 
-  /** Without {@code intact}, which only the vote file holds. */
+  public Vote withBallot(long inTerm, @Nullable String node) {
+    return new Vote(inTerm, node, intact, boots);
+  }
+
+  public Vote withBoots(Map<NodeId, Long> latest) {
+    return new Vote(term, votedFor, intact, latest);
+  }
+
+  /** Without {@code intact} and {@code boots}, which only the vote file holds. */
   byte[] encode() {
     byte[] name = votedFor == null ? new byte[0] : votedFor.getBytes(UTF_8);
     var out = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + name.length);

@@ -1,21 +1,32 @@
 package io.tidemark.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.log.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.TreeMap;
 
-/** The file that holds the term and the vote. */
+/** The file that holds the term, the vote and the members' boots. */
 final class VoteFile {
   static final String NAME = "vote";
 
   private static final Envelope FORMAT = new Envelope("TMVT", 1, 2, "vote file");
+  private static final int MAX_BOOT_BYTES = 1 + 255 + Integer.BYTES + Long.BYTES;
 
   private VoteFile() {}
 
   static void write(Disk disk, Vote vote) {
     byte[] fields = vote.encode();
-    var body = ByteBuffer.allocate(fields.length + 1).put(fields);
-    disk.replace(NAME, FORMAT.wrap(body.put((byte) (vote.intact() ? 1 : 0)).flip()));
+    var body = ByteBuffer.allocate(fields.length + 1 + vote.boots().size() * MAX_BOOT_BYTES);
+    body.put(fields).put((byte) (vote.intact() ? 1 : 0));
+    new TreeMap<>(vote.boots())
+        .forEach(
+            (node, boot) -> {
+              byte[] name = node.name().getBytes(UTF_8);
+              body.put((byte) name.length).put(name).putInt(node.generation()).putLong(boot);
+            });
+    disk.replace(NAME, FORMAT.wrap(body.flip()));
   }
 
   /** Empty if the file is damaged. */
@@ -27,6 +38,13 @@ final class VoteFile {
 
   /** Version 1 ends before the flag, and its disks count as intact. */
   private static Vote decode(ByteBuffer body) {
-    return Vote.decode(body).withIntact(!body.hasRemaining() || body.get() != 0);
+    Vote vote = Vote.decode(body).withIntact(!body.hasRemaining() || body.get() != 0);
+    var boots = new TreeMap<NodeId, Long>();
+    while (body.hasRemaining()) {
+      byte[] name = new byte[Byte.toUnsignedInt(body.get())];
+      body.get(name);
+      boots.put(new NodeId(new String(name, UTF_8), body.getInt()), body.getLong());
+    }
+    return vote.withBoots(boots);
   }
 }

@@ -34,12 +34,24 @@ class DataFolderTest {
   @Test
   void aNodeDoesNotStartWithOtherMembersThanItHadBefore() {
     try (var first = DataFolder.open(folder, "c1", "n1")) {
-      first.requireMembers(List.of("n1", "n2", "n3"));
+      first.recordMembers(List.of("n1", "n2", "n3"));
     }
     try (var again = DataFolder.open(folder, "c1", "n1")) {
-      again.requireMembers(List.of("n1", "n2", "n3"));
-      assertThatThrownBy(() -> again.requireMembers(List.of("n1")))
+      again.requireMembers(List.of("n1", "n2", "n3"), true);
+      assertThatThrownBy(() -> again.requireMembers(List.of("n1"), true))
           .hasMessageContaining("a cluster of n1, n2, n3");
+    }
+  }
+
+  @Test
+  void aMembersFileThatIsGoneIsNotWrittenAnewFromTheConfiguration() throws IOException {
+    try (var data = DataFolder.open(folder, "c1", "n1")) {
+      data.recordMembers(List.of("n1", "n2", "n3"));
+      Files.delete(folder.resolve("members"));
+
+      assertThatThrownBy(() -> data.requireMembers(List.of("n1"), true))
+          .hasMessageContaining("has lost its members file");
+      assertThat(folder.resolve("members")).doesNotExist();
     }
   }
 

@@ -37,7 +37,7 @@ public final class RecoverCommand extends ClientCommand {
     // Every node must answer before any is vouched for, so that a mistyped name changes nothing.
     nodes.forEach(admin::status);
     for (String node : nodes) {
-      String message = admin.recover(node);
+      String message = admin.recover(node, nodes);
       print(new Vouched(node, message), () -> node + ": " + message);
     }
     return Exit.OK;

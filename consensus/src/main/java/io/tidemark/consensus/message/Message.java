@@ -44,6 +44,18 @@ public sealed interface Message {
     }
   }
 
+  /**
+   * The latest boot of a member that the sender has heard of.
+   *
+   * @param held that boot has said, once confirmed, that its disk has the commits through this one
+   */
+  record Sighting(NodeId node, long boot, long held) {}
+
+  /** Passes on what its sender knows of every member's boots. */
+  interface Gossip {
+    List<Sighting> sightings();
+  }
+
   /** Small and urgent: must never queue behind {@link Bulk} messages. */
   sealed interface Control extends Message {}
 
@@ -72,8 +84,9 @@ public sealed interface Message {
       Anchor anchor,
       long base,
       int rank,
-      @Nullable Grant grant)
-      implements Control {}
+      @Nullable Grant grant,
+      List<Sighting> sightings)
+      implements Control, Gossip {}
 
   /** In its author's log, the last entry whose term is at most {@code term} ends at {@code end}. */
   record Anchor(long term, TxId end) {}
@@ -138,10 +151,12 @@ public sealed interface Message {
   }
 
   /** Asks for a vote in {@code term}. A refusal is silent. */
-  record VoteRequest(Origin from, long term, Poll poll, TxId last) implements Control {}
+  record VoteRequest(Origin from, long term, Poll poll, TxId last, List<Sighting> sightings)
+      implements Control, Gossip {}
 
   /** Grants what a {@link VoteRequest} asked. */
-  record VoteGranted(Origin from, long toBoot, long term, Poll poll) implements Control {}
+  record VoteGranted(Origin from, long toBoot, long term, Poll poll, List<Sighting> sightings)
+      implements Control, Gossip {}
 
   /**
    * The leader of {@code term} has stepped down in the receiver's favour.
@@ -151,7 +166,7 @@ public sealed interface Message {
   record Handover(Origin from, long toBoot, long term, boolean pinned) implements Control {}
 
   /** Asks any member for a {@link Report}: to time the round trip, and to call the roll. */
-  record Hello(Origin from, long stamp) implements Control {}
+  record Hello(Origin from, long stamp, List<Sighting> sightings) implements Control, Gossip {}
 
   /** What a member knows of its own disk. */
   enum DiskState {
@@ -170,6 +185,7 @@ public sealed interface Message {
    * @param members the last two lists in its log, the later last
    * @param founded false if its log has no list, and {@code members} is from its configuration
    * @param protocol the newest version of the peer protocol that it speaks
+   * @param remembers whether it has {@code toBoot} on its disk
    */
   record Report(
       Origin from,
@@ -185,8 +201,10 @@ public sealed interface Message {
       List<Membership> members,
       boolean founded,
       String region,
-      int protocol)
-      implements Control {}
+      int protocol,
+      boolean remembers,
+      List<Sighting> sightings)
+      implements Control, Gossip {}
 
   /** After a roll call, asks for what lies between the sender's {@code last} and {@code target}. */
   record CopyRequest(Origin from, TxId target, TxId last) implements Control {}
@@ -204,6 +222,7 @@ public sealed interface Message {
       TxId last,
       Anchor anchor,
       long base,
+      long committed,
       List<Entry> entries)
       implements Bulk {}
 }

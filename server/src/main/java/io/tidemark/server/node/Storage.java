@@ -81,8 +81,10 @@ record Storage(
         log.continueFrom(engine.position(), () -> InstalledPosition.read(folder.path()));
       }
       // Until the log names the members, the configuration does, and so must not change.
-      if (log.log().members().latest().isEmpty() && log.log().last().seqno() > 0) {
-        folder.requireMembers(config.memberNames());
+      if (log.log().last().seqno() == 0 && !log.isIntact()) {
+        folder.recordMembers(config.memberNames());
+      } else if (log.log().members().latest().isEmpty()) {
+        folder.requireMembers(config.memberNames(), log.isIntact());
       }
       var storage = new Storage(folder, engine, log, witness, permit, hasState);
       storage.spendPermitIfConfirmed();

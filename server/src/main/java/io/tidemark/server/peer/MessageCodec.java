@@ -12,6 +12,7 @@ import io.tidemark.consensus.message.Message.CopyRequest;
 import io.tidemark.consensus.message.Message.DiskState;
 import io.tidemark.consensus.message.Message.Gap;
 import io.tidemark.consensus.message.Message.GapRequest;
+import io.tidemark.consensus.message.Message.Gossip;
 import io.tidemark.consensus.message.Message.Grant;
 import io.tidemark.consensus.message.Message.Handover;
 import io.tidemark.consensus.message.Message.Heartbeat;
@@ -20,6 +21,7 @@ import io.tidemark.consensus.message.Message.LaterTerm;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Poll;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
 import io.tidemark.log.Entry;
@@ -85,7 +87,11 @@ public final class MessageCodec {
                   .setLast(encode(m.last()))
                   .setAnchor(encode(m.anchor()))
                   .setBase(m.base())
+                  .setCommitted(m.committed())
                   .addAllEntries(encode(m.entries())));
+    }
+    if (message instanceof Gossip gossip) {
+      gossip.sightings().forEach(sighting -> out.getFromBuilder().addSightings(encode(sighting)));
     }
     return out.build();
   }
@@ -97,13 +103,15 @@ public final class MessageCodec {
    */
   public static Message decode(Peer.Consensus in) {
     Origin from = decode(in.getFrom());
+    List<Sighting> sightings =
+        in.getFrom().getSightingsList().stream().map(MessageCodec::decode).toList();
     return switch (in.getKindCase()) {
       case APPEND -> {
         Peer.Append m = in.getAppend();
         yield new Append(
             from, natural(m.getTerm()), natural(m.getCommitted()), decode(m.getEntriesList()));
       }
-      case HEARTBEAT -> decode(from, in.getHeartbeat());
+      case HEARTBEAT -> decode(from, in.getHeartbeat(), sightings);
       case ACK -> decode(from, in.getAck());
       case GAP_REQUEST -> {
         Peer.GapRequest m = in.getGapRequest();
@@ -113,19 +121,23 @@ public final class MessageCodec {
       case VOTE_REQUEST -> {
         Peer.VoteRequest m = in.getVoteRequest();
         yield new VoteRequest(
-            from, natural(m.getTerm()), Poll.valueOf(m.getPoll().name()), decode(m.getLast()));
+            from,
+            natural(m.getTerm()),
+            Poll.valueOf(m.getPoll().name()),
+            decode(m.getLast()),
+            sightings);
       }
       case VOTE_GRANTED -> {
         Peer.VoteGranted m = in.getVoteGranted();
         yield new VoteGranted(
-            from, m.getToBoot(), natural(m.getTerm()), Poll.valueOf(m.getPoll().name()));
+            from, m.getToBoot(), natural(m.getTerm()), Poll.valueOf(m.getPoll().name()), sightings);
       }
       case HANDOVER -> {
         Peer.Handover m = in.getHandover();
         yield new Handover(from, m.getToBoot(), natural(m.getTerm()), m.getPinned());
       }
-      case HELLO_STAMP -> new Hello(from, in.getHelloStamp());
-      case REPORT -> decode(from, in.getReport());
+      case HELLO_STAMP -> new Hello(from, in.getHelloStamp(), sightings);
+      case REPORT -> decode(from, in.getReport(), sightings);
       case COPY_REQUEST -> {
         Peer.CopyRequest m = in.getCopyRequest();
         yield new CopyRequest(from, decode(m.getTarget()), decode(m.getLast()));
@@ -139,6 +151,7 @@ public final class MessageCodec {
             decode(m.getLast()),
             decode(m.getAnchor()),
             natural(m.getBase()),
+            natural(m.getCommitted()),
             decode(m.getEntriesList()));
       }
       case KIND_NOT_SET -> throw new IllegalArgumentException("peer message of an unknown kind");
@@ -168,7 +181,7 @@ public final class MessageCodec {
                 .setDecisive(g.decisive()));
   }
 
-  private static Heartbeat decode(Origin from, Peer.Heartbeat m) {
+  private static Heartbeat decode(Origin from, Peer.Heartbeat m, List<Sighting> sightings) {
     Peer.Heartbeat.Grant g = m.getGrant();
     return new Heartbeat(
         from,
@@ -187,7 +200,8 @@ public final class MessageCodec {
                 natural(g.getHashSeqno()),
                 g.getHash(),
                 g.getDecisive())
-            : null);
+            : null,
+        sightings);
   }
 
   private static Peer.Ack.Builder encode(Ack m) {
@@ -245,10 +259,11 @@ public final class MessageCodec {
         .addAllMembers(m.members().stream().map(l -> ByteString.copyFrom(l.encode())).toList())
         .setFounded(m.founded())
         .setRegion(m.region())
-        .setProtocol(m.protocol());
+        .setProtocol(m.protocol())
+        .setRemembers(m.remembers());
   }
 
-  private static Report decode(Origin from, Peer.Report m) {
+  private static Report decode(Origin from, Peer.Report m, List<Sighting> sightings) {
     require(m.getMembersCount() > 0, "no list of members");
     return new Report(
         from,
@@ -264,7 +279,22 @@ public final class MessageCodec {
         m.getMembersList().stream().map(l -> Membership.decode(l.asReadOnlyByteBuffer())).toList(),
         m.getFounded(),
         m.getRegion(),
-        m.getProtocol());
+        m.getProtocol(),
+        m.getRemembers(),
+        sightings);
+  }
+
+  private static Peer.Sighting.Builder encode(Sighting m) {
+    return Peer.Sighting.newBuilder()
+        .setName(m.node().name())
+        .setGeneration(m.node().generation())
+        .setBoot(m.boot())
+        .setHeld(m.held());
+  }
+
+  private static Sighting decode(Peer.Sighting m) {
+    return new Sighting(
+        new NodeId(m.getName(), m.getGeneration()), natural(m.getBoot()), natural(m.getHeld()));
   }
 
   private static List<Peer.Entry> encode(List<Entry> entries) {

@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.MemberChange;
+import io.tidemark.consensus.RecoveryPlan;
 import io.tidemark.log.Membership;
 import io.tidemark.server.replica.ReadIndex.Proof;
 import io.tidemark.server.replica.ReadIndex.Vouch;
@@ -14,6 +15,8 @@ import io.tidemark.server.replica.Watches.Until;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -165,8 +168,13 @@ public final class Reception implements ReplicaService {
   }
 
   @Override
-  public CompletableFuture<String> recover() {
-    return CompletableFuture.supplyAsync(admin::recover, core);
+  public CompletableFuture<Optional<RecoveryPlan>> recover(Set<String> named) {
+    return completedFuture(named).thenApplyAsync(admin::recover, core);
+  }
+
+  @Override
+  public CompletableFuture<Optional<RecoveryPlan>> planRecovery(Set<String> named) {
+    return completedFuture(named).thenApplyAsync(admin::planRecovery, core);
   }
 
   private CompletableFuture<TxStatus> statusGiven(Vouch vouch, TxId id) {

@@ -211,8 +211,9 @@ public final class Replica {
     long leaseEndNanos = consensus.leaseUntilNanos();
     // A restart forgets the watermark, and may lose an unsynced tail that it knew to be committed.
     // Serving waits until it is back at what a leader in office has announced, so it never falls.
-
-    if (catchUpSeqno == Long.MAX_VALUE
+    if (!consensus.confirmed()) {
+      catchUpSeqno = Long.MAX_VALUE;
+    } else if (catchUpSeqno == Long.MAX_VALUE
         && !applier.suspended()
         && clock.getAsLong() < leaseEndNanos) {
       catchUpSeqno = Math.max(consensus.committed().seqno(), consensus.announcedSeqno());

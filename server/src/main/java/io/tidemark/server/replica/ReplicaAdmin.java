@@ -3,11 +3,15 @@ package io.tidemark.server.replica;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.Overview;
+import io.tidemark.consensus.RecoveryPlan;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +23,13 @@ final class ReplicaAdmin {
 
   private final Replica replica;
   private final LongSupplier clock;
+  private final long seqnoAtStart;
   private @Nullable Transfer transfer;
 
   ReplicaAdmin(Replica replica, LongSupplier clock) {
     this.replica = replica;
     this.clock = clock;
+    seqnoAtStart = replica.consensus().overview().last().seqno();
   }
 
   CompletableFuture<String> transfer(@Nullable String requested) {
@@ -60,18 +66,23 @@ final class ReplicaAdmin {
     }
   }
 
-  String recover() {
+  Optional<RecoveryPlan> planRecovery(Set<String> named) {
+    // The caller's revocation may be in the part of its log that it has yet to read.
+    Overview overview = replica.consensus().overview();
+    long ownSeqno = Math.min(seqnoAtStart, overview.last().seqno());
+    if (replica.standing().applied().seqno() < ownSeqno && !overview.stalled()) {
+      throw TidemarkException.unavailable("a node is still replaying its log; ask again");
+    }
+    return orRefuse(() -> replica.consensus().planRecovery(named));
+  }
+
+  Optional<RecoveryPlan> recover(Set<String> named) {
+    return orRefuse(() -> replica.consensus().recover(named));
+  }
+
+  private static Optional<RecoveryPlan> orRefuse(Supplier<Optional<RecoveryPlan>> step) {
     try {
-      return replica
-          .consensus()
-          .recover()
-          .map(
-              gone ->
-                  gone.isEmpty()
-                      ? "with the disks as they are"
-                      : "without " + String.join(", ", gone))
-          .map(how -> "the roll call goes on " + how)
-          .orElse("this node is not waiting for a roll call; nothing was done");
+      return step.get();
     } catch (IllegalArgumentException e) {
       throw TidemarkException.badRequest(String.valueOf(e.getMessage()));
     }

@@ -3,9 +3,12 @@ package io.tidemark.server.replica;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.MemberChange;
+import io.tidemark.consensus.RecoveryPlan;
 import io.tidemark.log.Membership;
 import io.tidemark.store.Snapshot;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +83,9 @@ public interface ReplicaService {
   /** Only the leader accepts this. Completes with the members once the change is Committed. */
   CompletableFuture<Membership> changeMembers(MemberChange change);
 
-  /** Vouches for the disks that answer a roll call that cannot finish. Says what was done. */
-  CompletableFuture<String> recover();
+  /** Lets a roll call go on with the named members only. Empty if this node is not calling one. */
+  CompletableFuture<Optional<RecoveryPlan>> recover(Set<String> named);
+
+  /** What {@link #recover} would answer, once this node has applied the log that it started on. */
+  CompletableFuture<Optional<RecoveryPlan>> planRecovery(Set<String> named);
 }

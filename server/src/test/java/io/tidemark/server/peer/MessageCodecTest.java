@@ -23,6 +23,7 @@ import io.tidemark.consensus.message.Message.LaterTerm;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Poll;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
 import io.tidemark.log.Entry;
@@ -40,6 +41,7 @@ class MessageCodecTest {
   private static final Origin FROM = new Origin(new NodeId("east-1", 2), -7, new TxId(3, 9));
   private static final TxId ID = new TxId(3, 40);
   private static final Anchor ANCHOR = new Anchor(4, new TxId(2, 17));
+  private static final List<Sighting> SEEN = List.of(new Sighting(new NodeId("west-1", 1), 9, 38));
   private static final List<Entry> ENTRIES =
       List.of(
           new Entry(3, 41, 9, Entry.Kind.DATA, new byte[] {1, 2, 3}),
@@ -47,8 +49,9 @@ class MessageCodecTest {
   private static final List<Message> SAMPLES =
       List.of(
           new Append(FROM, 5, 30, ENTRIES),
-          new Heartbeat(FROM, 5, -100, 30, ANCHOR, 6, 2, null),
-          new Heartbeat(FROM, 5, 100, 30, ANCHOR, 6, 2, new Grant(-1, 7, -8, 9, 10, -11, true)),
+          new Heartbeat(FROM, 5, -100, 30, ANCHOR, 6, 2, null, List.of()),
+          new Heartbeat(
+              FROM, 5, 100, 30, ANCHOR, 6, 2, new Grant(-1, 7, -8, 9, 10, -11, true), SEEN),
           new Ack(
               FROM,
               5,
@@ -63,10 +66,10 @@ class MessageCodecTest {
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),
           new LaterTerm(FROM, 6),
-          new VoteRequest(FROM, 6, Poll.HANDOVER, ID),
-          new VoteGranted(FROM, 12, 6, Poll.PRE_VOTE),
+          new VoteRequest(FROM, 6, Poll.HANDOVER, ID, SEEN),
+          new VoteGranted(FROM, 12, 6, Poll.PRE_VOTE, SEEN),
           new Handover(FROM, 12, 5, true),
-          new Hello(FROM, 77),
+          new Hello(FROM, 77, SEEN),
           new Report(
               FROM,
               12,
@@ -81,9 +84,11 @@ class MessageCodecTest {
               List.of(Membership.founders(List.of("a", "b"))),
               true,
               "east",
-              5),
+              5,
+              true,
+              SEEN),
           new CopyRequest(FROM, new TxId(5, 50), ID),
-          new CopyReply(FROM, 12, new TxId(5, 50), ID, ANCHOR, 6, ENTRIES));
+          new CopyReply(FROM, 12, new TxId(5, 50), ID, ANCHOR, 6, 45, ENTRIES));
 
   @Test
   void everyKindOfMessageComesBackAsItWas() throws Exception {
@@ -105,7 +110,7 @@ class MessageCodecTest {
 
   @Test
   void aFieldThatALaterVersionAddsIsIgnored() throws Exception {
-    var hello = new Hello(FROM, 1);
+    var hello = new Hello(FROM, 1, SEEN);
     ByteString later =
         MessageCodec.encode(hello).toByteString().concat(ByteString.fromHex("f80101"));
     assertThat(decode(later.toByteArray())).isEqualTo(hello);

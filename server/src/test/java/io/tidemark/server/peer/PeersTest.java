@@ -112,8 +112,8 @@ class PeersTest {
     }
 
     await("the queue is full", () -> a.traffic(Lane.BULK).overflows() > 0);
-    lanes.send("b", new Message.Hello(A, 7));
-    assertThat(atB.poll(30, SECONDS)).isEqualTo(new Message.Hello(A, 7));
+    lanes.send("b", new Message.Hello(A, 7, List.of()));
+    assertThat(atB.poll(30, SECONDS)).isEqualTo(new Message.Hello(A, 7, List.of()));
     gate.release(1000);
   }
 
@@ -211,7 +211,7 @@ class PeersTest {
     await(
         "the original is heard",
         () -> {
-          lanes.send("b", new Message.Hello(A, 1));
+          lanes.send("b", new Message.Hello(A, 1, List.of()));
           return !atB.isEmpty();
         });
   }
@@ -327,8 +327,8 @@ class PeersTest {
     ConsensusLanes lanes = c.openConsensus(_ -> {});
     awaitLink(c, "b", Lane.CONTROL);
 
-    lanes.send("b", new Message.Hello(A, 1));
-    var honest = new Message.Hello(new Message.Origin("c", 1), 2);
+    lanes.send("b", new Message.Hello(A, 1, List.of()));
+    var honest = new Message.Hello(new Message.Origin("c", 1), 2, List.of());
     await(
         "an honest message arrives",
         () -> {

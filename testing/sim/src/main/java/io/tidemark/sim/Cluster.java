@@ -26,6 +26,7 @@ final class Cluster {
       List.of(
           "leads",
           "resumes",
+          "is unconfirmed: its member has started since",
           "rolled back",
           "is confirmed by a roll call",
           "is confirmed by its boot entry",

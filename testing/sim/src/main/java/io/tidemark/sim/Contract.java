@@ -22,6 +22,7 @@ final class Contract {
   /** How far one machine's process has been looked at, and what all of its processes served. */
   private static final class Seen {
     private @Nullable Node node;
+    private boolean startedOutside;
     private TxId last = TxId.ZERO;
     private TxId durable = TxId.ZERO;
     private TxId committed = TxId.ZERO;
@@ -60,7 +61,11 @@ final class Contract {
       before.node = node;
       before.last = node.storage().log().durable();
       before.committed = TxId.ZERO;
+      before.startedOutside =
+          node.machine().witness() == null && history.hasLeft(node.machine().id());
     }
+    boolean readmitted = before.startedOutside && node.machine().witness() != null;
+    Violation.unless(!readmitted, Rule.LEFT_FOR_GOOD, node, "is confirmed");
     readLog(node, before);
     if (standing.leading() && !node.equals(leaders.get(standing.term()))) {
       checkElection(node);

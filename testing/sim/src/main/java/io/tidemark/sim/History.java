@@ -124,6 +124,15 @@ final class History {
             .allMatch(v -> staying.containsAll(requireNonNull(v.members).votersAndStaging()));
   }
 
+  /** Whether the last two Committed lists, which a roll call goes by, both leave the node out. */
+  boolean hasLeft(NodeId node) {
+    return !members().contains(node)
+        && memberChanges.reversed().stream()
+            .filter(change -> status(change.id) == TxStatus.COMMITTED)
+            .limit(2)
+            .noneMatch(change -> requireNonNull(change.members).contains(node));
+  }
+
   /** A leader counts by its latest list, which may come after the version that it commits. */
   private boolean isOnAMajority(Version version) {
     return isOnAMajority(version, requireNonNull(version.members))

@@ -6,10 +6,12 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
+import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.store.app.Library;
 import io.tidemark.store.engine.MemoryEngine;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class Machine {
       return new Folder(disk.copy(), engine.afterCrash(), checkpoint);
     }
   }
+
+  /** All that a machine has besides its process, as when it stands by or is in a snapshot. */
+  record Image(Folder folder, @Nullable WitnessState witness, long clockOffset) {}
 
   private static final double MAX_DRIFT = 0.01;
 
@@ -35,6 +40,8 @@ final class Machine {
   private @Nullable WitnessState witness;
   private @Nullable Node node;
   private @Nullable Library jars;
+  private @Nullable WitnessState outdatedWitness;
+  private long syncNanos;
   private boolean diskStalled;
   private boolean engineStalled;
   private boolean forgetful;
@@ -60,6 +67,10 @@ final class Machine {
   /** Whether it has its founding permit still. */
   boolean mayFound() {
     return permit;
+  }
+
+  void grantPermit() {
+    permit = true;
   }
 
   void spendPermit() {
@@ -113,7 +124,8 @@ final class Machine {
 
   void witness(WitnessState state) {
     witness = state;
-    forgetful = false; // Only a confirmed node writes its witness.
+    // Only a confirmed node writes its witness, but one that resumes from an image is mistaken.
+    forgetful &= outdatedWitness != null && outdatedWitness.bootId() == state.bootId();
   }
 
   void clearWitness() {
@@ -190,9 +202,51 @@ final class Machine {
     folder = emptyFolder();
   }
 
+  Image image() {
+    return new Image(folder.copy(), witness, clockOffset);
+  }
+
+  /**
+   * Stops the process, and puts another machine in this one's place, with a copy of the disk or an
+   * empty one. Returns the first machine, which is not rebooted.
+   */
+  Image moveToSpare(boolean withDisk) {
+    loseData("moves to a spare");
+    Image first = image();
+    folder = withDisk ? folder : emptyFolder();
+    clearWitness();
+    resetClock();
+    return first;
+  }
+
+  void goBackTo(Image image) {
+    loseData("goes back to an earlier disk and its witness");
+    folder = image.folder().copy();
+    witness = image.witness();
+    outdatedWitness = witness;
+    clockOffset = image.clockOffset();
+  }
+
   void flipBit() {
     loseData("has a bit flipped");
     folder.disk().flipBit();
+  }
+
+  /** Overwrites the start of one of the log's files. */
+  void damage(String name) {
+    loseData("has " + name + " damaged");
+    try (Disk.File file = folder.disk().open(name)) {
+      file.write(0, ByteBuffer.allocate(Long.BYTES));
+    }
+  }
+
+  /** Makes each sync take this much longer. */
+  void slowSyncs(long nanos) {
+    syncNanos = nanos;
+  }
+
+  long syncNanos() {
+    return syncNanos;
   }
 
   void stallDisk(boolean stalled) {

@@ -4,6 +4,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Membership;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** {@link Plots} around changes of members. Each aims at one way of parting two majorities. */
@@ -52,6 +53,39 @@ final class MemberPlots {
               machine.start();
             }
           }
+        });
+  }
+
+  /** A commit is left on the successor alone, while the old machine answers a roll call. */
+  void standIn(Machine old) {
+    operator.replace(old);
+    nemesis.after(
+        world.millis(900, 1500),
+        () -> {
+          Machine successor = cluster.machine(old.name());
+          List<Machine> holders = new ArrayList<>(List.of(successor));
+          cluster.leaders().forEach(leader -> holders.add(leader.machine()));
+          Machine emptied = holders.getLast();
+          cluster.isolate(holders);
+          nemesis.after(
+              world.millis(100, 300),
+              () -> {
+                network.between(cluster.machines(), cluster.machines(), Network.Link::heal);
+                nemesis.bothWays(List.of(successor), Network.Link::cut);
+                nemesis.loseData(emptied, Machine::wipe);
+                emptied.start();
+              });
+        });
+  }
+
+  /** A machine reboots soon after its removal, and calls the roll. */
+  void returnOfTheRemoved(Machine leaving) {
+    operator.remove(leaving);
+    nemesis.after(
+        world.millis(100, 800),
+        () -> {
+          nemesis.outage(leaving, Machine::powerOff);
+          leaving.start();
         });
   }
 

@@ -40,9 +40,12 @@ final class Nemesis {
     TURNCOAT,
     CHURN,
     BOTCHED_HANDOVER,
+    MOVE,
     // From here on, they change the members.
     REPLACE,
     RETURN,
+    STAND_IN,
+    REMOVED_REBOOTS,
     RESIZE,
     SECRET_PROMOTION,
     RIVAL_CHANGES,
@@ -159,8 +162,11 @@ final class Nemesis {
       case TURNCOAT -> plots.turncoat(victim);
       case CHURN -> plots.churn(victim, world.random().nextInt(1, 4));
       case BOTCHED_HANDOVER -> cluster.leaders().forEach(plots::botchedHandover);
+      case MOVE -> plots.moveAndReturn(victim);
       case REPLACE -> members.replace(victim);
       case RETURN -> members.returnOfTheReplaced(victim);
+      case STAND_IN -> members.standIn(victim);
+      case REMOVED_REBOOTS -> members.returnOfTheRemoved(victim);
       case RESIZE -> members.resize(world.random().nextInt(1, 12));
       case SECRET_PROMOTION -> members.secretPromotion(victim);
       case RIVAL_CHANGES -> members.rivalChanges(victim);
@@ -233,11 +239,15 @@ final class Nemesis {
   }
 
   void loseData(Machine victim, Consumer<Machine> loss) {
-    long others = cluster.allBut(List.of(victim)).stream().filter(Machine::forgetful).count();
-    if (others + 1 < (changesMembers ? 2 : cluster.quorum())) {
+    if (mayLoseData(victim)) {
       outage(
           victim, world.chance(0.5) ? loss : ((Consumer<Machine>) Machine::powerOff).andThen(loss));
     }
+  }
+
+  boolean mayLoseData(Machine victim) {
+    long others = cluster.allBut(List.of(victim)).stream().filter(Machine::forgetful).count();
+    return others + 1 < (changesMembers ? 2 : cluster.quorum());
   }
 
   void outage(Machine victim, Consumer<Machine> cause) {

@@ -96,6 +96,47 @@ final class Plots {
         });
   }
 
+  /** A member runs on a spare for a while, perhaps from a power cut on, and then moves back. */
+  void moveAndReturn(Machine member) {
+    if (nemesis.mayLoseData(member)) {
+      nemesis.outage(
+          member,
+          _ -> {
+            Machine.Image first = member.moveToSpare(world.chance(0.5));
+            if (world.chance(0.3)) {
+              others(member).forEach(other -> nemesis.outage(other, Machine::powerOff));
+            }
+            cluster.machines().forEach(Machine::start);
+            nemesis.after(world.millis(200, 1200), () -> returnToThoseBehind(member, first));
+          });
+    }
+  }
+
+  /** Some members miss the spare's last commits, and then hear only from the first machine. */
+  private void returnToThoseBehind(Machine member, Machine.Image first) {
+    var side = new ArrayList<Machine>();
+    while (side.size() < cluster.quorum() - 1) {
+      side.add(world.pick(others(member).stream().filter(m -> !side.contains(m)).toList()));
+    }
+    cluster.isolate(side);
+    nemesis.after(
+        world.millis(100, 400),
+        () -> {
+          network.between(cluster.machines(), cluster.machines(), Network.Link::heal);
+          if (nemesis.mayLoseData(member)) {
+            side.add(member);
+            nemesis.bothWays(side, Network.Link::cut);
+            nemesis.outage(member, _ -> member.goBackTo(first));
+            for (Machine machine : side) {
+              if (world.chance(0.5)) {
+                nemesis.outage(machine, Machine::kill);
+              }
+              machine.start();
+            }
+          }
+        });
+  }
+
   /** These machines get entries, but no heartbeats, for a while. */
   void loseHeartbeatsTo(List<Machine> machines, long nanos) {
     deaf = machines;

@@ -40,6 +40,7 @@ final class Progress {
   void requireOfMajority() {
     var core = new ArrayList<Machine>();
     cluster.nodes().stream().filter(Progress::confirmed).forEach(node -> core.add(node.machine()));
+    core.removeIf(Machine::forgetful);
     core.removeIf(machine -> !cluster.history().members().isVoter(machine.id()));
     if (core.size() < cluster.quorum() || !cluster.history().membersAreSettled()) {
       return;

@@ -87,7 +87,9 @@ final class Storage {
   void afterStep() {
     if (!writing && log().durableTicket() < log().ticket()) {
       writing = true;
-      node.later(world.chance(0.05) ? world.millis(3, 100) : world.millis(0.3, 3), this::write);
+      long usual = world.chance(0.05) ? world.millis(3, 100) : world.millis(0.3, 3);
+      int syncs = log().vote().equals(log().durableVote()) ? 1 : 2;
+      node.later(usual + syncs * machine.syncNanos(), this::write);
     }
   }
 

@@ -13,6 +13,8 @@ final class Violation extends RuntimeException {
     COMMITTED_FOR_GOOD,
     /** 1, 6: a majority of confirmed members has synced an entry before it counts as committed. */
     SYNCED_BY_MAJORITY,
+    /** 1: a machine that starts after it has been removed or replaced is never confirmed. */
+    LEFT_FOR_GOOD,
     /** 2: nobody says Pending or "not issued" of an ID that is final, or gives another status. */
     STATUS_MOVES_FORWARD,
     /** 3: nobody shows, or is ready to show, a version that is Invalid. */

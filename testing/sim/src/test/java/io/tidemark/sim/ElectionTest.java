@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Who leads, and when that changes. All times are simulated. */
 class ElectionTest {
@@ -30,6 +32,33 @@ class ElectionTest {
 
       assertThat(s.world.now() - lostAt).as("seed %d", seed).isLessThan(800 * World.MS);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 80", "3, 200", "7, 80", "7, 200"})
+  void aBareMajorityWhoseSyncsOutlastAPollElectsALeader(int voters, long syncMillis) {
+    for (long seed = 1; seed <= 10; seed++) {
+      var s = new Scenario(Profile.reference(voters), seed);
+      s.cluster.machines().forEach(machine -> machine.slowSyncs(syncMillis * World.MS));
+      Machine old = s.leader();
+      s.allBut(old).subList(0, voters / 2 - 1).forEach(Machine::kill);
+
+      old.kill();
+
+      s.commit(s.leader());
+    }
+  }
+
+  @Test
+  void aHandOverOnSlowDisksReachesItsSuccessor() {
+    var s = new Scenario(3);
+    s.cluster.machines().forEach(machine -> machine.slowSyncs(200 * World.MS));
+    Machine successor = s.allBut(s.leader()).getFirst();
+
+    var moved = s.leader().running().reception().transferLeadership(successor.name());
+
+    s.await("the handover", moved::isDone);
+    assertThat(moved).isCompletedWithValue(successor.name());
   }
 
   @Test

@@ -1,14 +1,19 @@
 package io.tidemark.sim;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.Comparator.naturalOrder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
+import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.store.data.Batch;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,13 +57,74 @@ class LostDisksTest {
   }
 
   @Test
+  @KnownIssue("a majority that reboots onto old copies of its disks serves on without its commits")
+  void andWhenNoWitnessIsLeftToShowIt() {
+    var s = new Scenario(3);
+    s.cluster.machines().forEach(Machine::backUp);
+    s.commit(s.leader());
+    s.cluster.machines().forEach(Machine::powerOff);
+    s.cluster.machines().forEach(Machine::restoreBackup);
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+  }
+
+  @Test
+  void copiesOfTheFoundingPermitsFoundNothingBesideAWitness() {
+    assertThatCopiedPermitsFoundNothing(Machine::kill);
+  }
+
+  @Test
+  @KnownIssue(
+      "copies of all founding permits found a wiped and rebooted cluster again, for 14 days")
+  void norAfterAReboot() {
+    assertThatCopiedPermitsFoundNothing(Machine::powerOff);
+  }
+
+  private static void assertThatCopiedPermitsFoundNothing(Consumer<Machine> stop) {
+    var s = new Scenario(3);
+    s.commit(s.leader());
+    s.cluster.machines().forEach(stop.andThen(Machine::wipe).andThen(Machine::grantPermit));
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+
+    assertThat(s.limitedBy(s.machine("east-1"))).contains("empty or damaged");
+  }
+
+  @Test
+  void aLoneNodeWithADamagedLogWaitsAndSaysWhy() {
+    var s = new Scenario(1);
+    Machine alone = s.leader();
+    s.commit(alone);
+    alone.powerOff();
+    SimulatedDisk disk = alone.folder().disk();
+    String newest =
+        disk.list().stream()
+            .filter(name -> name.endsWith(".seg"))
+            .max(naturalOrder())
+            .orElseThrow();
+    alone.damage(newest);
+
+    alone.start();
+    s.run(ofSeconds(5));
+
+    assertThat(s.limitedBy(alone)).contains("empty or damaged");
+  }
+
+  @Test
   void notEvenAnOperatorCanFoundItAgain() {
     var s = new Scenario(3);
     s.cluster.machines().forEach(Machine::wipe);
     s.cluster.heal(s.cluster.machines());
     s.run(ofSeconds(2));
 
-    s.cluster.nodes().forEach(node -> assertThat(node.reception().recover()).isNotNull());
+    for (Machine machine : s.cluster.machines()) {
+      assertThatThrownBy(() -> s.recover(machine, s.cluster.machines()))
+          .hasMessageContaining("restore a backup");
+    }
     s.run(ofSeconds(5));
 
     assertThat(s.cluster.leaders()).isEmpty();
@@ -74,10 +140,11 @@ class LostDisksTest {
     s.cluster.heal(s.cluster.machines());
     s.run(ofSeconds(3));
 
-    var done = s.allBut(survivor).getFirst().running().reception().recover();
+    var done = s.recover(s.allBut(survivor).getFirst(), List.of()).orElseThrow();
 
     s.await("all serve", () -> s.cluster.nodes().stream().allMatch(n -> n.standing().serving()));
-    assertThat(done).isCompletedWithValue("the roll call goes on with the disks as they are");
+    assertThat(done.givenUp()).isEmpty();
+    assertThat(done.mayLoseCommits()).isTrue();
     s.assertEverywhere(id, TxStatus.COMMITTED);
     assertThat(survivor.running().standing().terms().isLost(new TxId(id.term(), id.seqno() + 50)))
         .isTrue();

@@ -9,6 +9,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogOptions;
 import io.tidemark.server.replica.View;
@@ -125,12 +126,25 @@ class RejoinTest {
     assertThat(s.limitedBy(rest.getFirst())).contains("roll call from west-1");
 
     for (Machine machine : rest) {
-      var _ = machine.running().reception().recover();
+      assertThat(s.recover(machine, rest)).isPresent();
     }
 
     assertThat(s.commit(s.leader()).term()).isGreaterThan(id.term() + 1000);
     s.healAndSettle();
     s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+
+  @Test
+  @KnownIssue("a rebooted node cannot complete a majority while a member is gone")
+  void aRebootedNodeCompletesAMajorityWhileAMemberIsGone() {
+    var s = new Scenario(3);
+    s.machine("west-1").powerOff();
+    s.machine("central-1").powerOff();
+
+    s.machine("central-1").start();
+    s.run(ofSeconds(2));
+
+    s.commit(s.leader());
   }
 
   @Test
@@ -168,6 +182,29 @@ class RejoinTest {
 
     s.healAndSettle();
     s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+
+  @Test
+  void whatARollCallCopiesLeavesMemory() {
+    var s = new Scenario(Profile.reference(3).withLog(new LogOptions(4000, 2000, 1 << 30)), 1);
+    Machine source = s.leader();
+    Machine empty = s.allBut(source).getFirst();
+    s.clients.start(5 * World.MS);
+    s.run(ofSeconds(3));
+    s.clients.stop();
+    TxId id = s.commit(source);
+    empty.wipe();
+    s.cluster.setTap(
+        (_, _, message) ->
+            !(message instanceof Message.VoteRequest || message instanceof Message.Heartbeat));
+    s.run(ofSeconds(2));
+
+    empty.start();
+    s.await("the roll call", () -> !empty.forgetful());
+
+    Log log = empty.running().storage().log();
+    assertThat(log.released()).isGreaterThanOrEqualTo(id.seqno());
+    assertThat(log.memoryBase()).isGreaterThan(id.seqno() / 2);
   }
 
   @Test
@@ -271,6 +308,7 @@ class RejoinTest {
             g.leaseNanos(),
             g.hashSeqno(),
             g.hash() + 1,
-            g.decisive()));
+            g.decisive()),
+        beat.sightings());
   }
 }

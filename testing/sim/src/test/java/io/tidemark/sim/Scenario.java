@@ -1,13 +1,17 @@
 package io.tidemark.sim;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.RecoveryPlan;
 import io.tidemark.server.replica.View;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** A cluster for telling one race as a story. The contract is checked at every step meanwhile. */
@@ -105,6 +109,14 @@ final class Scenario {
 
   Question read(Machine machine, View view, TxId after) {
     return answer(Question.read(cluster, machine.running(), view, after));
+  }
+
+  /** Asks one node to go on with these machines only. */
+  Optional<RecoveryPlan> recover(Machine machine, List<Machine> survivors) {
+    Set<String> named = survivors.stream().map(Machine::name).collect(toSet());
+    var done = machine.running().reception().recover(named);
+    await("an answer", done::isDone);
+    return done.join();
   }
 
   String limitedBy(Machine machine) {

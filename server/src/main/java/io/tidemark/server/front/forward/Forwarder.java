@@ -59,7 +59,17 @@ public final class Forwarder {
     if (leader == null || standing.leading() || origin.isForwarded() || !standing.serving()) {
       return CompletableFuture.failedFuture(NO_LEADER);
     }
-    Caller caller = origin.caller();
+    return call(leader, origin.caller(), request, NO_LEADER);
+  }
+
+  /** Asks one member, whatever its role. */
+  public CompletableFuture<Reply> forwardTo(String peer, Caller caller, Request request) {
+    return call(
+        peer, caller, request, TidemarkException.unavailable("this node cannot reach " + peer));
+  }
+
+  private CompletableFuture<Reply> call(
+      String peer, Caller caller, Request request, TidemarkException unsent) {
     ForwardedRequest forwarded =
         ForwardedRequest.newBuilder()
             .setName(caller.principal().name())
@@ -67,13 +77,15 @@ public final class Forwarder {
             .setSerial(caller.serial())
             .setRequest(request)
             .build();
-    return calls.call(leader, forwarded.toByteArray(), DEADLINE).handle(Forwarder::answer);
+    return calls
+        .call(peer, forwarded.toByteArray(), DEADLINE)
+        .handle((bytes, thrown) -> answer(bytes, thrown, unsent));
   }
 
-  private static Reply answer(byte[] bytes, @Nullable Throwable thrown) {
+  private static Reply answer(byte[] bytes, @Nullable Throwable thrown, TidemarkException unsent) {
     if (thrown instanceof CallFailedException e
         && e.fate() == CallFailedException.Fate.NEVER_SENT) {
-      throw NO_LEADER;
+      throw unsent;
     }
     if (thrown != null) {
       throw new TidemarkException(

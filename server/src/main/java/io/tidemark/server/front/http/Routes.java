@@ -113,6 +113,7 @@ final class Routes {
       case "POST /v1/recover" ->
           request.setRecover(
               RecoverRequest.newBuilder()
+                  .addAllNodes(target.text("nodes").map(Splitter.on(',')::split).orElse(List.of()))
                   .setAcceptRisk(target.choice("accept_risk", Map.of("true", true), false)));
       case "POST /v1/revoke" ->
           request.setRevoke(

@@ -20,7 +20,6 @@ import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ChangeMemberRequest;
-import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
@@ -85,16 +84,6 @@ final class Administration {
                     .setMessage("the voters are " + members.voters())
                     .setGeneration(members.named(name).map(NodeId::generation).orElse(0))
                     .build());
-  }
-
-  CompletableFuture<AdminReply> recover(Caller caller, RecoverRequest request) {
-    if (!request.getAcceptRisk()) {
-      throw TidemarkException.badRequest(
-          "recover loses Committed writes if every remaining disk is older than they are;"
-              + " set accept_risk to go ahead");
-    }
-    LOG.warn("{} vouches for the remaining disks", caller.principal().name());
-    return replica.recover().thenApply(Administration::done);
   }
 
   CompletableFuture<AdminReply> revoke(Origin origin, Request request) {

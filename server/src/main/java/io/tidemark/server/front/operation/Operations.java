@@ -37,6 +37,7 @@ public final class Operations {
   private final Backups backups;
   private final TxStatuses txStatuses;
   private final Administration administration;
+  private final Recoveries recoveries;
 
   public Operations(
       Supplier<NodeConfig> config,
@@ -57,6 +58,7 @@ public final class Operations {
     this.backups = new Backups(sources, versions, config.get().cluster(), this::check);
     this.txStatuses = new TxStatuses(sources.replica());
     this.administration = new Administration(config, sources.replica(), forwarder, revocations);
+    this.recoveries = new Recoveries(sources, forwarder);
   }
 
   /**
@@ -190,7 +192,7 @@ public final class Operations {
       }
       case RECOVER -> {
         requireAdmin(caller);
-        yield administration.recover(caller, request.getRecover()).thenApply(reply::setAdmin);
+        yield recoveries.recover(origin, request).thenApply(reply::setAdmin);
       }
       case REVOKE -> {
         requireAdmin(caller);

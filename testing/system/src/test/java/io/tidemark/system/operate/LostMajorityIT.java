@@ -1,10 +1,15 @@
 package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.admin.Nodes;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.server.identity.Credential;
+import io.tidemark.wire.v1.RecoverRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +26,8 @@ class LostMajorityIT {
     try (LocalCluster cluster =
         LocalCluster.options().voters(3).small().folder(folder.resolve("c")).start()) {
       shell.ok("tidemark put --dir c notes k first");
+      shell.ok("tidemark cert issue --dir c leaver --role admin");
+      shell.ok("tidemark cert revoke --dir c --name leaver");
       losePowerAndWest(cluster, shell);
       shell.ok("tidemark recover --dir c --accept-risk east-1 central-1");
       shell.eventually(READ, "first");
@@ -35,10 +42,24 @@ class LostMajorityIT {
       wipe(cluster, List.of("east-1", "central-1"));
       shell.eventually("tidemark status --dir c", "central-1, east-1 are empty or damaged");
       assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
+      assertThatARevokedAdministratorRecoversNothing(cluster);
       shell.ok("tidemark recover --dir c --accept-risk east-1 central-1 west-1");
       shell.eventually(READ, "second");
       wipe(cluster, cluster.file().names());
       shell.eventually("tidemark status --dir c", "east-1, west-1 are empty or damaged");
+    }
+  }
+
+  /** The emptied node knows of no revocation. */
+  private static void assertThatARevokedAdministratorRecoversNothing(LocalCluster cluster)
+      throws IOException {
+    Path certs = cluster.folder().root().resolve("certs");
+    var leaver = Credential.read(certs.resolve("leaver.pem"), certs.resolve("leaver.key"));
+    var request = RecoverRequest.newBuilder().setAcceptRisk(true).build();
+    try (var nodes = new Nodes(cluster::file, leaver)) {
+      nodes.awaitStatus("east-1");
+      assertThatThrownBy(() -> nodes.stub("east-1", Duration.ofSeconds(30)).recover(request))
+          .hasMessageContaining("revoked");
     }
   }
 

@@ -1,0 +1,16 @@
+# A rebooted node cannot complete a majority while a member is gone, so the cluster waits
+
+Kind: crash or hang. State: open.
+
+**Found by** the model that wrote the [rule for rejoining](../rejoin-rule.md), and seen in a trial of the manual.
+
+**How it shows.** With three of seven nodes down, one more reboots. Or a majority reboots while one member is gone. Nothing commits until
+a missing member returns or an operator runs `recover`.
+
+**Why it stays.** The three that are down and the one that rebooted are a majority, and may alone hold a commit. If the fourth came back on an old
+disk, that is one lost disk, which must lose nothing. The nodes that run see exactly the same whether its disk is old or sound, since a reboot
+leaves nothing but the disk. So any rule that goes on in the sound case loses a commit in the other; the planted `roll-call-of-majority` is that rule, and
+seeds catch it. Only a counter that a restore cannot set back, in hardware or on another system, would separate them. Waiting is the safe side.
+
+**Test.** `RejoinTest.aRebootedNodeCompletesAMajorityWhileAMemberIsGone`, marked as a known issue. It contradicts
+`RejoinTest.aHolderWithARestoredDiskCannotEither` for as long as there is no such counter.
