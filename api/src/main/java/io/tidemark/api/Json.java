@@ -1,9 +1,10 @@
 package io.tidemark.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -12,6 +13,9 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -34,7 +38,8 @@ import java.util.stream.Collectors;
  */
 public final class Json {
   public static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
@@ -44,7 +49,12 @@ public final class Json {
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
           .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-          .addModule(new SimpleModule().addDeserializer(String.class, new Text()))
+          .withCoercionConfigDefaults(
+              blank ->
+                  blank
+                      .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail)
+                      .setAcceptBlankAsEmpty(false))
+          .addModule(StrictBinding.module())
           .addModule(iso(Instant.class, Instant::parse))
           .addModule(iso(LocalDate.class, LocalDate::parse))
           .addModule(iso(Duration.class, Duration::parse))
@@ -58,25 +68,6 @@ public final class Json {
           return MAPPER.readerFor(type);
         }
       };
-
-  /** Takes only a JSON string, and only one that UTF-8 can store unchanged. */
-  private static final class Text extends JsonDeserializer<String> {
-    @Override
-    public String deserialize(JsonParser parser, DeserializationContext context)
-        throws IOException {
-      if (!parser.hasToken(JsonToken.VALUE_STRING)) {
-        return (String) context.handleUnexpectedToken(String.class, parser);
-      }
-      String text = parser.getText();
-      for (int i = 0; i < text.length(); i++) {
-        if (Character.isSurrogate(text.charAt(i))
-            && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
-          throw JsonMappingException.from(parser, "the text has half of a surrogate pair");
-        }
-      }
-      return text;
-    }
-  }
 
   private Json() {}
 
@@ -107,7 +98,18 @@ public final class Json {
     }
   }
 
-  /** Binds JSON to a type, or refuses it with a message that names the field. */
+  /**
+   * A parser for one document. {@link #MAPPER}'s own parsers share a table of all the field names
+   * that they have met, which senders could fill until the heap is full.
+   */
+  public static JsonParser parser(Bytes json) throws IOException {
+    return MAPPER.getFactory().copy().setCodec(MAPPER).createParser(json.array());
+  }
+
+  /**
+   * Binds JSON to a type, or refuses it with a message that names the field. What the type's own
+   * code throws is thrown as it is.
+   */
   public static <T> T read(Bytes json, Class<T> type) {
     return read(json, READERS.get(type));
   }
@@ -137,22 +139,37 @@ public final class Json {
 
   @SuppressWarnings("TypeParameterUnusedInFormals")
   private static <T> T bind(Bytes json, ObjectReader reader) {
-    try {
-      T value = reader.readValue(json.array());
+    try (JsonParser parser = parser(json)) {
+      T value = reader.readValue(parser);
       if (value == null) {
         throw TidemarkException.badRequest("bad JSON: expected a value, not null");
       }
       return value;
+    } catch (InvalidDefinitionException e) {
+      throw new IllegalStateException(reader.getValueType() + " cannot be read from JSON", e);
     } catch (JsonMappingException e) {
-      if (e.getCause() instanceof TidemarkException refusal) {
-        throw refusal;
+      Throwable cause = e.getCause();
+      if (e instanceof MismatchedInputException
+          || cause == null
+          || cause instanceof JacksonException) {
+        throw TidemarkException.badRequest("bad JSON" + at(e) + ": " + explain(e));
       }
-      throw TidemarkException.badRequest("bad JSON" + at(e) + ": " + explain(e));
-    } catch (JsonProcessingException e) {
-      throw TidemarkException.badRequest("bad JSON: " + explainSyntax(e));
+      if (cause instanceof Error error) {
+        throw error;
+      }
+      throw cause instanceof RuntimeException own ? own : new IllegalStateException(cause);
     } catch (IOException e) {
-      throw TidemarkException.badRequest("bad JSON: " + e.getMessage());
+      throw refusal(e);
     }
+  }
+
+  /** What to tell the sender of a document that a {@link #parser} could not read. */
+  public static TidemarkException refusal(IOException e) {
+    return TidemarkException.badRequest(
+        "bad JSON: "
+            + (e instanceof JsonProcessingException syntax
+                ? explainSyntax(syntax)
+                : e.getMessage()));
   }
 
   /** Jackson's own messages speak of Java classes, which mean nothing to the sender. */

@@ -3,9 +3,16 @@ package io.tidemark.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.procedure.Decline;
+import java.lang.ref.WeakReference;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonTest {
   record Payment(String toAccount, long amount) {}
@@ -38,5 +45,85 @@ class JsonTest {
         .isInstanceOf(TidemarkException.class)
         .hasMessageContaining(message)
         .hasMessageNotContaining("Source");
+  }
+
+  record Optionals(
+      Long amount,
+      Boolean flag,
+      BigDecimal rate,
+      Double share,
+      UUID id,
+      Byte small,
+      Role role,
+      Map<Long, Long> byNumber) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"amount", "flag", "rate", "share", "id", "small", "role", "by_number"})
+  void blankTextDoesNotCountAsLeftOut(String field) {
+    for (String blank : List.of("", " ", "\\t\\n", "null")) {
+      assertRefused("{'%s':'%s'}".formatted(field, blank), Optionals.class, "at " + field);
+    }
+  }
+
+  @Test
+  void aNumberIsNotWrappedAroundToFit() {
+    assertRefused("{'small':200}", Optionals.class, "at small");
+    assertRefused("200", byte.class, "-128 to 127");
+    assertThat(read("{'small':-128}", Optionals.class).small()).isEqualTo(Byte.MIN_VALUE);
+  }
+
+  @Test
+  void twoSpellingsOfOneKeyAreARepeat() {
+    assertRefused("{'by_number':{'1':5,'01':7}}", Optionals.class, "'01' repeats");
+    assertThat(read("{'by_number':{'1':5,'02':7}}", Optionals.class).byNumber()).hasSize(2);
+    assertThat(read("[{'by_number':{'1':5}},{'by_number':{'1':7}}]", Optionals[].class)).hasSize(2);
+  }
+
+  static final class Bean {
+    public long amount;
+    public String note;
+    public Bean inner;
+  }
+
+  @Test
+  void aClassNeedsItsNumbersAsARecordDoes() {
+    assertRefused("{'note':'x'}", Bean.class, "amount is missing");
+    assertRefused("{'inner':{'amount':1}}", Bean.class, "amount is missing");
+    assertRefused("{'amount':1,'inner':{}}", Bean.class, "at inner");
+    assertThat(read("{'inner':{'amount':2},'amount':0}", Bean.class).inner.amount).isEqualTo(2);
+    assertThat(Json.readStored(Bytes.utf8("{}"), Bean.class).amount).isZero();
+  }
+
+  record Checked(String iban) {
+    Checked {
+      throw iban.isEmpty() ? new Decline("blocked") : new IllegalStateException("not for callers");
+    }
+  }
+
+  @Test
+  void whatAConstructorThrowsIsNotTurnedIntoTextForTheSender() {
+    assertThatThrownBy(() -> read("{'iban':''}", Checked.class)).isInstanceOf(Decline.class);
+    assertThatThrownBy(() -> read("[{'iban':'x'}]", Checked[].class))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void theNamesInOneDocumentAreNotKeptForTheNext() {
+    String name = "n".repeat(40_000);
+    var first = new WeakReference<>(read("{'" + name + "':1}", Map.class).keySet().toArray()[0]);
+    for (int i = 0; i < 10 && first.get() != null; i++) {
+      System.gc();
+    }
+    assertThat(first.get() == null).as("the name was collected").isTrue();
+  }
+
+  private static <T> T read(String json, Class<T> type) {
+    return Json.read(Bytes.utf8(json.replace('\'', '"')), type);
+  }
+
+  private static void assertRefused(String json, Class<?> type, String message) {
+    assertThatThrownBy(() -> read(json, type), json)
+        .isInstanceOf(TidemarkException.class)
+        .hasMessageContaining(message);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Json;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +37,7 @@ final class NumbersAsStrings {
 
   private static ByteString quote(ByteString json) {
     ByteString.Output quoted = ByteString.newOutput();
-    try (JsonParser in = Json.MAPPER.createParser(json.newInput());
+    try (JsonParser in = Json.parser(Wire.bytes(json));
         JsonGenerator out = Json.MAPPER.createGenerator(quoted)) {
       while (in.nextToken() != null) {
         if (in.currentToken().isNumeric()) {

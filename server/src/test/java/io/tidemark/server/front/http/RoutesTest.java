@@ -8,6 +8,7 @@ import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Commit;
@@ -92,5 +93,14 @@ class RoutesTest {
     assertThatThrownBy(() -> parse(method, target, body == null ? "" : body))
         .isInstanceOf(TidemarkException.class)
         .hasMessageContaining(named);
+  }
+
+  @Test
+  void aBodyIsRefusedAtItsFirstMistakeWithoutReadingTheRest() {
+    assertThatThrownBy(() -> parse(HttpMethod.POST, "/v1/get", "{\"keys\":[[[ not JSON"))
+        .hasMessageContaining("keys must be an object");
+    String endless = "{\"mutations\":[" + "{},".repeat(Limits.TRANSACTION_KEYS + 1) + "not JSON";
+    assertThatThrownBy(() -> parse(HttpMethod.POST, "/v1/commit", endless))
+        .hasMessageContaining("over the limit");
   }
 }

@@ -1,0 +1,186 @@
+package io.tidemark.api;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.KeyDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.CreatorProperty;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.deser.std.StdKeyDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses the guesses that no setting of Jackson's turns off. */
+final class StrictBinding extends BeanDeserializerModifier {
+  private static final long serialVersionUID = 1L;
+
+  private StrictBinding() {}
+
+  static SimpleModule module() {
+    return new SimpleModule(StrictBinding.class.getName())
+        .addDeserializer(String.class, new Text())
+        .setDeserializerModifier(new StrictBinding());
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> usual) {
+    Class<?> type = bean.getBeanClass();
+    if (type == byte.class || type == Byte.class) {
+      return new SignedByte(usual);
+    }
+    return usual instanceof BeanDeserializerBase fields && !primitivesOf(fields).isEmpty()
+        ? new WholeObject(usual)
+        : usual;
+  }
+
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer usual) {
+    return usual instanceof StdKeyDeserializer && !type.hasRawClass(String.class)
+        ? new DistinctKeys(usual)
+        : usual;
+  }
+
+  /** The primitives that are set after construction. Jackson misses only a constructor's. */
+  private static Set<String> primitivesOf(BeanDeserializerBase fields) {
+    Set<String> names = new LinkedHashSet<>();
+    fields
+        .properties()
+        .forEachRemaining(
+            field -> {
+              if (field.getType().isPrimitive() && !(field instanceof CreatorProperty)) {
+                names.add(field.getName());
+              }
+            });
+    return names;
+  }
+
+  /** Takes only a JSON string, and only one that UTF-8 can store unchanged. */
+  private static final class Text extends JsonDeserializer<String> {
+    @Override
+    public String deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+        return (String) context.handleUnexpectedToken(String.class, parser);
+      }
+      String text = parser.getText();
+      for (int i = 0; i < text.length(); i++) {
+        if (Character.isSurrogate(text.charAt(i))
+            && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+          throw JsonMappingException.from(parser, "the text has half of a surrogate pair");
+        }
+      }
+      return text;
+    }
+  }
+
+  /** Jackson also takes 128 to 255, which then read as negative. */
+  private static final class SignedByte extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1L;
+
+    SignedByte(JsonDeserializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> usual) {
+      return new SignedByte(usual);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (parser.hasToken(JsonToken.VALUE_NUMBER_INT) && parser.getIntValue() > Byte.MAX_VALUE) {
+        throw JsonMappingException.from(parser, "expected a whole number from -128 to 127");
+      }
+      return super.deserialize(parser, context);
+    }
+  }
+
+  /** Names that differ, such as 1 and 01, can be one key of a map. */
+  private static final class DistinctKeys extends KeyDeserializer {
+    private record Seen(Set<Object> keys) {}
+
+    private final KeyDeserializer usual;
+
+    DistinctKeys(KeyDeserializer usual) {
+      this.usual = usual;
+    }
+
+    @Override
+    public Object deserializeKey(String name, DeserializationContext context) throws IOException {
+      Object key = usual.deserializeKey(name, context);
+      JsonStreamContext place = context.getParser().getParsingContext();
+      Seen seen = place.getCurrentValue() instanceof Seen soFar ? soFar : new Seen(new HashSet<>());
+      place.setCurrentValue(seen); // The parser drops it at the end of the object.
+      if (!seen.keys().add(key)) {
+        throw JsonMappingException.from(context, "the key '" + name + "' repeats an earlier one");
+      }
+      return key;
+    }
+  }
+
+  /** An object of a class that is no record, whose primitives must all be given. */
+  private static final class WholeObject extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1L;
+
+    WholeObject(JsonDeserializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> usual) {
+      return new WholeObject(usual);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (!parser.isExpectedStartObjectToken()
+          || !context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          || !(getDelegatee() instanceof BeanDeserializerBase fields)) {
+        return super.deserialize(parser, context);
+      }
+      Set<String> missing = primitivesOf(fields);
+      JsonStreamContext own = parser.getParsingContext();
+      var watched =
+          new JsonParserDelegate(parser) {
+            @Override
+            public @Nullable JsonToken nextToken() throws IOException {
+              JsonToken token = delegate.nextToken();
+              if (token == JsonToken.FIELD_NAME && getParsingContext().equals(own)) {
+                SettableBeanProperty field = fields.findProperty(currentName());
+                missing.remove(field == null ? "" : field.getName());
+              }
+              return token;
+            }
+
+            @Override
+            public @Nullable String nextFieldName() throws IOException {
+              return nextToken() == JsonToken.FIELD_NAME ? currentName() : null;
+            }
+          };
+      Object value = super.deserialize(watched, context);
+      if (!missing.isEmpty()) {
+        throw JsonMappingException.from(parser, missing.iterator().next() + " is missing");
+      }
+      return value;
+    }
+  }
+}
