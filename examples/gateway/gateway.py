@@ -90,12 +90,14 @@ def parse(line: str) -> tuple[str, Json]:
     return request_id, transfer
 
 
-def differences(statement: Json, sent: dict[str, int]) -> list[str]:
+def differences(statement: Json, sent: dict[str, int], txids: set[str]) -> list[str]:
     """`sent` has what each request should have taken from the account, which is 0 if declined."""
     entries = statement["entries"]
+    # Others debit the account too, as a payee does by a capture, under request IDs of their own.
+    me = {entry["sender"] for entry in entries if entry["txid"] in txids}
     taken: Counter[str] = Counter()
     for entry in entries:
-        if entry["amount"] < 0:
+        if entry["amount"] < 0 and entry["sender"] in me:
             taken[entry.get("request_id")] -= entry["amount"]
     found = [f"{r} took {taken[r]}, not {due}" for r, due in sent.items() if taken[r] != due]
     [opening], [closing] = statement["opening"].values(), statement["closing"].values()
@@ -117,6 +119,7 @@ def main() -> None:
     gateway = Gateway(arguments.url.split(","), tls)
 
     sent: dict[str, int] = {}
+    txids: set[str] = set()
     for number, line in enumerate(sys.stdin, 1):
         if not line.strip():
             continue
@@ -127,11 +130,12 @@ def main() -> None:
         transfer["from"] = arguments.account
         outcome = gateway.pay(request_id, transfer)
         sent[request_id] = 0 if outcome["declined"] else transfer["amount"]
+        txids.add(outcome["txid"])
         verdict = outcome["result"]["declined"] if outcome["declined"] else "paid"
         print(request_id, outcome["txid"], verdict, flush=True)
 
     statement = gateway.statement(arguments.account, arguments.since)
-    if found := differences(statement, sent):
+    if found := differences(statement, sent, txids):
         sys.exit("\n".join(found))
     print(f"reconciled {len(statement['entries'])} entries; closing balance {statement['closing']}")
 

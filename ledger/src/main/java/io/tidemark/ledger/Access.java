@@ -10,6 +10,9 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.ledger.Grant.Level;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +34,10 @@ final class Access {
     Bytes key = grantKey(owner.name(), grant.grantee(), account);
     Bytes wide = grantKey(owner.name(), grant.grantee(), null);
     if (account == null && grant.level() == Level.NONE) {
-      KeyRange onAccounts = KeyRange.prefix(wide.concat(Bytes.utf8("/")));
-      for (Row narrow : tx.scan(Tables.GRANTS, onAccounts, Integer.MAX_VALUE)) {
+      for (Row narrow : onAccounts(tx, owner.name(), grant.grantee(), Integer.MAX_VALUE)) {
         tx.delete(Tables.GRANTS, narrow.key());
       }
-    } else if (account != null
-        && grant.level() != Level.SPEND
-        && SPEND.equals(tx.get(Tables.GRANTS, wide))) {
+    } else if (account != null && level(tx.get(Tables.GRANTS, wide)).compareTo(grant.level()) > 0) {
       throw Declines.WIDER_GRANT;
     }
     switch (grant.level()) {
@@ -74,6 +74,21 @@ final class Access {
 
   static boolean readsAccount(Transaction tx, String account) {
     return tx.caller().readsEverything() || has(Level.READ, tx, account);
+  }
+
+  /**
+   * The caller's right to read single accounts of these banks, for one that may not read any of
+   * them whole. Refuses a caller that has no such grant.
+   */
+  static Predicate<String> grantedAccounts(Transaction tx, Bytes prefix, String... banks) {
+    Principal caller = tx.caller();
+    if (caller.role() != Role.MEMBER
+        || Stream.of(banks)
+            .allMatch(
+                bank -> onAccounts(tx, bank, caller.name(), 1).isEmpty() || tx.isRevoked(bank))) {
+      throw forbidden(tx, "read under " + prefix);
+    }
+    return account -> granted(Level.READ, caller, Keys.bankOf(account), account, tx);
   }
 
   static boolean readsKey(Principal caller, Bytes key, Reader reader) {
@@ -114,9 +129,17 @@ final class Access {
     if (caller.role() != Role.MEMBER) {
       return false;
     }
-    Bytes level = reader.get(Tables.GRANTS, grantKey(bank, caller.name(), account));
-    return (SPEND.equals(level) || (needed == Level.READ && READ.equals(level)))
-        && !reader.isRevoked(bank);
+    Level level = level(reader.get(Tables.GRANTS, grantKey(bank, caller.name(), account)));
+    return level.compareTo(needed) >= 0 && !reader.isRevoked(bank);
+  }
+
+  private static Level level(@Nullable Bytes stored) {
+    return SPEND.equals(stored) ? Level.SPEND : READ.equals(stored) ? Level.READ : Level.NONE;
+  }
+
+  private static List<Row> onAccounts(Reader reader, String owner, String grantee, int limit) {
+    Bytes prefix = grantKey(owner, grantee, null).concat(Bytes.utf8("/"));
+    return reader.scan(Tables.GRANTS, KeyRange.prefix(prefix), limit);
   }
 
   private static Bytes grantKey(String owner, String grantee, @Nullable String account) {

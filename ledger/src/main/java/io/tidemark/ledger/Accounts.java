@@ -12,9 +12,9 @@ final class Accounts {
   private Accounts() {}
 
   static Open.Result open(Transaction tx, Open open) {
+    open.accounts().forEach(wanted -> requireMayOpen(tx, wanted));
     int opened = 0;
     for (Open.NewAccount wanted : open.accounts()) {
-      requireMayOpen(tx, wanted);
       Bytes stored = tx.get(Tables.ACCOUNTS, Bytes.utf8(wanted.account()));
       if (stored == null) {
         create(tx, wanted);
@@ -40,10 +40,10 @@ final class Accounts {
   }
 
   static void amend(Transaction tx, Amend amend) {
+    if (tx.caller().role() != Role.ADMIN) {
+      amend.changes().forEach(change -> Access.requireSpend(tx, change.account()));
+    }
     for (Amend.Change change : amend.changes()) {
-      if (tx.caller().role() != Role.ADMIN) {
-        Access.requireSpend(tx, change.account());
-      }
       Bytes key = Bytes.utf8(change.account());
       Account old = find(tx, change.account());
       Long expected = change.ifRevision();
@@ -109,5 +109,8 @@ final class Accounts {
     tx.put(Tables.ACCOUNTS, Bytes.utf8(name), account.encode());
     tx.put(Tables.AVAILABLE, Keys.balance(name, currency), Bytes.ofLong(balance));
     addFunded(tx, Keys.bankOf(name), currency, balance);
+    if (balance != 0) {
+      tx.append(Tables.FUNDINGS, Keys.bank(Keys.bankOf(name)), Funding.encode(tx, wanted));
+    }
   }
 }

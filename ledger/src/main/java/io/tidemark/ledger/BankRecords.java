@@ -72,14 +72,22 @@ final class BankRecords {
 
   /** A place before which all records are older than this time, and not by much. */
   Position before(long atMs) {
+    long kept = Listing.firstSeqnoKept(reader, atMs);
+    long seqno = seqnoBefore(atMs);
+    // Just before the record that was found, so that a cursor names it and notices if it is undone.
+    return seqno > 0
+        ? Position.after(Math.max(kept, seqno - 1))
+        : new Position(Origin.firstKeyAt(Bytes.EMPTY, atMs), -1, null);
+  }
+
+  /** The last transaction that is well older than this time, as far as a search by halves shows. */
+  long seqnoBefore(long atMs) {
     long seqno = Listing.firstSeqnoKept(reader, atMs);
     requireKept(Position.after(seqno));
     for (Source source : sources) {
       seqno = Listing.seqnoBefore(reader, source.owner.table(), source.owner.key(), seqno, atMs);
     }
-    return seqno > 0
-        ? Position.after(seqno)
-        : new Position(Origin.firstKeyAt(Bytes.EMPTY, atMs), -1, null);
+    return seqno;
   }
 
   /** Call it once, before the methods that follow. */

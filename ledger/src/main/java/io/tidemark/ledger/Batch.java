@@ -1,10 +1,21 @@
 package io.tidemark.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Transaction;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,25 +34,48 @@ public record Batch(List<Call> calls) {
    *
    * @param arguments the procedure's own record, or anything that is the same in JSON
    */
-  public record Call(String procedure, Object arguments) {
+  public record Call(String procedure, @JsonDeserialize(using = AsText.class) Object arguments) {
     public Call {
       Require.present("procedure", procedure);
       Require.present("arguments", arguments);
     }
   }
 
+  /** Keeps a value as its text. As a tree it could take fifty times the space. */
+  static final class AsText extends JsonDeserializer<RawValue> {
+    @Override
+    public RawValue deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      var text = new ByteArrayOutputStream();
+      try (JsonGenerator out = Json.MAPPER.createGenerator(text)) {
+        out.copyCurrentStructureExact(parser);
+      }
+      return new RawValue(text.toString(UTF_8));
+    }
+  }
+
   void run(Transaction tx, List<Procedure<?>> allowed) {
+    List<Fund> defunded = new ArrayList<>();
     for (int i = 0; i < calls.size(); i++) {
       try {
-        run(tx, find(allowed, calls.get(i).procedure()), calls.get(i).arguments());
+        Procedure<?> procedure = find(allowed, calls.get(i).procedure());
+        Bytes arguments = Json.write(calls.get(i).arguments());
+        if (procedure.name().equals(Ledger.DEFUND)) {
+          Fund fund = Json.read(arguments, Fund.class);
+          Settlement.takeOut(tx, fund);
+          defunded.add(fund);
+        } else {
+          run(tx, procedure, arguments);
+        }
       } catch (TidemarkException refusal) {
         throw new TidemarkException(refusal.code(), "calls." + i + ": " + refusal.getMessage());
       }
     }
+    defunded.forEach(fund -> Settlement.requireOwnMoney(tx, fund));
   }
 
-  private static <A> void run(Transaction tx, Procedure<A> procedure, Object arguments) {
-    procedure.body().run(tx, Json.read(Json.write(arguments), procedure.arguments()));
+  private static <A> void run(Transaction tx, Procedure<A> procedure, Bytes arguments) {
+    procedure.body().run(tx, Json.read(arguments, procedure.arguments()));
   }
 
   private static Procedure<?> find(List<Procedure<?>> allowed, String name) {

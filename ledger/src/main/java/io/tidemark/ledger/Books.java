@@ -151,7 +151,9 @@ public final class Books {
       share.legs().forEach(leg -> explain(leg.account(), share.currency(), leg.amount(), totals));
     } else if (table.equals(Tables.FUNDINGS)) {
       Funding funding = Funding.decode(key, value);
-      explain(funding.account(), funding.currency(), funding.amount(), totals);
+      if (!funding.opening()) { // The account's own row explains that.
+        explain(funding.account(), funding.currency(), funding.amount(), totals);
+      }
     }
   }
 

@@ -24,7 +24,7 @@ public final class Declines {
   /** The bank to be paid has been revoked. */
   public static final Decline BANK_REVOKED = new Decline("bank_revoked");
 
-  /** The grantee would go on spending from the account, under its grant on the whole bank. */
+  /** The grantee would go on using the account, under its grant on the whole bank. */
   public static final Decline WIDER_GRANT = new Decline("wider_grant");
 
   /** A cycle of that name was closed before. */

@@ -30,7 +30,8 @@ public final class Entries {
 
   public void add(Table table, Row row) {
     for (Entry entry : Entry.in(table, row)) {
-      if (entry.account().equals(account)) {
+      // A whole life starts from the opening balance, so that is no entry.
+      if (entry.account().equals(account) && !entry.opensAccount()) {
         int number = RecordKey.isStamped(row.key()) ? RecordKey.number(row.key()) : 0;
         synchronized (this) {
           found.add(new Found(entry, number));

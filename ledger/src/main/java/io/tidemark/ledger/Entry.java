@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param amount negative if money left
  * @param balance the balance after it, where the entries before it are known
- * @param kind {@code transfer}, {@code capture}, {@code netting} or {@code funding}
+ * @param kind {@code transfer}, {@code capture}, {@code netting}, {@code funding} or {@code
+ *     opening}
  * @param counterparty the other account of a transfer or a capture
+ * @param sender who sent the request. Another identity may use the same ID for another
  * @param requestId its sender's ID for the request, if that is text
  */
 public record Entry(
@@ -24,8 +26,11 @@ public record Entry(
     String kind,
     @Nullable String counterparty,
     long atMs,
+    String sender,
     @Nullable String requestId,
     @Nullable String message) {
+
+  private static final String OPENING = "opening";
 
   /** The tables whose rows are entries. */
   public static final List<Table> TABLES =
@@ -49,13 +54,32 @@ public record Entry(
           .toList();
     }
     Funding funding = Funding.decode(row.key(), row.value());
-    var shared = new Shared(row.version(), funding.origin(), funding.currency(), "funding");
+    var shared =
+        new Shared(
+            row.version(),
+            funding.origin(),
+            funding.currency(),
+            funding.opening() ? OPENING : "funding");
     return List.of(shared.entry(funding.account(), funding.amount(), null, funding.reference()));
+  }
+
+  boolean opensAccount() {
+    return kind.equals(OPENING);
   }
 
   public Entry withBalance(long after) {
     return new Entry(
-        txid, account, amount, after, currency, kind, counterparty, atMs, requestId, message);
+        txid,
+        account,
+        amount,
+        after,
+        currency,
+        kind,
+        counterparty,
+        atMs,
+        sender,
+        requestId,
+        message);
   }
 
   /** What all the entries of one row have in common. */
@@ -70,6 +94,7 @@ public record Entry(
           kind,
           other,
           origin.atMs(),
+          origin.sender(),
           origin.requestId(),
           message);
     }

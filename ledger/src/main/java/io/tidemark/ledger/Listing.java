@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -10,7 +11,9 @@ import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,21 +40,63 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
   Page<T> page(@Nullable Bytes cursor, @Nullable Long sinceMs) {
     Bytes from = owner;
     if (cursor != null) {
-      from = owner.concat(cursor);
-      if (cursor.length() == RecordKey.STAMP_BYTES + Long.BYTES
-          && cursor.byteAt(0) == RecordKey.MARK) {
-        Bytes key = from.slice(0, from.length() - Long.BYTES);
-        long term = from.slice(key.length(), from.length()).asLong();
-        requireSeen(reader, table, key, new TxId(term, RecordKey.seqno(key)));
-      }
+      from = resume(cursor, row -> true);
     } else if (sinceMs != null && sinceMs > 0) {
       from = firstKeySince(sinceMs);
     }
     List<Row> rows = scan(from, Queries.PAGE_ROWS + 1);
     List<T> records = Queries.page(rows, decoder);
-    Bytes next = records.isEmpty() ? from : after(rows.get(records.size() - 1));
-    return new Page<>(
-        records, next.slice(owner.length(), next.length()), records.size() < rows.size());
+    Bytes next =
+        !records.isEmpty()
+            ? after(rows.get(records.size() - 1))
+            : cursor == null ? afterSkipped(from) : from;
+    return new Page<>(records, cursorAt(next), records.size() < rows.size());
+  }
+
+  /** Names the last row that a search passed, so that a later page notices if it was undone. */
+  private Bytes afterSkipped(Bytes from) {
+    KeyRange kept = RecordKey.after(owner, reader.retired().through().seqno());
+    List<Row> last = reader.scan(table, kept, Order.REVERSE, 1);
+    return last.isEmpty() ? from : after(last.get(0));
+  }
+
+  /**
+   * A page of only some records. Its cursor does not show where the others lie, unless a whole
+   * {@link Sieve} of them had to be passed: until it has met a record, the cursor holds the time.
+   */
+  Page<T> page(@Nullable Bytes cursor, @Nullable Long sinceMs, Predicate<T> visible) {
+    Predicate<Row> shown = row -> visible.test(decoder.apply(row));
+    Bytes start =
+        cursor != null
+            ? cursor
+            : Origin.firstKeyAt(Bytes.EMPTY, Objects.requireNonNullElse(sinceMs, 0L));
+    long since = start.length() == Origin.KEY_TIME_BYTES ? Origin.timeOf(start) : -1;
+    Bytes from = since < 0 ? resume(start, shown) : since == 0 ? owner : firstKeySince(since);
+    Sieve sieve =
+        Sieve.of(
+            last -> scan(last == null ? from : last.key().successor(), Queries.PAGE_ROWS), shown);
+    List<T> records = Queries.page(sieve.rows(), decoder);
+    Row stoppedAt = sieve.stoppedAt();
+    Bytes next =
+        !records.isEmpty()
+            ? cursorAt(after(sieve.rows().get(records.size() - 1)))
+            : stoppedAt == null ? start : cursorAt(stoppedAt.key().successor());
+    return new Page<>(records, next, stoppedAt != null || records.size() < sieve.rows().size());
+  }
+
+  private Bytes resume(Bytes cursor, Predicate<Row> shown) {
+    Bytes from = owner.concat(cursor);
+    if (cursor.length() == RecordKey.STAMP_BYTES + Long.BYTES
+        && cursor.byteAt(0) == RecordKey.MARK) {
+      Bytes key = from.slice(0, from.length() - Long.BYTES);
+      long term = from.slice(key.length(), from.length()).asLong();
+      requireSeen(reader, table, key, new TxId(term, RecordKey.seqno(key)), shown);
+    }
+    return from;
+  }
+
+  private Bytes cursorAt(Bytes key) {
+    return key.slice(owner.length(), key.length());
   }
 
   /**
@@ -59,9 +104,14 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
    * took the place of a transaction that was rolled back.
    */
   static void requireSeen(Reader reader, Table table, Bytes key, TxId txid) {
+    requireSeen(reader, table, key, txid, row -> true);
+  }
+
+  private static void requireSeen(
+      Reader reader, Table table, Bytes key, TxId txid, Predicate<Row> shown) {
     if (txid.seqno() > reader.retired().through().seqno()
         && reader.scan(table, new KeyRange(key, key.successor()), 1).stream()
-            .noneMatch(row -> row.version().equals(txid))) {
+            .noneMatch(row -> row.version().equals(txid) && shown.test(row))) {
       throw TidemarkException.unavailable(
           "the cursor follows %s, which is not here yet or is Invalid; ask with after=%s to learn which"
               .formatted(txid, txid));

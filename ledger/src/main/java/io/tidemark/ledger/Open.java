@@ -1,6 +1,9 @@
 package io.tidemark.ledger;
 
+import io.tidemark.api.TidemarkException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,14 @@ public record Open(List<NewAccount> accounts) {
 
   public Open {
     accounts = Require.items("accounts", accounts, MAX_ACCOUNTS);
+    Map<String, NewAccount> byName = new HashMap<>();
+    for (NewAccount each : accounts) {
+      NewAccount twin = byName.put(each.account(), each);
+      if (twin != null && (twin.balance != each.balance || !twin.currency.equals(each.currency))) {
+        throw TidemarkException.badRequest(
+            each.account() + " is listed twice, with different currencies or balances");
+      }
+    }
   }
 
   /**

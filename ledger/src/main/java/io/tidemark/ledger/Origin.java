@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Origin(
     long atMs, String sender, @Nullable String requestId, @Nullable Bytes requestIdBase64) {
-  private static final int KEY_TIME_BYTES = 6;
+  static final int KEY_TIME_BYTES = 6;
 
   /** Starts the value of a record. The sender is left out if it is the key's first bank. */
   static Encoder encode(Transaction tx, String bank) {
@@ -46,8 +46,7 @@ public record Origin(
     if (key.byteAt(ownerLength) == RecordKey.MARK) {
       return of(in.number(), in.name(), bank, RequestId.unpack(in.bytes()));
     }
-    ByteBuffer time = ByteBuffer.wrap(key.array(), ownerLength, KEY_TIME_BYTES);
-    long atMs = ((long) time.getChar() << Integer.SIZE) | Integer.toUnsignedLong(time.getInt());
+    long atMs = timeOf(key.slice(ownerLength, ownerLength + KEY_TIME_BYTES));
     int senderAt = ownerLength + KEY_TIME_BYTES;
     String sender = requireNonNull(Keys.segment(key, senderAt));
     return of(atMs, sender, bank, key.slice(senderAt + sender.length() + 1, key.length()));
@@ -58,6 +57,12 @@ public record Origin(
     long time = Math.min(Math.max(0, atMs), 1L << (KEY_TIME_BYTES * Byte.SIZE - 1));
     ByteBuffer key = ByteBuffer.allocate(owner.length() + KEY_TIME_BYTES).put(owner.array());
     return Bytes.wrap(key.putChar((char) (time >>> Integer.SIZE)).putInt((int) time).array());
+  }
+
+  /** The time in a {@link #firstKeyAt} without an owner. */
+  static long timeOf(Bytes suffix) {
+    ByteBuffer time = ByteBuffer.wrap(suffix.array());
+    return ((long) time.getChar() << Integer.SIZE) | Integer.toUnsignedLong(time.getInt());
   }
 
   private static Origin of(long atMs, String sender, String bank, Bytes requestId) {

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.ReadRule;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The procedures that only read, which show the ledger's compact records as JSON. */
@@ -159,13 +161,22 @@ public final class Queries {
   }
 
   static Payments payments(Transaction tx, Between query) {
-    Bytes prefix =
-        readable(tx, Tables.PAYMENTS.readRule(), Keys.payments(query.payer(), query.payee()));
+    Bytes prefix = Keys.payments(query.payer(), query.payee());
     boolean follow = Objects.equals(query.follow(), true);
     Function<Row, Payment> decoder =
         row -> Payment.decode(row.key(), row.value(), follow ? row.version() : null);
-    var page =
-        new Listing<>(tx, Tables.PAYMENTS, prefix, decoder).page(query.cursor(), query.sinceMs());
+    var listing = new Listing<>(tx, Tables.PAYMENTS, prefix, decoder);
+    Listing.Page<Payment> page;
+    if (reads(tx, Tables.PAYMENTS.readRule(), prefix)) {
+      page = listing.page(query.cursor(), query.sinceMs());
+    } else {
+      var granted = Access.grantedAccounts(tx, prefix, query.payer(), query.payee());
+      page =
+          listing.page(
+              query.cursor(),
+              query.sinceMs(),
+              paid -> granted.test(paid.from()) || granted.test(paid.to()));
+    }
     return follow
         ? new Payments(page.records(), page.next(), page.more())
         : new Payments(page.records(), page.more() ? page.next() : null, null);
@@ -181,10 +192,26 @@ public final class Queries {
   }
 
   static OpenHolds holds(Transaction tx, OfBank query) {
-    Bytes payee = readable(tx, Tables.HOLDS_BY_PAYEE.readRule(), Keys.bank(query.bank()));
-    List<Row> rows = tx.lookup(Tables.HOLDS, Tables.HOLDS_BY_PAYEE, payee, PAGE_ROWS + 1);
-    List<Hold> page = page(rows, row -> Hold.decode(row.key(), row.value()));
-    return new OpenHolds(page, page.size() < rows.size());
+    Bytes payee = Keys.bank(query.bank());
+    Predicate<String> granted =
+        reads(tx, Tables.HOLDS_BY_PAYEE.readRule(), payee)
+            ? account -> true
+            : Access.grantedAccounts(tx, payee, query.bank());
+    Function<Row, Hold> decoder = row -> Hold.decode(row.key(), row.value());
+    KeyRange favoured = KeyRange.only(payee);
+    Sieve sieve =
+        Sieve.of(
+            last ->
+                tx.scanIndex(
+                    Tables.HOLDS,
+                    Tables.HOLDS_BY_PAYEE,
+                    favoured,
+                    Order.FORWARD,
+                    last,
+                    PAGE_ROWS + 1),
+            row -> granted.test(decoder.apply(row).to()));
+    List<Hold> page = page(sieve.rows(), decoder);
+    return new OpenHolds(page, page.size() < sieve.rows().size() || sieve.stoppedAt() != null);
   }
 
   static EndedHolds endedHolds(Transaction tx, OfPair query) {
@@ -220,9 +247,13 @@ public final class Queries {
   }
 
   static Bytes readable(Transaction tx, ReadRule rule, Bytes prefix) {
-    if (!tx.caller().readsEverything() && !rule.allows(tx.caller(), prefix, tx)) {
+    if (!reads(tx, rule, prefix)) {
       throw Access.forbidden(tx, "read under " + prefix);
     }
     return prefix;
+  }
+
+  private static boolean reads(Transaction tx, ReadRule rule, Bytes prefix) {
+    return tx.caller().readsEverything() || rule.allows(tx.caller(), prefix, tx);
   }
 }

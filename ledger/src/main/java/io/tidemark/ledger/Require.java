@@ -29,7 +29,7 @@ final class Require {
     int slash = name.indexOf('/');
     if (!Names.isValid(name, 0, slash) || !Names.isValid(name, slash + 1, name.length())) {
       throw TidemarkException.badRequest(
-          "%s must be BANK/NAME, each of 1 to %d letters, digits, '.', '-' or '_', not %s"
+          "%s must be BANK/NAME, each of 1 to %d letters, digits, '.', '-' or '_' and starting with a letter or digit, not %s"
               .formatted(field, Limits.NAME_CHARS, Bytes.utf8(name)));
     }
   }

@@ -51,6 +51,7 @@ final class Settlement {
   static Netting.Check check(Transaction tx, Netting netting) {
     List<Shortfall> shortfalls = new ArrayList<>();
     Map<String, Decline> faults = new LinkedHashMap<>();
+    List<String> overflowing = new ArrayList<>();
     Map<String, Long> sums = sums(tx, netting);
     // As in the netting itself, every bank is looked at before any account.
     sums.forEach(
@@ -75,16 +76,20 @@ final class Settlement {
               shortfalls.add(new Shortfall(key.asUtf8(), Math.negateExact(left)));
             }
           } catch (ArithmeticException e) {
-            faults.putIfAbsent(account, Bound.OVERFLOW);
+            overflowing.add(account);
           }
         });
     if (!faults.isEmpty()) {
       var first = faults.entrySet().iterator().next();
       return new Netting.Check(false, first.getValue().reason(), first.getKey(), shortfalls);
     }
-    return shortfalls.isEmpty()
+    if (!shortfalls.isEmpty()) {
+      return new Netting.Check(false, Declines.INSUFFICIENT_FUNDS.reason(), null, shortfalls);
+    }
+    // Last, or a credit that nothing covers would tell how much its account holds.
+    return overflowing.isEmpty()
         ? new Netting.Check(true, null, null, shortfalls)
-        : new Netting.Check(false, Declines.INSUFFICIENT_FUNDS.reason(), null, shortfalls);
+        : new Netting.Check(false, Bound.OVERFLOW.reason(), overflowing.get(0), shortfalls);
   }
 
   /** What a netting does to each account, if the caller may debit them. */
@@ -137,14 +142,26 @@ final class Settlement {
     changeSupply(tx, fund, fund.amount());
   }
 
-  /** Only an account's own money can leave: neither its credit nor what is held. */
   static void defund(Transaction tx, Fund fund) {
+    takeOut(tx, fund);
+    requireOwnMoney(tx, fund);
+  }
+
+  /** The first half of {@link #defund}. */
+  static void takeOut(Transaction tx, Fund fund) {
     Access.requireRunsNetwork(tx, "take money out");
     Banks.requireMayPay(tx, Keys.bankOf(fund.account()));
-    Bytes key = Keys.balance(fund.account(), fund.currency());
-    long credit = Credit.decode(tx.get(Tables.CREDIT, key)).credit();
-    tx.add(Tables.AVAILABLE, key, -fund.amount(), atLeast(credit));
+    addAvailable(tx, fund.account(), fund.currency(), -fund.amount());
     changeSupply(tx, fund, -fund.amount());
+  }
+
+  /**
+   * Only an account's own money can leave: neither its credit nor what is held. The bound applies
+   * to the transaction's sum, so it must be set after the last change of that credit.
+   */
+  static void requireOwnMoney(Transaction tx, Fund fund) {
+    Bytes key = Keys.balance(fund.account(), fund.currency());
+    tx.add(Tables.AVAILABLE, key, 0, atLeast(Credit.decode(tx.get(Tables.CREDIT, key)).credit()));
   }
 
   private static void changeSupply(Transaction tx, Fund fund, long amount) {

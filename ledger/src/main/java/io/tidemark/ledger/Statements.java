@@ -117,6 +117,9 @@ public final class Statements {
    *
    * @param question tells a cursor of another statement
    * @param endSeqno the cycle's closing ID, if the span is a cycle
+   * @param untilAfter the place from which {@code until} counts. It is where a span since that time
+   *     would start its search, so the two meet even if the clocks have gone back
+   * @param foldsOpenings whether the span's opening balances count as before it, with no entry
    * @param within the sums of the span's entries so far, by currency
    * @param after the same for those after the span
    */
@@ -125,6 +128,8 @@ public final class Statements {
       BankRecords.Position position,
       Part part,
       long endSeqno,
+      long untilAfter,
+      boolean foldsOpenings,
       Map<String, Long> within,
       Map<String, Long> after) {
     Place {
@@ -142,6 +147,7 @@ public final class Statements {
   public static final class Archived {
     private final Query query;
     private final long endSeqno;
+    private final boolean foldsOpenings;
     private final Map<String, Long> within = new TreeMap<>();
     private final Map<String, Long> after = new TreeMap<>();
     private Part part = Part.BEFORE;
@@ -150,6 +156,7 @@ public final class Statements {
     public Archived(Query query, Cycles.@Nullable Closed cycle) {
       this.query = query;
       endSeqno = cycle == null ? Long.MAX_VALUE : cycle.txid().seqno();
+      foldsOpenings = foldsOpenings(query, cycle == null ? null : cycle.previousTxid());
     }
 
     /**
@@ -160,8 +167,9 @@ public final class Statements {
       List<Entry> listed = new ArrayList<>();
       for (Entry entry : Entry.in(table, row)) {
         if (Keys.bankOf(entry.account()).equals(query.owner())) {
-          part = partOf(entry, part, query, endSeqno);
-          if (part != Part.BEFORE && isAskedFor(entry, query)) {
+          part = partOf(entry, part, query, endSeqno, 0);
+          boolean folded = part == Part.WITHIN && foldsOpenings && entry.opensAccount();
+          if (part != Part.BEFORE && !folded && isAskedFor(entry, query)) {
             (part == Part.WITHIN ? within : after)
                 .merge(entry.currency(), entry.amount(), Long::sum);
             if (part == Part.WITHIN) {
@@ -177,7 +185,9 @@ public final class Statements {
     public Query rest(TxId through) {
       var position = BankRecords.Position.after(through.seqno());
       return query.at(
-          Json.write(new Place(question(query), position, part, endSeqno, within, after)));
+          Json.write(
+              new Place(
+                  question(query), position, part, endSeqno, 0, foldsOpenings, within, after)));
     }
   }
 
@@ -197,8 +207,9 @@ public final class Statements {
       }
       Entry entry = records.peek();
       // Any of the bank's entries can end a part, so its accounts' statements add up to its own.
-      part = partOf(entry, part, query, place.endSeqno);
-      if (part == Part.WITHIN && isAskedFor(entry, query)) {
+      part = partOf(entry, part, query, place.endSeqno, place.untilAfter);
+      boolean folded = place.foldsOpenings && entry.opensAccount();
+      if (part == Part.WITHIN && !folded && isAskedFor(entry, query)) {
         room -= Json.write(entry).length() + 1;
         if (entries.size() == limit || (room < 0 && !entries.isEmpty())) {
           break;
@@ -217,6 +228,8 @@ public final class Statements {
                 records.position(),
                 part,
                 place.endSeqno,
+                place.untilAfter,
+                place.foldsOpenings,
                 place.within,
                 place.after));
     if (records.hasNext()) {
@@ -249,15 +262,32 @@ public final class Statements {
   private static Place start(Transaction tx, Query query, BankRecords records) {
     var position = BankRecords.Position.START;
     long endSeqno = Long.MAX_VALUE;
+    TxId previous = null;
     if (query.cycle() != null) {
       Row close = Cycles.find(tx, query.cycle());
-      TxId previous = Cycles.previousClose(tx, close);
+      previous = Cycles.previousClose(tx, close);
       position = previous == null ? position : BankRecords.Position.after(previous.seqno());
       endSeqno = close.version().seqno();
     } else if (query.since() != null) {
       position = records.before(millis(query.since()));
     }
-    return new Place(question(query), position, Part.BEFORE, endSeqno, Map.of(), Map.of());
+    long untilAfter = query.until() == null ? 0 : records.seqnoBefore(millis(query.until()));
+    return new Place(
+        question(query),
+        position,
+        Part.BEFORE,
+        endSeqno,
+        untilAfter,
+        foldsOpenings(query, previous),
+        Map.of(),
+        Map.of());
+  }
+
+  /** An account's statement from its start, and the first cycle, open with the opening balances. */
+  private static boolean foldsOpenings(Query query, @Nullable TxId previousClose) {
+    return query.cycle() != null
+        ? previousClose == null
+        : query.account() != null && query.since() == null;
   }
 
   private static Place resume(Query query) {
@@ -286,10 +316,12 @@ public final class Statements {
         : entry.account().equals(query.account());
   }
 
-  private static Part partOf(Entry entry, Part soFar, Query query, long endSeqno) {
+  private static Part partOf(Entry entry, Part soFar, Query query, long endSeqno, long untilAfter) {
     if (soFar == Part.AFTER
         || entry.txid().seqno() > endSeqno
-        || (query.until() != null && entry.atMs() >= millis(query.until()))) {
+        || (query.until() != null
+            && entry.txid().seqno() >= untilAfter
+            && entry.atMs() >= millis(query.until()))) {
       return Part.AFTER;
     }
     boolean early = query.since() != null && entry.atMs() < millis(query.since());

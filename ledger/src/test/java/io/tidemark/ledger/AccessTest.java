@@ -69,6 +69,80 @@ class AccessTest extends LedgerFixture {
   }
 
   @Test
+  void aWithdrawalThatWouldLeaveTheGranteeReadingIsDeclined() {
+    store.call(A, Ledger.GRANT, new Grant("c", Level.READ, null));
+    assertThat(store.call(A, Ledger.GRANT, new Grant("c", Level.NONE, "a/1")))
+        .isEqualTo("wider_grant");
+    assertThat(store.call(A, Ledger.GRANT, new Grant("c", Level.SPEND, "a/1"))).isEqualTo("ok");
+    assertThat(store.call(A, Ledger.GRANT, new Grant("c", Level.READ, "a/1"))).isEqualTo("ok");
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.TRANSFER, FROM_A);
+  }
+
+  @Test
+  void aGrantOnOneAccountListsItsPaymentsAndShowsNothingOfTheOthers() {
+    var followed = new Queries.Between("a", "b", 1L, null, true);
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.PAYMENTS, followed);
+    store.call(A, Ledger.GRANT, new Grant("c", Level.SPEND, "a/1"));
+    Queries.Payments none = payments(followed);
+    store.call(ADMIN, Ledger.FUND, new Fund("a/2", 1000, "EUR", null));
+    for (int i = 0; i < 150; i++) {
+      transfer(A, "a/2", "b/1", 1);
+    }
+    assertThat(payments(followed)).isEqualTo(none);
+
+    transfer(C, "a/1", "b/1", 7);
+    Queries.Payments one = payments(new Queries.Between("a", "b", null, none.next(), true));
+    assertThat(one.payments()).extracting(Payment::amount).containsExactly(7L);
+    transfer(A, "a/2", "b/1", 1);
+    assertThat(payments(new Queries.Between("a", "b", null, one.next(), true)))
+        .isEqualTo(new Queries.Payments(List.of(), one.next(), false));
+
+    store.revoke("a");
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.PAYMENTS, followed);
+  }
+
+  @Test
+  void aGrantOnOneAccountListsTheHoldsInItsFavour() {
+    for (String payee : List.of("a/1", "a/2")) {
+      store.call(
+          B, Ledger.HOLD, new Hold("b" + payee.substring(1), "b/1", payee, 1, "EUR", null, null));
+    }
+    assertRefused(ErrorCode.FORBIDDEN, C, Ledger.HOLDS, new Queries.OfBank("a"));
+    store.call(A, Ledger.GRANT, new Grant("c", Level.READ, "a/2"));
+    var listed = (Queries.OpenHolds) store.call(C, Ledger.HOLDS, new Queries.OfBank("a"));
+    assertThat(listed.holds()).extracting(Hold::to).containsExactly("a/2");
+    assertThat(listed.more()).isFalse();
+  }
+
+  private Queries.Payments payments(Queries.Between query) {
+    return (Queries.Payments) store.call(C, Ledger.PAYMENTS, query);
+  }
+
+  @Test
+  void aListWithAForbiddenItemIsRefusedEvenIfAnEarlierOneDeclines() {
+    var accounts =
+        List.of(
+            new Open.NewAccount("a/1", "USD", 0, null), new Open.NewAccount("b/2", "EUR", 0, null));
+    assertRefused(ErrorCode.FORBIDDEN, A, Ledger.OPEN, new Open(accounts));
+    var changes =
+        List.of(new Amend.Change("a/none", "x", null), new Amend.Change("b/1", "x", null));
+    assertRefused(ErrorCode.FORBIDDEN, A, Ledger.AMEND, new Amend(changes));
+  }
+
+  @Test
+  void oneNameInTwoCurrenciesIsAMistakeAndNotAnAccountThatExists() {
+    String account = "{\"account\":\"a/new\",\"currency\":\"%s\",\"balance\":0}";
+    String both = account.formatted("EUR") + "," + account.formatted("USD");
+    assertRefused(ErrorCode.BAD_REQUEST, A, Ledger.OPEN, "{\"accounts\":[" + both + "]}");
+  }
+
+  @Test
+  void noCreditIsSoLargeThatACoveredPaymentCouldOverflowAndSoTellABalance() {
+    String limit = "{\"account\":\"a/1\",\"credit\":%s}".formatted(Long.MAX_VALUE - 100);
+    assertRefused(ErrorCode.TOO_LARGE, OPERATOR, Ledger.LIMIT, limit);
+  }
+
+  @Test
   void grantsEndWithTheirOwner() {
     store.call(A, Ledger.GRANT, new Grant("c", Level.SPEND, null));
     store.revoke("a");

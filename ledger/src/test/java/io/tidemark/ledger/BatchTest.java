@@ -3,7 +3,10 @@ package io.tidemark.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Json;
 import io.tidemark.ledger.Batch.Call;
 import java.util.List;
 import java.util.Map;
@@ -54,5 +57,13 @@ class BatchTest extends LedgerFixture {
 
   private static Call pay(String from, long amount) {
     return new Call(Ledger.TRANSFER, new Transfer(from, "b/1", amount, "EUR", null));
+  }
+
+  @Test
+  void aCallsArgumentsAreKeptAsTextSinceATreeTakesFiftyTimesTheSpace() {
+    String json = "{\"calls\":[{\"procedure\":\"p\",\"arguments\":[[[]],1.10,\"\\uD83D\"]}]}";
+    Batch batch = Json.read(Bytes.utf8(json), Batch.class);
+    assertThat(batch.calls().get(0).arguments()).isInstanceOf(RawValue.class);
+    assertThat(Json.write(batch).asUtf8()).isEqualTo(json);
   }
 }

@@ -48,6 +48,27 @@ class ListingTest extends LedgerFixture {
   }
 
   @Test
+  void theCursorOfAnEmptyPageDoesNotOutliveTheRowsThatItSkipped() {
+    transfer(A, "a/1", "b/1", 1);
+    long later = store.now.toEpochMilli() + 60_000;
+    var empty =
+        (Queries.Payments)
+            store.call(B, Ledger.PAYMENTS, new Queries.Between("a", "b", later, null, true));
+    var statement =
+        new Statements.Query("a/1", null, null, Instant.ofEpochMilli(later), null, null, null);
+    Bytes next = ((Statements.Page) store.call(A, Ledger.STATEMENT, statement)).next();
+    assertThat(follow(empty.next()).payments()).isEmpty();
+
+    store.moveToTerm(2);
+    assertRefused(
+        ErrorCode.UNAVAILABLE,
+        B,
+        Ledger.PAYMENTS,
+        new Queries.Between("a", "b", null, empty.next(), true));
+    assertRefused(ErrorCode.UNAVAILABLE, A, Ledger.STATEMENT, statement.at(next));
+  }
+
+  @Test
   void rowsOfTheFirstFormatComeFirstAndAreFoundByTime() {
     long old = store.now.toEpochMilli() - 1000;
     Bytes key = Origin.firstKeyAt(Keys.payments("a", "b"), old).concat(Bytes.utf8("/old-id"));

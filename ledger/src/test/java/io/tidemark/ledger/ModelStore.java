@@ -117,15 +117,18 @@ final class ModelStore {
         sums.putIfAbsent(key, BigInteger.valueOf(old == null ? 0 : old.asLong()));
         sums.merge(key, BigInteger.valueOf(add.delta()), BigInteger::add);
       }
+      boolean overflows = false;
       for (Add add : adds) {
         BigInteger sum = sums.get(List.of(add.table(), add.key()));
         if (sum.bitLength() >= Long.SIZE) {
-          throw Bound.OVERFLOW;
-        }
-        if (sum.longValue() < add.bound().min() || sum.longValue() > add.bound().max()) {
+          overflows = true;
+        } else if (sum.longValue() < add.bound().min() || sum.longValue() > add.bound().max()) {
           throw add.bound().outside();
         }
         put(add.table(), add.key(), Bytes.ofLong(sum.longValue()));
+      }
+      if (overflows) {
+        throw Bound.OVERFLOW;
       }
     }
 

@@ -8,6 +8,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.known.KnownIssue;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,10 +51,32 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
+  void anAccountThatIsOpenedLaterChangesNoClosedCycle() {
+    transfer(A, "a/1", "b/1", 10);
+    store.call(OPERATOR, Ledger.CLOSE, new Close("first"));
+    var first = new Statements.Query(null, "a", "first", null, null, null, null);
+    Statements.Page before = whole(A, first);
+    store.call(ADMIN, Ledger.OPEN, open("a/new", "EUR", 5000));
+    store.call(OPERATOR, Ledger.CLOSE, new Close("second"));
+
+    assertThat(whole(A, first).opening()).isEqualTo(before.opening());
+    assertThat(whole(A, first).closing()).isEqualTo(before.closing());
+    var second = whole(A, new Statements.Query(null, "a", "second", null, null, null, null));
+    assertThat(second.opening()).isEqualTo(before.closing());
+    assertThat(second.entries())
+        .extracting(Entry::kind, Entry::account, Entry::amount)
+        .containsExactly(tuple("opening", "a/new", 5000L));
+    assertThat(
+            whole(A, new Statements.Query("a/new", null, "first", null, null, null, null))
+                .closing())
+        .isEqualTo(Map.of("EUR", 0L));
+  }
+
+  @Test
   void adjacentSpansOfTimeShareOutEveryEntryThoughArrivalsAreOutOfOrder() {
     store.call(OPERATOR, Ledger.LIMIT, new Limit("a/1", 1_000_000));
     var random = new Random(1);
-    Instant start = store.now;
+    Instant start = store.now.plusMillis(1); // After the accounts were opened.
     for (int i = 0; i < 1200; i++) {
       store.now = start.plusMillis(50L * i + random.nextInt(2000));
       transfer(A, "a/1", random.nextBoolean() ? "b/1" : "c/1", 1 + random.nextInt(9));
@@ -74,8 +97,38 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
+  void adjacentSpansShareOutEveryEntryThoughTheClocksWentBack() {
+    Instant start = store.now;
+    payAt(start, 1, 2, 12, 13, 14, 1, 1, 2, 2, 3, 3);
+    Instant edge = start.plusSeconds(10);
+    var before = whole(A, new Statements.Query("a/1", null, null, null, edge, null, null));
+    var after = whole(A, new Statements.Query("a/1", null, null, edge, null, null, null));
+    assertThat(before.entries().size() + after.entries().size()).isEqualTo(11);
+    assertThat(before.closing()).isEqualTo(after.opening());
+  }
+
+  @Test
+  @KnownIssue("after the clocks go back, later payments can move the edge of a span of time")
+  void theEdgeOfASpanStaysWhereItWasThoughTheClocksGoBack() {
+    Instant start = store.now;
+    var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
+    payAt(start, 1, 2, 12, 13, 14);
+    List<Entry> first = whole(A, query).entries();
+    payAt(start, 1, 1, 2, 2, 3, 3);
+    assertThat(whole(A, query).entries()).isEqualTo(first);
+  }
+
+  private void payAt(Instant start, int... seconds) {
+    for (int second : seconds) {
+      store.now = start.plusSeconds(second);
+      transfer(A, "a/1", "b/1", 1);
+    }
+  }
+
+  @Test
   void entriesOfTheFirstReleaseAreInEverySpanThatCoversThem() {
     Instant old = store.now.minusSeconds(60);
+    store.rows(Tables.FUNDINGS).clear(); // That release kept no record of an opening.
     // Rows under different owners may have the same time and request ID.
     paidByFirstRelease("b", "a", old, 1);
     paidByFirstRelease("c", "a", old, 2);
@@ -157,7 +210,9 @@ class StatementsTest extends LedgerFixture {
     store.call(A, Ledger.GRANT, new Grant("c", Grant.Level.READ, "a/1"));
     assertRefused(ErrorCode.FORBIDDEN, C, Ledger.STATEMENT, OF_A1);
     store.call(A, Ledger.GRANT, new Grant("c", Grant.Level.READ, null));
-    assertThat(whole(C, ofBank).entries()).extracting(Entry::account).containsExactly("a/2");
+    assertThat(whole(C, ofBank).entries())
+        .extracting(Entry::account)
+        .containsExactly("a/1", "a/2", "a/2");
     assertRefused(ErrorCode.BAD_REQUEST, A, Ledger.STATEMENT, ofBank.at(whole(A, OF_A1).next()));
     assertRefused(ErrorCode.BAD_REQUEST, A, Ledger.STATEMENT, OF_A1.at(Bytes.utf8("{}")));
   }

@@ -158,7 +158,10 @@ final class StatementCommand extends ClientCommand {
       page = pageOf(client().query(Ledger.STATEMENT, query.at(page.next()), view));
       page.entries().forEach(listed);
     }
-    printer.opening(requireNonNull(page.opening()));
+    // A span that has no entry yet may not have begun, and its opening balance may still change.
+    if (!follow || since == null || !waiting.isEmpty()) {
+      printer.opening(requireNonNull(page.opening()));
+    }
     waiting.forEach(printer::entry);
     if (!follow) {
       printer.closing(requireNonNull(page.closing()));
@@ -168,12 +171,20 @@ final class StatementCommand extends ClientCommand {
 
   private void follow(Statements.Query query, TxId version, StatementPrinter printer)
       throws IOException, InterruptedException {
+    List<Entry> waiting = new ArrayList<>();
     while (!out().checkError()) {
       Answer answer = client().query(Ledger.STATEMENT, query, View.COMMITTED.after(version));
       Statements.Page page = pageOf(answer);
       version = answer.asOf();
       query = query.at(page.next());
-      page.entries().forEach(printer::entry);
+      waiting.addAll(page.entries());
+      if (!printer.hasOpened() && !waiting.isEmpty() && !page.more()) {
+        printer.opening(requireNonNull(page.opening()));
+      }
+      if (printer.hasOpened()) {
+        waiting.forEach(printer::entry);
+        waiting.clear();
+      }
       Thread.sleep(page.more() ? Duration.ZERO : POLL);
     }
   }

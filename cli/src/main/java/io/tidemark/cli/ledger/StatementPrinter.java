@@ -27,6 +27,7 @@ final class StatementPrinter {
           "amount",
           "balance",
           "currency",
+          "sender",
           "request_id",
           "message");
 
@@ -55,6 +56,10 @@ final class StatementPrinter {
     totals("opening", before);
   }
 
+  boolean hasOpened() {
+    return !opening.isEmpty();
+  }
+
   void entry(Entry found) {
     Entry entry =
         ofAccount
@@ -72,6 +77,7 @@ final class StatementPrinter {
           entry.amount(),
           entry.balance(),
           entry.currency(),
+          text(entry.sender()),
           text(entry.requestId()),
           text(entry.message()));
     }
@@ -91,7 +97,7 @@ final class StatementPrinter {
 
   private void totals(String kind, Map<String, Long> amounts) {
     if (!json) {
-      amounts.forEach((currency, sum) -> line("", "", kind, "", "", "", sum, currency, "", ""));
+      amounts.forEach((currency, sum) -> line("", "", kind, "", "", "", sum, currency, "", "", ""));
     }
   }
 
@@ -117,7 +123,7 @@ final class StatementPrinter {
       out.println(CSVFormat.DEFAULT.format(shown));
     } else {
       out.println(
-          "%-12s  %-24s  %-8s  %-20s  %-20s  %14s  %14s  %-8s  %-36s  %s"
+          "%-12s  %-24s  %-8s  %-20s  %-20s  %14s  %14s  %-8s  %-12s  %-36s  %s"
               .formatted(shown)
               .stripTrailing());
     }

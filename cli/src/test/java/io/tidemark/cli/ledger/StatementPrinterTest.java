@@ -22,7 +22,8 @@ class StatementPrinterTest {
     printer.opening(Map.of("EUR", 10L));
     for (String message : List.of("=1+1", "@SUM(A1)", " -2", "00123", "rent, \"May\"\n=2")) {
       printer.entry(
-          new Entry(new TxId(1, 2), "a/1", -3, null, "EUR", "transfer", "b/1", 0, null, message));
+          new Entry(
+              new TxId(1, 2), "a/1", -3, null, "EUR", "transfer", "b/1", 0, "a", null, message));
     }
     printer.closing(printer.balances());
 

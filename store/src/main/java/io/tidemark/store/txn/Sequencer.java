@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Batch;
@@ -306,10 +307,25 @@ public final class Sequencer<T> {
     return Fate.OTHER;
   }
 
+  /**
+   * An overflow is the reason only if there is no other. Otherwise a caller could add a huge amount
+   * that nothing covers to a counter that it may not read, and learn its value from the reason.
+   */
   private static void resolveWrites(List<Access> accesses) {
+    Decline overflow = null;
     for (int i = 0; i < accesses.size(); i++) {
       Access access = accesses.get(i);
-      access.resolve(access.prior == null ? null : access.prior.value());
+      try {
+        access.resolve(access.prior == null ? null : access.prior.value());
+      } catch (Decline decline) {
+        if (!decline.equals(Bound.OVERFLOW)) {
+          throw decline;
+        }
+        overflow = decline;
+      }
+    }
+    if (overflow != null) {
+      throw overflow;
     }
   }
 

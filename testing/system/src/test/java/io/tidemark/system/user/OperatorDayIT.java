@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Shortfall;
@@ -20,6 +22,7 @@ import io.tidemark.ledger.Capture;
 import io.tidemark.ledger.Close;
 import io.tidemark.ledger.Cycles;
 import io.tidemark.ledger.EndedHold;
+import io.tidemark.ledger.Entry;
 import io.tidemark.ledger.Freeze;
 import io.tidemark.ledger.Fund;
 import io.tidemark.ledger.Grant;
@@ -42,6 +45,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -293,6 +297,40 @@ class OperatorDayIT {
   }
 
   @Test
+  void aStatementThatIsFollowedFromALaterTimeOpensWithTheBalanceOfThatTime(@TempDir Path folder)
+      throws IOException {
+    open("payee");
+    Instant since = Instant.now().plusSeconds(10);
+    String command =
+        "tidemark ledger statement early/1 --follow --json --since %s --dir %s"
+            .formatted(since, cluster.folder().root());
+    try (TidemarkClient early = bank("early");
+        Shell.Job followed = new Shell(folder).start(command)) {
+      run(operator, Ledger.LIMIT, new Limit("early/1", 1_000_000));
+      Await.until(
+          "a payment to be listed",
+          Duration.ofMinutes(2),
+          () -> {
+            run(early, Ledger.TRANSFER, pay("early", "payee"));
+            return followed.output().contains("}\n") || !followed.process().isAlive();
+          });
+      Entry first =
+          Json.read(
+              Bytes.utf8(
+                  followed
+                      .output()
+                      .lines()
+                      .filter(line -> line.startsWith("{"))
+                      .findFirst()
+                      .orElseThrow()),
+              Entry.class);
+      var then =
+          early.query(Ledger.ACCOUNT, new Queries.OfAccount("early/1"), View.at(first.txid()));
+      assertThat(first.balance()).isEqualTo(then.result(Queries.Statement.class).balance());
+    }
+  }
+
+  @Test
   void aStatementCopesWithManyBanksAndWithLongMessagesThatAreNotItsOwn() throws IOException {
     List<Open.NewAccount> others =
         IntStream.range(0, 600)
@@ -329,6 +367,18 @@ class OperatorDayIT {
     open("gateway");
     open("supplier");
     Inventory.KeyFiles keys = cluster.file().identity(new Principal("gateway", Role.MEMBER));
+    // The payee happens to capture a hold under an ID that the gateway uses too.
+    try (TidemarkClient payer = connect(new Principal("gateway", Role.MEMBER));
+        TidemarkClient payee = connect(new Principal("supplier", Role.MEMBER))) {
+      run(operator, Ledger.FUND, new Fund("gateway/1", 7, "EUR", null));
+      run(
+          payer,
+          Ledger.HOLD,
+          new Hold("gateway/h", "gateway/1", "supplier/1", 7, "EUR", null, null));
+      payee.write(
+          Write.call(Ledger.CAPTURE, new Capture("gateway/h", null, null, null))
+              .withRequestId("inv-1"));
+    }
     String leader = cluster.nodes().awaitLeader();
     String urls =
         Stream.concat(Stream.of(leader), cluster.network().others(List.of(leader)).stream())
@@ -356,7 +406,7 @@ class OperatorDayIT {
       }
       assertThat(gateway.finish().succeeded())
           .containsPattern("inv-50 \\S+ insufficient_funds")
-          .contains("reconciled 50 entries; closing balance {'EUR': 0}");
+          .contains("reconciled 52 entries; closing balance {'EUR': 0}");
       try (Shell.Job again = new Shell(folder).start(command)) {
         try (var payments = new PrintWriter(again.process().outputWriter(), true)) {
           payments.println("{\"id\": \"inv-\\u20ac\", \"to\": \"supplier/1\", \"amount\": 2}");

@@ -1,0 +1,113 @@
+package io.tidemark.system.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Json;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.ledger.Batch;
+import io.tidemark.ledger.Fund;
+import io.tidemark.ledger.Hold;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.Limit;
+import io.tidemark.ledger.Netting;
+import io.tidemark.ledger.Open;
+import io.tidemark.ledger.Queries;
+import io.tidemark.ledger.Transfer;
+import io.tidemark.store.embedded.EmbeddedStore;
+import io.tidemark.store.txn.Result;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a member gets out of the way in which the real store sums adds and checks their bounds. */
+class LedgerOnTheStoreTest {
+  private static final Principal EAST = new Principal("east", Role.MEMBER);
+  private static final long SECRET = 1_000_000;
+
+  private final EmbeddedStore store = EmbeddedStore.inMemory(new Ledger());
+
+  @BeforeEach
+  void openAccounts() {
+    for (Open open : List.of(open("south/ops", SECRET), open("east/1", 1), open("east/2", 0))) {
+      var _ = store.call(EmbeddedStore.OWNER, Ledger.OPEN, open);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  /** The first amount would just fit into the other bank's account, and the second would not. */
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MAX_VALUE - SECRET - 1, Long.MAX_VALUE - SECRET + 1})
+  void noAnswerDependsOnThePayeesBalance(long amount) {
+    var netting =
+        new Netting(
+            "EUR",
+            List.of(new Netting.Leg("south/ops", amount), new Netting.Leg("east/2", -amount)),
+            null);
+    assertThat(answer(Ledger.NET, netting)).contains("insufficient_funds");
+    assertThat(answer(Ledger.CHECK_NET, netting)).contains("insufficient_funds");
+    Batch batch = batch(pay("east/1", "south/ops", 1), pay("east/2", "south/ops", amount));
+    assertThat(answer(Ledger.BATCH, batch)).contains("insufficient_funds");
+  }
+
+  @Test
+  void anAccountCannotBeUsedEarlierInTheBatchThatOpensIt() {
+    var opening = new Batch.Call(Ledger.OPEN, open("east/new", 0));
+    var hold = new Hold("east/h", "east/new", "east/2", 500, "EUR", null, null);
+    for (Batch.Call early :
+        List.of(
+            pay("east/new", "east/2", 500),
+            pay("east/1", "east/new", 1),
+            new Batch.Call(Ledger.HOLD, hold))) {
+      assertThat(answer(Ledger.BATCH, batch(early, opening))).contains("no_such_account");
+    }
+    assertThat(List.of(balance("east/1"), balance("east/2"))).containsExactly(1L, 0L);
+
+    assertThat(answer(Ledger.BATCH, batch(opening, pay("east/1", "east/new", 1)))).isEmpty();
+    assertThat(balance("east/new")).isOne();
+  }
+
+  @Test
+  void creditCannotBeDefundedWhereverInABatchItIsSet() {
+    var defund = new Batch.Call(Ledger.DEFUND, new Fund("east/1", 1, "EUR", null));
+    var raise = new Batch.Call(Ledger.LIMIT, new Limit("east/1", 100));
+    var cut = new Batch.Call(Ledger.LIMIT, new Limit("east/1", 0));
+
+    assertThat(asAdmin(batch(defund, defund, raise))).contains("insufficient_funds");
+    assertThat(asAdmin(batch(raise))).isEmpty();
+    assertThat(asAdmin(batch(defund, cut))).isEmpty();
+    assertThat(balance("east/1")).isZero();
+  }
+
+  private String asAdmin(Batch batch) {
+    return store.call(EmbeddedStore.OWNER, Ledger.BATCH, batch).result().json().asUtf8();
+  }
+
+  private String answer(String procedure, Object arguments) {
+    return store.call(EAST, procedure, arguments).result().json().asUtf8();
+  }
+
+  private long balance(String account) {
+    Result result = store.call(EAST, Ledger.ACCOUNT, new Queries.OfAccount(account)).result();
+    return Json.read(result.json(), Queries.Statement.class).balance();
+  }
+
+  private static Open open(String account, long balance) {
+    return new Open(List.of(new Open.NewAccount(account, "EUR", balance, null)));
+  }
+
+  private static Batch.Call pay(String from, String to, long amount) {
+    return new Batch.Call(Ledger.TRANSFER, new Transfer(from, to, amount, "EUR", null));
+  }
+
+  private static Batch batch(Batch.Call... calls) {
+    return new Batch(List.of(calls));
+  }
+}
