@@ -3,6 +3,7 @@ package io.tidemark.cli.ledger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.ledger.Open;
 import java.io.BufferedReader;
@@ -14,6 +15,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -47,6 +49,11 @@ final class AccountSheet {
   private static final Pattern SIGN_COLUMN =
       Pattern.compile("dr\\W?cr|cr\\W?dr|^(d\\W?c|c\\W?d|s\\W?h)$|debit|\\bsign\\b|\\bside\\b");
 
+  private static final Pattern TOTAL =
+      Pattern.compile(
+          "(?i)(grand|sub)?[-_.]?(totals?|totaal|totale|totalt|totaux|sum|suma|summa|somme)"
+              + "|gesamt|(gesamt|zwischen)?summe");
+
   /** The first bytes of .xlsx and .ods, which are zip files, and of .xls. */
   private static final List<String> WORKBOOK_STARTS = List.of("504b0304", "d0cf11e0");
 
@@ -62,6 +69,24 @@ final class AccountSheet {
     String cell(CSVRecord row, String column) {
       int index = columns.indexOf(column);
       return index < 0 || index >= row.size() ? "" : trim(row.get(index));
+    }
+
+    String accountName(CSVRecord row) {
+      String bank = cell(row, "bank");
+      String name = cell(row, "account");
+      return bank.isEmpty() || name.startsWith(bank + '/') ? name : bank + '/' + name;
+    }
+
+    /** Whether a line, taken alone, has an account's name, a currency and a balance. */
+    boolean looksLikeAccount(String text) throws IOException {
+      CSVFormat lenient = format.builder().setLenientEof(true).setTrailingData(true).get();
+      for (CSVRecord row : CSVParser.parse(text, lenient)) {
+        String[] name = accountName(row).split("/", -1);
+        if (name.length == 2 && Names.isValid(name[0]) && Names.isValid(name[1])) {
+          return cell(row, "currency").matches("[A-Za-z]{3}") && !cell(row, "balance").isEmpty();
+        }
+      }
+      return false;
     }
   }
 
@@ -80,7 +105,13 @@ final class AccountSheet {
   List<String> read(Visitor visitor) throws IOException {
     refuseWorkbook();
     try (BufferedReader text = open()) {
-      Header header = findHeader(text);
+      List<String> titles = new ArrayList<>();
+      Header header = findHeader(text, titles);
+      for (int i = 0; i < titles.size(); i++) {
+        if (header.looksLikeAccount(titles.get(i))) {
+          visitor.badRow(i + 1, "an account stands above the header; move the header to the top");
+        }
+      }
       CSVParser parser = header.format().parse(text);
       long line = header.line() + 1;
       for (CSVRecord row : parser) {
@@ -115,7 +146,7 @@ final class AccountSheet {
     return new BufferedReader(new InputStreamReader(bytes, charset.newDecoder()));
   }
 
-  private Header findHeader(BufferedReader text) throws IOException {
+  private Header findHeader(BufferedReader text, List<String> titles) throws IOException {
     String line = text.readLine();
     for (long number = 1; line != null && number <= TITLE_LINES; number++, line = text.readLine()) {
       for (int i = 0; i < DELIMITERS.length(); i++) {
@@ -128,6 +159,7 @@ final class AccountSheet {
           return header(number, line, delimiter);
         }
       }
+      titles.add(line);
     }
     throw new IOException(file + " has no header row with the columns " + REQUIRED);
   }
@@ -144,7 +176,7 @@ final class AccountSheet {
     return new Header(number, format, columns);
   }
 
-  private void visit(Header header, CSVRecord row, long line, Visitor visitor) {
+  private void visit(Header header, CSVRecord row, long line, Visitor visitor) throws IOException {
     Open.NewAccount account;
     try {
       account = account(header, row);
@@ -155,7 +187,8 @@ final class AccountSheet {
     visitor.account(line, account);
   }
 
-  private Open.NewAccount account(Header header, CSVRecord row) {
+  private Open.NewAccount account(Header header, CSVRecord row) throws IOException {
+    requireOneAccount(header, row);
     if (row.stream().skip(header.columns().size()).anyMatch(cell -> !trim(cell).isEmpty())) {
       throw new IllegalArgumentException(
           "the row has more cells than the header; quote any cell that holds the delimiter");
@@ -165,9 +198,8 @@ final class AccountSheet {
         throw new IllegalArgumentException("the " + column + " is missing");
       }
     }
-    String bank = header.cell(row, "bank");
-    String name = header.cell(row, "account");
-    String currency = header.cell(row, "currency").toUpperCase(Locale.ROOT);
+    requireNoTotal(header, row);
+    String currency = Amounts.currency(header.cell(row, "currency"));
     String details = header.cell(row, "details");
     requireWhole(header, row, currency);
     long balance = amounts.parse(header.cell(row, "balance"), currency);
@@ -175,10 +207,30 @@ final class AccountSheet {
       requireNoDebitMark(header, row);
     }
     return new Open.NewAccount(
-        bank.isEmpty() || name.startsWith(bank + '/') ? name : bank + '/' + name,
-        currency,
-        balance,
-        details.isEmpty() ? null : details);
+        header.accountName(row), currency, balance, details.isEmpty() ? null : details);
+  }
+
+  /** A lone quotation mark, such as a ditto, makes one cell of all that lies before the next. */
+  private static void requireOneAccount(Header header, CSVRecord row) throws IOException {
+    if (row.stream().noneMatch(cell -> cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)) {
+      return;
+    }
+    String text = String.join(header.format().getDelimiterString(), row.values());
+    for (String later : text.lines().skip(1).toList()) {
+      if (header.looksLikeAccount(later)) {
+        throw new IllegalArgumentException(
+            "a quotation mark takes another account's line into this row; remove or close it");
+      }
+    }
+  }
+
+  private static void requireNoTotal(Header header, CSVRecord row) {
+    String name = header.cell(row, "account");
+    if (!name.contains("/")
+        && (TOTAL.matcher(name).matches() || TOTAL.matcher(header.cell(row, "bank")).matches())) {
+      throw new IllegalArgumentException(
+          "this looks like a row of totals; remove it, or if it is an account, name it in full, as BANK/NAME");
+    }
   }
 
   /** Finds {@code 1,250.00} without quotes, whose second half would pass for the next column. */

@@ -5,6 +5,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,8 +25,18 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
   private static final Map<String, Set<String>> SYMBOLS = new ConcurrentHashMap<>();
   private static final Pattern SPACES = Pattern.compile("[\\h'’]");
   private static final Pattern SIGN =
-      Pattern.compile("\\A(\\D*?)\\h*([.,]?\\d.*?)\\h*([^\\d.,]*)\\z");
+      Pattern.compile("\\A(\\D*?)\\h*([.,]?\\d.*?)\\h*((?:[^\\d.,]\\D*)?)\\z");
+
+  /** A dot that may end a symbol, as in {@code kr.500}, or start a fraction. */
+  private static final Pattern DOTTED =
+      Pattern.compile("(\\D*[^\\d\\h\\p{Sc}+]\\.)(\\d[\\d.,]*)(.*)");
+
+  /** Markets write GBp for pence, and ZAc for cents. */
+  private static final Pattern SUBUNIT = Pattern.compile("[A-Z]{2}[a-z]");
+
   private static final Pattern AMBIGUOUS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+
+  private static final Pattern NEGATIVE = Pattern.compile(".*[-−(].*");
 
   /** The accounting formats show zero as a lone dash. */
   private static final Pattern DASH = Pattern.compile("([^\\d.,-]*)-([^\\d.,-]*)");
@@ -37,7 +48,7 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
   /** The amount in minor units, or an {@link IllegalArgumentException} that says what to mend. */
   long parse(String cell, String currency) {
     Matcher dash = DASH.matcher(cell);
-    Matcher parts = SIGN.matcher(dash.matches() ? dash.replaceFirst("$1 0 $2") : cell);
+    Matcher parts = SIGN.matcher(dash.matches() ? dash.replaceFirst("$1 0 $2") : spaced(cell));
     if (!parts.matches()) {
       throw refuse(cell, "is not an amount");
     }
@@ -52,6 +63,28 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
       throw refuse(cell, "is too large");
     }
     return units.longValueExact();
+  }
+
+  /** The code in a cell of the column of currencies. */
+  static String currency(String cell) {
+    if (SUBUNIT.matcher(cell).matches()) {
+      throw new IllegalArgumentException(
+          "the currency %s may mean hundredths; give the code in capitals, and the amount in whole units"
+              .formatted(cell));
+    }
+    return cell.toUpperCase(Locale.ROOT);
+  }
+
+  /** The cell with a space after a symbol's dot, where that dot cannot be the decimal point. */
+  private String spaced(String cell) {
+    Matcher dotted = DOTTED.matcher(cell);
+    if (!dotted.matches() || NEGATIVE.matcher(cell).matches()) {
+      return cell;
+    }
+    if (!Objects.equals(decimalMark, ',') && dotted.group(2).matches("\\d+")) {
+      throw refuse(cell, "is ambiguous; put a space after the dot, or a 0 before it");
+    }
+    return dotted.replaceFirst("$1 $2$3");
   }
 
   /** Whether the text is an amount under some decimal mark that has not been ruled out. */
@@ -93,12 +126,12 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
 
   /** What stands beside the digits may only be a plus, or the row's own currency. */
   private static void requireCurrency(String cell, String beside, String currency) {
-    if (beside.matches(".*[-−(].*")) {
+    if (NEGATIVE.matcher(beside).matches()) {
       throw refuse(cell, "is negative, and an account cannot open overdrawn");
     }
-    String sign = beside.replace("+", "").strip();
+    String sign = undotted(beside.replace("+", "").strip());
     if (!sign.isEmpty()
-        && !sign.equalsIgnoreCase(currency)
+        && (!sign.equalsIgnoreCase(currency) || SUBUNIT.matcher(sign).matches())
         && !SYMBOLS.computeIfAbsent(currency, Amounts::symbols).contains(sign)) {
       throw refuse(cell, "is not an amount in " + currency);
     }
@@ -108,7 +141,13 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
   private static Set<String> symbols(String code) {
     return find(code).stream()
         .flatMap(currency -> Locale.availableLocales().map(currency::getSymbol))
+        .map(Amounts::undotted)
         .collect(Collectors.toSet());
+  }
+
+  /** People write an abbreviation with its dot or without. */
+  private static String undotted(String symbol) {
+    return symbol.replaceFirst("(?<=[\\p{L}/])\\.\\z", "");
   }
 
   private static int fractionDigits(String code) {

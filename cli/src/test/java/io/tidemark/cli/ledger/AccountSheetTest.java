@@ -109,6 +109,54 @@ class AccountSheetTest {
     assertThat(rows.get(4L)).isEqualTo(new Open.NewAccount("a/3", "EUR", 500, null));
   }
 
+  @Test
+  void aRowOfTotalsIsNotOpenedUnlessItsNameIsGivenInFull() throws IOException {
+    String text =
+        """
+        bank,account,currency,balance
+        north,Total,EUR,5
+        north,SUB-TOTAL,EUR,5
+        Summe,north,EUR,5
+        north,north/Total,EUR,5
+        """;
+    Map<Long, Object> rows = read(text, UTF_8);
+    assertThat(List.of(rows.get(2L), rows.get(3L), rows.get(4L)))
+        .allSatisfy(why -> assertThat(why).asString().contains("row of totals"));
+    assertThat(rows.get(5L)).isEqualTo(new Open.NewAccount("north/Total", "EUR", 500, null));
+  }
+
+  @Test
+  void anAccountAboveTheHeaderIsNoTitle() throws IOException {
+    String text =
+        """
+        "Accounts, of 2030/01
+        Branch,Frankfurt,2030
+        aareal/ops,EUR,"1,234"
+        account,currency,balance
+        north/ops,EUR,5
+        """;
+    Map<Long, Object> rows = read(text, UTF_8);
+    assertThat(rows).containsOnlyKeys(3L, 5L);
+    assertThat(rows.get(3L)).asString().contains("above the header");
+  }
+
+  @Test
+  void twoDittoMarksDoNotSwallowARow() throws IOException {
+    for (String text :
+        List.of(
+            "account,currency,balance,details\na/1,EUR,5,\"\na/2,EUR,6,\"\n",
+            "account,details,currency,balance\na/1,\",EUR,5\na/2,\",EUR,6\n")) {
+      assertThat(read(text, UTF_8).get(2L)).asString().contains("quotation mark");
+    }
+  }
+
+  @Test
+  void penceAreNotReadAsPounds() throws IOException {
+    assertThat(read("account,currency,balance\na/1,GBp,500\na/2,GBP,500 GBp", UTF_8).values())
+        .hasSize(2)
+        .allSatisfy(why -> assertThat(why).isInstanceOf(String.class).asString().contains("GBp"));
+  }
+
   private Map<Long, Object> read(String text, Charset charset) throws IOException {
     Path file = Files.writeString(folder.resolve("accounts.csv"), text, charset);
     Map<Long, Object> rows = new TreeMap<>();

@@ -28,6 +28,11 @@ class AmountsTest {
           $-           | USD | 0
           -   €        | EUR | 0
           -            | EUR | 0
+          €.5          | EUR | 50
+          1.234,50 kr. | DKK | 123450
+          kr. 500      | DKK | 50000
+          12,50 лв.    | BGN | 1250
+          Rs.1,250.00  | LKR | 125000
           1234         | JPY | 1234
           0.125        | KWD | 125
           """)
@@ -58,6 +63,16 @@ class AmountsTest {
           """)
   void refusesWhatItWouldHaveToGuess(String cell, String why) {
     assertThatThrownBy(() -> ANY.parse(cell, "EUR")).hasMessageContainingAll(cell, why);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kr.500,DKK", "Rs.25000,LKR", "S/.800,PEN", "Rp.750000,IDR", "EUR.50,EUR"})
+  void aDotAfterASymbolIsNotTakenForTheDecimalPoint(String cell, String currency) {
+    assertThatThrownBy(() -> ANY.parse(cell, currency)).hasMessageContaining("ambiguous");
+    assertThatThrownBy(() -> new Amounts('.', false).parse(cell, currency))
+        .hasMessageContaining("ambiguous");
+    assertThat(new Amounts(',', false).parse(cell, currency))
+        .isEqualTo(100 * Long.parseLong(cell.replaceAll("\\D", "")));
   }
 
   @Test
