@@ -38,6 +38,7 @@ public final class Demo {
       traffic.banks = BANKS;
       try (Load load =
           Load.connect(cluster.file(), traffic, 1, BANKS * cluster.file().nodes().size())) {
+        load.markDisposable();
         load.openAccounts(out::println);
         Schedule schedule = Schedule.warmUp(rate, WARM_UP).then(rate, Duration.ofDays(7));
         view.show(cluster, load.start(schedule, _ -> {}));

@@ -12,11 +12,13 @@ import io.tidemark.lab.load.traffic.Account;
 import io.tidemark.lab.load.traffic.Generator;
 import io.tidemark.lab.load.traffic.Population;
 import io.tidemark.lab.load.traffic.Traffic.ApplicationName;
+import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Tables;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -28,6 +30,12 @@ import java.util.stream.IntStream;
  */
 final class AccountLoader {
   private static final Bytes DISPOSABLE = Bytes.utf8("disposable");
+  private static final Bytes YES = Bytes.utf8("yes");
+  private static final Bytes LEDGER_NOTE = Bytes.utf8("accounts");
+
+  /** What the ledger's note will say once all loads that were begun are complete. */
+  private static final Bytes BEGUN = Bytes.utf8("accounts-begun");
+
   private static final int BATCH_BYTES = 512 << 10;
   private static final int BYTES_BESIDE_DETAILS = 128;
   private static final int BATCHES_IN_FLIGHT = 32;
@@ -50,22 +58,16 @@ final class AccountLoader {
     this.admin = admin;
     this.shared = shared;
     note =
-        Bytes.utf8(
-            shared.traffic().application == ApplicationName.LEDGER
-                ? "accounts"
-                : "example-accounts");
+        shared.traffic().application == ApplicationName.LEDGER
+            ? LEDGER_NOTE
+            : Bytes.utf8("example-accounts");
   }
 
   /** Returns how many accounts were missing. */
   long load(Consumer<String> progress) {
     int detailsBytes = shared.traffic().detailsBytes;
     requireDisposable();
-    Loaded loaded =
-        admin
-            .get(Load.NOTES_TABLE, note, View.LINEARIZABLE)
-            .value()
-            .map(row -> Json.read(row.value(), Loaded.class))
-            .orElse(new Loaded(List.of(), detailsBytes));
+    Loaded loaded = loaded(note);
     if (loaded.detailsBytes() != detailsBytes) {
       progress.accept(
           "Note: accounts that are open already keep details of %d B, not %d B"
@@ -77,6 +79,9 @@ final class AccountLoader {
       return 0;
     }
     progress.accept("Opening %,d accounts".formatted(wanted));
+    if (note.equals(LEDGER_NOTE)) {
+      admin.write(Write.put(Load.NOTES_TABLE, BEGUN, Json.write(after(loaded(BEGUN)))));
+    }
     long done = 0;
     long lastShown = System.nanoTime();
     var opened =
@@ -92,24 +97,59 @@ final class AccountLoader {
     return wanted;
   }
 
-  /** The load creates money, so it stays out of a ledger that has some of its own. */
-  private void requireDisposable() {
-    if (hasNote(DISPOSABLE) || hasNote(note)) {
-      return;
-    }
-    for (Row supply : admin.scan(Tables.SUPPLY.name(), KeyRange.ALL, View.LINEARIZABLE)) {
-      String code = supply.key().asUtf8();
-      if (Currency.availableCurrencies().anyMatch(real -> real.getCurrencyCode().equals(code))) {
-        throw new IllegalArgumentException(
-            "this cluster has accounts in %s, and a load would create money among them. If it is only for tests, say so: tidemark put %s disposable yes"
-                .formatted(code, Load.NOTES_TABLE));
-      }
-    }
-    admin.write(Write.put(Load.NOTES_TABLE, DISPOSABLE, Bytes.utf8("yes")));
+  /** Lets loads run whatever else the ledger holds. */
+  static void markDisposable(TidemarkClient admin) {
+    admin.write(Write.put(Load.NOTES_TABLE, DISPOSABLE, YES));
   }
 
-  private boolean hasNote(Bytes key) {
-    return admin.get(Load.NOTES_TABLE, key, View.LINEARIZABLE).value().isPresent();
+  /**
+   * The load creates money, so it stays out of a ledger with any that no load made. It looks every
+   * time, as a cluster may have gone live since its trial.
+   */
+  private void requireDisposable() {
+    Optional<Bytes> mark = read(DISPOSABLE);
+    if (mark.isPresent()) {
+      if (!mark.get().asUtf8().strip().equals(YES.asUtf8())) {
+        throw refusal("this cluster's mark 'disposable' does not say yes");
+      }
+      return;
+    }
+    Loaded begun = loaded(BEGUN);
+    for (Row funded : admin.scan(Tables.FUNDED.name(), KeyRange.ALL, View.LINEARIZABLE)) {
+      String code = Keys.currencyOf(funded.key());
+      if (!isOwn(funded, begun)
+          && Currency.availableCurrencies().anyMatch(real -> real.getCurrencyCode().equals(code))) {
+        throw refusal(
+            "this cluster has accounts in %s that no load opened (%s), and a load would create money among them"
+                .formatted(code, funded.key().asUtf8()));
+      }
+    }
+  }
+
+  /** Whether a bank's funding is just the opening balances of accounts that loads meant to open. */
+  private static boolean isOwn(Row funded, Loaded begun) {
+    int bank = Population.bankNamed(Keys.bankOf(funded.key().asUtf8()));
+    long amount = funded.value().asLong();
+    return bank >= 0
+        && Keys.currencyOf(funded.key()).equals(Call.CURRENCY)
+        && amount % Account.OPENING_BALANCE == 0
+        && amount / Account.OPENING_BALANCE < begun.of(bank); // Its first account is empty.
+  }
+
+  private static IllegalArgumentException refusal(String why) {
+    return new IllegalArgumentException(
+        "%s. If it is only for tests, say so: tidemark put %s disposable yes"
+            .formatted(why, Load.NOTES_TABLE));
+  }
+
+  private Loaded loaded(Bytes key) {
+    return read(key)
+        .map(value -> Json.read(value, Loaded.class))
+        .orElse(new Loaded(List.of(), shared.traffic().detailsBytes));
+  }
+
+  private Optional<Bytes> read(Bytes key) {
+    return admin.get(Load.NOTES_TABLE, key, View.LINEARIZABLE).value().map(Row::value);
   }
 
   private List<Batch> missing(Loaded loaded) {

@@ -110,6 +110,11 @@ public final class Load implements AutoCloseable {
     return new Load(cluster, traffic, seed, connections, placement);
   }
 
+  /** Lets loads run on this cluster from now on, also among accounts that others have opened. */
+  public void markDisposable() {
+    AccountLoader.markDisposable(admin);
+  }
+
   /**
    * Opens the accounts that are missing, lets the replicas catch up, and says how many it opened.
    */

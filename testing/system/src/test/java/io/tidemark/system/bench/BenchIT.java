@@ -1,6 +1,7 @@
 package io.tidemark.system.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.api.Bytes;
@@ -9,6 +10,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.Main;
+import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.load.Call;
 import io.tidemark.lab.load.Load;
@@ -17,6 +19,8 @@ import io.tidemark.lab.load.measure.Tally;
 import io.tidemark.lab.load.traffic.Account;
 import io.tidemark.lab.load.traffic.Order;
 import io.tidemark.lab.load.traffic.Traffic;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.Open;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -221,5 +225,22 @@ class BenchIT {
 
     assertThat(ended.exitCode()).isEqualTo(2);
     assertThat(ended.err()).contains("--voters is for a local cluster");
+  }
+
+  @Test
+  void aLedgerThatGotRealMoneyAfterATrialIsRefusedUnlessItIsMarkedYes() throws IOException {
+    try (var live = LocalCluster.options().voters(1).small().start();
+        Load load = Load.connect(live.file(), fewAccounts(), 1, 1)) {
+      load.openAccounts(_ -> {});
+      assertThat(load.openAccounts(_ -> {})).isZero();
+
+      var real = new Open.NewAccount("bank-001/payroll", "EUR", 100_000, null);
+      load.admin().write(Write.call(Ledger.OPEN, new Open(List.of(real))));
+      assertThatThrownBy(() -> load.openAccounts(_ -> {})).hasMessageContaining("bank-001/EUR");
+      load.admin().write(Write.put(Load.NOTES_TABLE, Bytes.utf8("disposable"), Bytes.utf8("no")));
+      assertThatThrownBy(() -> load.openAccounts(_ -> {})).hasMessageContaining("disposable");
+      load.admin().write(Write.put(Load.NOTES_TABLE, Bytes.utf8("disposable"), Bytes.utf8("yes")));
+      assertThat(load.openAccounts(_ -> {})).isZero();
+    }
   }
 }
