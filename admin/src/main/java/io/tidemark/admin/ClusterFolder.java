@@ -17,6 +17,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,9 +45,11 @@ public final class ClusterFolder {
 
   private static final String SERVICE_NAMES = "service-names";
 
+  private static final String NON_VOTER = "non-voter";
+
   private static final String CERTS = "certs";
 
-  /** Beside a node's configuration: serial numbers that a restore revokes, one a line. */
+  /** Beside a node's configuration: the keys of the revocations that a restore adds, one a line. */
   private static final String REVOKED = "revoked";
 
   /** Long enough for somebody to notice that a node is out, also over holidays. */
@@ -115,39 +118,87 @@ public final class ClusterFolder {
     return open(folder);
   }
 
-  /** Each member's configuration. They are read alone, as a stopped demo has no cluster.json. */
+  /** Each member's configuration, with its paths as written. A stopped demo has no cluster.json. */
   public List<NodeConfig> configs() throws IOException {
+    if (Files.exists(clusterFile())) {
+      return configsOf(Inventory.read(clusterFile()).names());
+    }
     Path newest =
         MoreFiles.listFiles(root).stream()
             .map(folder -> configFile(folder.getFileName().toString()))
             .filter(Files::exists)
             .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
             .orElseThrow(() -> new IOException(root + " holds no node's folder"));
-    return ConfigFile.read(newest).members().stream()
-        .map(member -> ConfigFile.read(configFile(member.name())))
-        .toList();
+    return configsOf(
+        ConfigFile.read(newest).members().stream().map(NodeConfig.Member::name).toList());
   }
 
-  /** Leaves the serial numbers of all revoked certificates beside a node's configuration. */
+  private List<NodeConfig> configsOf(List<String> nodes) {
+    return nodes.stream().map(node -> ConfigFile.readAsWritten(configFile(node))).toList();
+  }
+
+  /** Whether the node founded the cluster, or has been promoted from this folder. */
+  public boolean votes(String node) {
+    return !Files.exists(root.resolve(node).resolve(NON_VOTER));
+  }
+
+  public void noteVotes(String node, boolean votes) throws IOException {
+    Path mark = root.resolve(node).resolve(NON_VOTER);
+    if (votes) {
+      Files.deleteIfExists(mark);
+    } else {
+      Files.write(mark, List.of());
+    }
+  }
+
+  /** Notes the key of a revocation that the cluster has committed, which a backup may lack. */
+  public void noteRevoked(String key) throws IOException {
+    Path file = revokedKeys();
+    Files.createDirectories(file.resolveSibling(""));
+    Files.write(file, List.of(key), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+
+  private Path revokedKeys() {
+    return root.resolve(CERTS).resolve(REVOKED).resolve("keys");
+  }
+
+  /** Leaves all that this folder knows to be revoked beside a node's configuration. */
   public void listRevokedFor(String node) throws IOException {
-    List<String> serials = new ArrayList<>();
+    var keys = new TreeSet<>(linesOf(revokedKeys()));
     try (var files = Files.newDirectoryStream(root.resolve(CERTS).resolve(REVOKED), "*.pem")) {
       for (Path file : files) {
-        serials.add(Identity.read(file).serial());
+        keys.add(Identity.read(file).serial());
       }
     }
-    Files.write(configFile(node).resolveSibling(REVOKED), serials);
+    Files.write(configFile(node).resolveSibling(REVOKED), keys);
   }
 
   /** What {@link #listRevokedFor} wrote, if anything. */
   public static List<String> revokedBeside(Path configFile) throws IOException {
-    Path file = configFile.resolveSibling(REVOKED);
+    return linesOf(configFile.resolveSibling(REVOKED));
+  }
+
+  private static List<String> linesOf(Path file) throws IOException {
     return Files.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
   /** Where a node's copy of the archive's key lies. {@link #write} puts it there. */
   public Path archiveKey(String node) {
     return root.resolve(node).resolve(ArchiveKey.FILE_NAME);
+  }
+
+  /** What a new cluster of these nodes makes in its folder. None of it may be there before. */
+  public static List<Path> parts(Path folder, List<String> nodes) {
+    return Stream.concat(Stream.of(Inventory.NAME, CERTS, SERVICE_NAMES), nodes.stream())
+        .map(folder::resolve)
+        .toList();
+  }
+
+  /**
+   * Whether a node's configuration lies in a cluster's folder, rather than in a copy of its own.
+   */
+  public static boolean holds(Path configFile) {
+    return Files.exists(ConfigFile.resolve(configFile, Path.of("..", Inventory.NAME)));
   }
 
   /** Opens the cluster in {@code folder}, and writes nothing. */
@@ -207,8 +258,23 @@ public final class ClusterFolder {
   }
 
   /**
-   * Writes a node's configuration, and the archive's key if it lacks that. A node with no
-   * certificate yet becomes a founder.
+   * A path on this machine as a node's file should give it: relative if it is in the node's folder,
+   * so that the folder can be copied to another machine.
+   */
+  public Path portable(String node, Path path) {
+    Path absolute = path.toAbsolutePath().normalize();
+    Path folder = root.resolve(node);
+    return absolute.startsWith(folder) ? folder.relativize(absolute) : absolute;
+  }
+
+  /** A configuration for this machine, with every path made {@link #portable(String, Path)}. */
+  public NodeConfig portable(NodeConfig config) {
+    return config.withPaths(path -> portable(config.name(), path));
+  }
+
+  /**
+   * Writes a node's configuration with its paths as given, and the archive's key if it lacks that.
+   * A node with no certificate yet becomes a founder.
    */
   public void write(NodeConfig config) throws IOException {
     if (!Files.exists(tls(config.name()).cert())) {
@@ -233,7 +299,12 @@ public final class ClusterFolder {
     for (NodeConfig config : configs) {
       write(config);
     }
-    describe(configs.stream().map(config -> entry(config, Map.of())).toList(), roundTrips)
+    List<Inventory.Node> entries =
+        configs.stream()
+            .map(c -> c.withData(ConfigFile.resolve(configFile(c.name()), c.data())))
+            .map(config -> entry(config, Map.of()))
+            .toList();
+    describe(entries, roundTrips)
         .withPaths(
             path -> path.startsWith(root + "/") ? root.relativize(Path.of(path)).toString() : path)
         .write(clusterFile());
@@ -241,8 +312,7 @@ public final class ClusterFolder {
 
   /** The names, such as a load balancer's, that every node's new certificate is also good for. */
   public List<String> serviceNames() throws IOException {
-    Path file = root().resolve(SERVICE_NAMES);
-    return Files.exists(file) ? Files.readAllLines(file) : List.of();
+    return linesOf(root.resolve(SERVICE_NAMES));
   }
 
   public void addServiceNames(List<String> names) throws IOException {

@@ -164,8 +164,7 @@ public final class Nodes implements AutoCloseable {
   /** Has the leader commit a revocation, and returns its account of what it did. */
   @CanIgnoreReturnValue
   public String revoke(RevokeRequest request) {
-    String leader = Await.value("a leader", ADMIN_DEADLINE, () -> leader(names()));
-    return stub(leader, ADMIN_DEADLINE).revoke(request).getMessage();
+    return stub(leaderToAsk(), ADMIN_DEADLINE).revoke(request).getMessage();
   }
 
   /**
@@ -181,7 +180,7 @@ public final class Nodes implements AutoCloseable {
         "a leader with a majority to change the members",
         PATIENCE,
         () -> {
-          String leader = Await.value("a leader", ADMIN_DEADLINE, () -> leader(names()));
+          String leader = leaderToAsk();
           try {
             if (leaves && leader.equals(name) && names().size() > 1) {
               var _ =
@@ -202,6 +201,31 @@ public final class Nodes implements AutoCloseable {
   @Override
   public void close() {
     channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  /** Waits a short while for a leader. Nodes that refuse the caller are not taken for silent. */
+  private String leaderToAsk() {
+    return Await.value(
+        "a leader",
+        ADMIN_DEADLINE,
+        () -> {
+          Optional<String> leader = leader(names());
+          if (leader.isEmpty()) {
+            names().forEach(this::requireNotRefused);
+          }
+          return leader;
+        });
+  }
+
+  private void requireNotRefused(String node) {
+    try {
+      var _ = stub(node, STATUS_DEADLINE).getStatus(StatusRequest.getDefaultInstance());
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.PERMISSION_DENIED) {
+        throw new IllegalStateException(
+            e.getStatus().getDescription() + "; act as another administrator, with --as", e);
+      }
+    }
   }
 
   private ManagedChannel connect(URI url) {

@@ -10,6 +10,7 @@ import io.tidemark.cli.operate.Register.Entry;
 import io.tidemark.cli.operate.Register.State;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.cli.user.Text;
+import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
@@ -149,7 +150,8 @@ public final class CertCommand {
               names = "--force",
               description =
                   "Also if this folder did not issue it, or a running node still uses it.")
-          boolean force)
+          boolean force,
+      @Mixin AdminOption admin)
       throws IOException {
     Inventory cluster = folder.cluster();
     Register register = register();
@@ -159,7 +161,7 @@ public final class CertCommand {
           "this folder did not issue %s, so nothing was revoked; see 'tidemark cert list', or add --force"
               .formatted(target.serial + target.name));
     }
-    try (var nodes = new Nodes(() -> cluster)) {
+    try (var nodes = admin.connect(cluster)) {
       if (!force && target.name.isEmpty()) {
         requireUnused(meant.getFirst(), nodes);
       }
@@ -170,6 +172,11 @@ public final class CertCommand {
                   .setName(target.name)
                   .build()));
     }
+    ClusterFolder.open(folder.path())
+        .noteRevoked(
+            target.name.isEmpty()
+                ? Identity.parseSerial(target.serial)
+                : Revocations.NAME_PREFIX + target.name);
     for (Entry entry : meant) {
       register.note(entry.file(), State.REVOKED);
     }

@@ -3,6 +3,9 @@ package io.tidemark.cli.operate;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig.Listen;
 import io.tidemark.server.config.NodeConfig.Member;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +54,13 @@ final class Hosts {
 
   static boolean isLoopback(Member member) {
     return member.url().getHost().matches("localhost|127(\\.[0-9]+){3}");
+  }
+
+  /** Whether the member's host is this machine. It looks the name up. */
+  static boolean isHere(Member member) throws SocketException {
+    InetAddress address = Address.of(member.url()).resolve().getAddress();
+    return address != null
+        && (address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null);
   }
 
   /** Whether some machine has two of these nodes. */

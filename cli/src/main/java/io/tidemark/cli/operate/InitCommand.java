@@ -6,9 +6,11 @@ import io.tidemark.admin.RoundTrips;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Units;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -70,8 +72,8 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
-      description = "The storage engine's memory, such as 16GiB. Default: ${DEFAULT-VALUE}.")
-  String memory = Units.formatSize(NodeConfig.Budget.DEFAULT.memoryBytes());
+      description = "The storage engine's memory, such as 16GiB. Default: 4GiB.")
+  @Nullable String memory;
 
   @Option(
       names = "--application",
@@ -99,14 +101,68 @@ public final class InitCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           folder + " holds a cluster already; 'tidemark replace' changes one of its machines");
     }
-    List<NodeConfig> old = from == null ? List.of() : ClusterFolder.open(from).configs();
+    List<NodeConfig> old = from == null ? List.of() : votersOf(ClusterFolder.open(from));
     if (regions.isEmpty() && old.isEmpty()) {
       throw new IllegalArgumentException("name each region's machines, such as east=e1,e2,e3");
     }
     List<NodeConfig.Member> members =
         regions.isEmpty() ? old.stream().map(NodeConfig::self).toList() : Hosts.members(regions);
+    List<Path> parts =
+        ClusterFolder.parts(folder, members.stream().map(NodeConfig.Member::name).toList());
+    for (Path part : parts) {
+      if (Files.exists(part, LinkOption.NOFOLLOW_LINKS)) {
+        throw new IllegalArgumentException(
+            part + " exists, perhaps from a demo or an earlier cluster; use another folder");
+      }
+    }
+    ClusterFolder cluster;
+    try {
+      cluster = create(members, old);
+    } catch (IOException | RuntimeException e) {
+      for (Path part : parts) {
+        Trees.delete(part);
+      }
+      throw e;
+    }
+    System.out.printf("Created cluster %s in %s.%n%n", cluster.authority().cluster(), folder);
+    for (NodeConfig.Member member : members) {
+      System.out.printf(
+          "  copy %s/ to %s%n", folder.resolve(member.name()), member.url().getHost());
+    }
+    if (from != null) {
+      System.out.printf("%nRun 'tidemark restore' on one of those machines before any starts.%n");
+    }
+    if (archiveAfter(old) != null) {
+      System.out.printf(
+          "%nKeep a copy of %s in a safe place: the archive cannot be read without it.%n",
+          folder.resolve("certs"));
+    }
+    System.out.printf(
+        "%nThen run 'tidemark start node.toml' on each, or the service that docs/operations.md%n"
+            + "describes. The cluster takes writes once all are up.%n"
+            + "Keep %s off the nodes: it can issue any identity.%n",
+        folder.resolve("certs/ca.key"));
+    return 0;
+  }
+
+  /** Every founder votes, so commits would wait for a non-voter that was taken along. */
+  private List<NodeConfig> votersOf(ClusterFolder old) throws IOException {
+    var voters = new ArrayList<NodeConfig>();
+    for (NodeConfig node : old.configs()) {
+      if (old.votes(node.name())) {
+        voters.add(node);
+      } else if (regions.isEmpty()) {
+        System.out.printf(
+            "%s did not vote, and is left out. Add it with 'tidemark member add' after the restore.%n",
+            node.name());
+      }
+    }
+    return voters;
+  }
+
+  private ClusterFolder create(List<NodeConfig.Member> members, List<NodeConfig> old)
+      throws IOException {
     ArchiveConfig archived = archiveAfter(old);
-    var budget = NodeConfig.Budget.DEFAULT.withMemory(Units.parseSize(memory));
     String dataPattern =
         data == null && !Hosts.isLoopback(members.getFirst()) ? SERVICE_DATA : data;
     if (dataPattern != null
@@ -128,52 +184,38 @@ public final class InitCommand implements Callable<Integer> {
     for (NodeConfig.Member member : members) {
       String name = member.name();
       NodeConfig like = regions.isEmpty() ? old.get(configs.size()) : null;
+      var budget = like == null ? NodeConfig.Budget.DEFAULT : like.budget();
       NodeConfig config =
-          cluster
-              .configure(
-                  name,
-                  like == null ? Hosts.listen(member, openMetrics) : like.listen(),
-                  members,
-                  applications.isEmpty() && !old.isEmpty()
-                      ? old.getFirst().applications()
-                      : applications,
-                  like == null ? budget : like.budget())
-              .withHistory(
-                  incarnation,
-                  archived == null ? null : archived.withKey(cluster.archiveKey(name)));
-      if (data == null && like != null && !like.data().startsWith(oldFolder())) {
-        configs.add(config.withData(like.data()));
-        continue;
+          cluster.portable(
+              cluster
+                  .configure(
+                      name,
+                      like == null || openMetrics
+                          ? Hosts.listen(member, openMetrics)
+                          : like.listen(),
+                      members,
+                      applications,
+                      memory == null ? budget : budget.withMemory(Units.parseSize(memory)))
+                  .withHistory(
+                      incarnation,
+                      archived == null ? null : archived.withKey(cluster.archiveKey(name))));
+      if (applications.isEmpty() && !old.isEmpty()) {
+        config = config.withApplications((like == null ? old.getFirst() : like).applications());
       }
-      configs.add(
-          dataPattern == null
-              ? config
-              : config.withData(Path.of(dataPattern.replace("{node}", name))));
+      if (data == null && like != null && !like.data().startsWith(oldFolder())) {
+        config = config.withData(like.data());
+      } else if (dataPattern != null) {
+        Path given = Path.of(dataPattern.replace("{node}", name));
+        config = config.withData(cluster.portable(name, given));
+      }
+      configs.add(config);
     }
     cluster.writeAll(
         configs, roundTrips.isEmpty() ? RoundTrips.REFERENCE : new RoundTrips(roundTrips));
     for (int i = 0; from != null && i < members.size(); i++) {
       cluster.listRevokedFor(members.get(i).name());
     }
-    System.out.printf("Created cluster %s in %s.%n%n", cluster.authority().cluster(), folder);
-    for (NodeConfig.Member member : members) {
-      System.out.printf(
-          "  copy %s/ to %s%n", folder.resolve(member.name()), member.url().getHost());
-    }
-    if (from != null) {
-      System.out.printf("%nRun 'tidemark restore' on one of them before any starts.%n");
-    }
-    if (archived != null) {
-      System.out.printf(
-          "%nKeep a copy of %s in a safe place: the archive cannot be read without it.%n",
-          folder.resolve("certs"));
-    }
-    System.out.printf(
-        "%nThen run 'tidemark start node.toml' on each, or the service that docs/operations.md%n"
-            + "describes. The cluster takes writes once all are up.%n"
-            + "Keep %s off the nodes: it can issue any identity.%n",
-        folder.resolve("certs/ca.key"));
-    return 0;
+    return cluster;
   }
 
   private Path oldFolder() {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.operate;
 
+import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.cli.user.FolderOption;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "member", description = "Add, promote and remove nodes.")
 public final class MemberCommand {
   @Mixin FolderOption folder = new FolderOption();
+  @Mixin AdminOption admin = new AdminOption();
 
   @Command(name = "add", description = "Prepare a new node, which serves reads and does not vote.")
   void add(
@@ -34,8 +36,11 @@ public final class MemberCommand {
     }
     var files = new MemberFiles(cluster, folder.path());
     files.place(member);
-    try (var nodes = new Nodes(() -> cluster)) {
+    try (var nodes = admin.connect(cluster)) {
       files.certify(member, nodes.changeMember(Kind.ADD, name).getGeneration());
+    }
+    if (!cluster.names().contains(name)) {
+      ClusterFolder.open(folder.path()).noteVotes(name, false);
     }
     files.write();
     System.out.printf(
@@ -51,9 +56,10 @@ public final class MemberCommand {
   @Command(name = "promote", description = "Make a node that has caught up a voter.")
   void promote(@Parameters(paramLabel = "NAME") String name) throws IOException {
     Inventory cluster = folder.cluster();
-    try (var nodes = new Nodes(() -> cluster)) {
+    try (var nodes = admin.connect(cluster)) {
       System.out.println(name + " votes: " + nodes.changeMember(Kind.PROMOTE, name).getMessage());
     }
+    ClusterFolder.open(folder.path()).noteVotes(name, true);
   }
 
   @Command(name = "remove", description = "Take a node out, and revoke its certificates.")
@@ -66,7 +72,7 @@ public final class MemberCommand {
     var files = new MemberFiles(cluster, folder.path());
     files.drop(name);
     List<String> staying = cluster.names().stream().filter(n -> !n.equals(name)).toList();
-    try (var nodes = new Nodes(() -> cluster)) {
+    try (var nodes = admin.connect(cluster)) {
       int before = survivable(nodes, cluster.names());
       String voters = nodes.changeMember(Kind.REMOVE, name).getMessage();
       files.revoke(name, nodes);

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes' files in a cluster's folder, as its members change. A change is first worked out and
@@ -36,7 +37,7 @@ final class MemberFiles {
     this.inventory = inventory;
     folder = ClusterFolder.open(path);
     for (String name : inventory.names()) {
-      configs.put(name, ConfigFile.read(folder.configFile(name)));
+      configs.put(name, ConfigFile.readAsWritten(folder.configFile(name)));
     }
     model = configs.values().iterator().next();
   }
@@ -86,20 +87,28 @@ final class MemberFiles {
     for (NodeConfig config : configs.values()) {
       // The cluster has been founded, and these copies must not help to found it again.
       FoundingPermit.beside(folder.configFile(config.name())).spend();
-      ArchiveConfig own = config.archive();
-      ArchiveConfig shared = model.archive();
-      if (own != null && shared != null && isInFolder(own.key()) && !Files.exists(own.key())) {
-        Files.copy(shared.key(), own.key(), StandardCopyOption.COPY_ATTRIBUTES);
+      Path own = archiveKey(config);
+      Path shared = archiveKey(model);
+      if (own != null && shared != null && own.startsWith(folder.root()) && !Files.exists(own)) {
+        Files.copy(shared, own, StandardCopyOption.COPY_ATTRIBUTES);
       }
     }
     folder.writeAll(List.copyOf(configs.values()), inventory.roundTripsMs());
+  }
+
+  private @Nullable Path archiveKey(NodeConfig config) {
+    ArchiveConfig archive = config.archive();
+    return archive == null
+        ? null
+        : ConfigFile.resolve(folder.configFile(config.name()), archive.key());
   }
 
   private NodeConfig likeTheModel(Member member, NodeConfig.Listen listen) {
     String name = member.name();
     ArchiveConfig archive = model.archive();
     return folder
-        .configure(name, listen, with(model, member), model.applications(), model.budget())
+        .portable(folder.configure(name, listen, with(model, member), List.of(), model.budget()))
+        .withApplications(model.applications())
         .withData(renamed(model.data(), name))
         .withHistory(
             model.incarnation(),
@@ -114,13 +123,9 @@ final class MemberFiles {
 
   /** A path of the model's, with the other node's name wherever {@code init} put the model's. */
   private Path renamed(Path path, String name) {
-    Path base = isInFolder(path) ? folder.root() : path.toAbsolutePath().getRoot();
-    return base.resolve(
-        base.relativize(path.toAbsolutePath()).toString().replace(model.name(), name));
-  }
-
-  private boolean isInFolder(Path path) {
-    return path.toAbsolutePath().startsWith(folder.root());
+    Path base = path.startsWith(folder.root()) ? folder.root() : Path.of("");
+    String rest = path.toString().substring(base.toString().length());
+    return Path.of(base + rest.replace(model.name(), name));
   }
 
   private static List<Member> with(NodeConfig config, Member member) {

@@ -1,7 +1,6 @@
 package io.tidemark.cli.operate;
 
 import io.tidemark.admin.Inventory;
-import io.tidemark.admin.Nodes;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.wire.v1.ChangeMemberRequest;
@@ -19,6 +18,7 @@ import picocli.CommandLine.Parameters;
     description = "Shut a lost machine out, and prepare an empty one to take its place.")
 public final class ReplaceCommand implements Callable<Integer> {
   @Mixin FolderOption folderOption = new FolderOption();
+  @Mixin AdminOption admin = new AdminOption();
 
   @Option(names = "--force", description = "Also if the old machine still answers.")
   boolean force;
@@ -36,7 +36,7 @@ public final class ReplaceCommand implements Callable<Integer> {
     Member successor = Hosts.member(node, file.node(node).region(), host);
     var files = new MemberFiles(file, folder);
     files.place(successor);
-    try (var nodes = new Nodes(() -> file)) {
+    try (var nodes = admin.connect(file)) {
       if (!force && nodes.presented(node).isPresent()) {
         throw new IllegalStateException(
             node + " is running, so nothing was done; check the name, and stop it or add --force");

@@ -78,25 +78,32 @@ public final class RestoreCommand implements Callable<Integer> {
           command, "give either FILE CONFIG, or --archive URL [--to TXID|TIME] CONFIG");
     }
     NodeConfig config = ConfigFile.read(files.getLast());
+    if (ClusterFolder.holds(files.getLast()) && !Hosts.isHere(config.self())) {
+      throw new IllegalArgumentException(
+          "%s runs on %s, and the data would land on this machine. Copy its folder there, and restore there"
+              .formatted(config.name(), config.self().url().getHost()));
+    }
     FoundingPermit permit = FoundingPermit.beside(files.getLast());
-    if (!permit.isValid()) {
+    if (!permit.isInDate()) {
       throw new IOException(
           permit.file()
               + " is missing, used or expired: a restore needs a cluster that has never run. Make"
               + " one with 'tidemark init'; or, if this node has only lost its disk, start it empty");
     }
     Map<Bytes, Bytes> revoked = new TreeMap<>();
-    for (String serial : ClusterFolder.revokedBeside(files.getLast())) {
-      revoked.put(Bytes.utf8(serial), Bytes.utf8("init"));
+    for (String key : ClusterFolder.revokedBeside(files.getLast())) {
+      revoked.put(Bytes.utf8(key), Bytes.utf8("init"));
     }
     try {
       Restoration done =
           archive == null ? fromBackup(config, revoked) : fromArchive(archive, config, revoked);
+      permit.tieTo(ConfigFile.readAsWritten(files.getLast()).data());
       command
           .getOut()
           .printf(
-              "Restored through %s. Cluster %s goes on from %s, on %s. Start all of its nodes.%n",
-              done.restored(), config.cluster(), done.position(), config.name())
+              "Restored through %s, into %s. Cluster %s goes on from %s.%n"
+                  + "Start %s on that folder, and the other nodes empty.%n",
+              done.restored(), config.data(), config.cluster(), done.position(), config.name())
           .flush();
       return 0;
     } catch (EngineException e) {
@@ -108,14 +115,17 @@ public final class RestoreCommand implements Callable<Integer> {
     ArchiveConfig own = config.archive();
     if (own != null && config.incarnation() > 0) {
       Archive later = Archive.open(own.url(), own.key(), config);
+      long archivedTerm;
       try (var _ = later.store()) {
         revoked.putAll(later.revocations());
+        archivedTerm = later.highestTerm();
       } catch (IOException e) {
         throw new IOException(
             "cannot read the revocations in the archive: %s. If it is lost, give init another"
                 .formatted(e.getMessage()),
             e);
       }
+      Restoration.requireSuccessor(config, archivedTerm);
     }
     Consumer<String> progress = progress();
     long size = Files.size(files.getFirst());
@@ -152,7 +162,7 @@ public final class RestoreCommand implements Callable<Integer> {
       revoked.putAll(source.revocations());
       return Restoration.run(
           config,
-          Restoration.firstTerm(config, config.cluster(), restore.highestTerm()),
+          Restoration.firstTerm(config, config.cluster(), source.highestTerm()),
           revoked,
           engine ->
               restore.into(

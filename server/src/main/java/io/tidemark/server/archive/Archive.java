@@ -65,6 +65,15 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
     return found;
   }
 
+  /** The highest term that any incarnation has archived. */
+  public long highestTerm() throws IOException {
+    long highest = 0;
+    for (long each : incarnations()) {
+      highest = Math.max(highest, in(each).lastChunk().map(c -> c.end().term()).orElse(0L));
+    }
+    return highest;
+  }
+
   String folder(String kind) {
     return String.format(Locale.ROOT, "%s/%015d/%s/", cluster, incarnation, kind);
   }

@@ -21,6 +21,12 @@ import java.util.function.Consumer;
 public final class ArchiveRestore {
   private static final int READ_BYTES = 8 << 20;
 
+  /** How far neighbouring entries' times may be out of order with sound clocks. */
+  private static final long DISORDER_MILLIS = 5_000;
+
+  /** A search of the log skips at most this fraction of the way that it has come. */
+  private static final int SAMPLED_SHARE = 16;
+
   private final Archive archive;
   private final ArchivedLog log;
   private final TermHistory terms;
@@ -84,17 +90,6 @@ public final class ArchiveRestore {
     }
   }
 
-  /** The highest term that any incarnation has archived. */
-  public long highestTerm() throws IOException {
-    long highest = terms.lastTerm();
-    for (long incarnation : archive.incarnations()) {
-      highest =
-          Math.max(
-              highest, archive.in(incarnation).lastChunk().map(c -> c.end().term()).orElse(0L));
-    }
-    return highest;
-  }
-
   /**
    * Fills an empty engine.
    *
@@ -124,7 +119,36 @@ public final class ArchiveRestore {
       }
       progress.accept("Replayed the log through " + engine.position());
     }
+    requireNothingLaterInTime(engine.position());
     return terms.truncateAfter(engine.position().seqno());
+  }
+
+  /**
+   * If the clocks went back, the time names several places in the log, and to take the first would
+   * drop commits in silence. The rest of the log may be years long, so the steps grow with the way.
+   */
+  private void requireNothingLaterInTime(TxId reached) throws IOException {
+    var reader = new BatchReader();
+    long inTime = 0;
+    for (long seqno = reached.seqno(); seqno < lastSeqno; ) {
+      long next = seqno + 1 + (seqno - reached.seqno()) / SAMPLED_SHARE;
+      try {
+        for (Entry entry : log.read(terms, seqno, READ_BYTES)) {
+          long millis = reader.open(LogChunk.batchOf(entry)).wallMillis();
+          inTime = millis > 0 && millis < lastMillis - DISORDER_MILLIS ? entry.lastSeqno() : inTime;
+          next = Math.max(next, entry.lastSeqno());
+        }
+      } catch (DamagedObjectException _) {
+        // The restore itself does not need this part.
+      }
+      seqno = next;
+    }
+    if (inTime > 0) {
+      throw new IOException(
+          ("the clocks went back: what follows %s is dated after that time, and the later %s before"
+                  + " it. Give the ID to restore to")
+              .formatted(reached, new TxId(terms.termAt(inTime), inTime)));
+    }
   }
 
   private List<Entry> entriesAfter(TxId position) throws IOException {

@@ -45,6 +45,17 @@ public record Address(String host, int port) {
     return new InetSocketAddress(host, port);
   }
 
+  /** Whether one process could not listen on both. */
+  boolean overlaps(Address other) {
+    return port != 0
+        && port == other.port
+        && (host.equals(other.host) || isEverywhere() || other.isEverywhere());
+  }
+
+  private boolean isEverywhere() {
+    return host.equals("0.0.0.0") || host.equals("::");
+  }
+
   void requireFree(String setting) throws IOException {
     try (var trial = new Socket()) {
       trial.setReuseAddress(true);

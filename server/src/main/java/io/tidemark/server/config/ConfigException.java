@@ -4,7 +4,7 @@ package io.tidemark.server.config;
 public final class ConfigException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  ConfigException(String setting, String problem) {
+  public ConfigException(String setting, String problem) {
     super("setting '" + setting + "' " + problem);
   }
 

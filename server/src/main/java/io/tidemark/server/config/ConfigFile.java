@@ -37,9 +37,26 @@ public final class ConfigFile {
    * @throws ConfigException naming the file and the setting at fault
    */
   public static NodeConfig read(Path file) {
+    return read(file, text -> resolve(file, Path.of(text)));
+  }
+
+  /**
+   * Like {@link #read}, but leaves each path as the file gives it. Use it on a file that is to be
+   * written again: it will run on another machine, where its folder is another.
+   */
+  public static NodeConfig readAsWritten(Path file) {
+    return read(file, Path::of);
+  }
+
+  /** What a path in this file means on this machine. */
+  public static Path resolve(Path file, Path written) {
+    return file.toAbsolutePath().resolveSibling(written).normalize();
+  }
+
+  private static NodeConfig read(Path file, Function<String, Path> path) {
     try {
       String text = Files.readString(file).replaceFirst("^\\uFEFF", ""); // Notepad adds the mark.
-      return parse(new TomlMapper().readTree(text), folderOf(file));
+      return parse(new TomlMapper().readTree(text), path);
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + ": no such file", e);
     } catch (CharacterCodingException e) {
@@ -54,14 +71,14 @@ public final class ConfigFile {
     }
   }
 
-  /** Writes a file that {@link #read} turns into an equal configuration, replacing it at once. */
+  /** Writes a file that {@link #readAsWritten} reads back equal, replacing it at once. */
   public static void write(NodeConfig config, Path file) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
-    Files.writeString(draft, format(config, folderOf(file)));
+    Files.writeString(draft, format(config));
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private static NodeConfig parse(JsonNode tree, Path folder) {
+  private static NodeConfig parse(JsonNode tree, Function<String, Path> path) {
     if (!tree.path("format").isIntegralNumber() || tree.path("format").asLong() != FORMAT) {
       throw new ConfigException(
           "format", "must be " + FORMAT + ", the only one this version reads");
@@ -82,20 +99,22 @@ public final class ConfigFile {
             "budget",
             "archive",
             "member");
-    Function<String, Path> path = text -> folder.resolve(text).normalize();
     String cluster = top.required("cluster", identity());
     String name = top.required("name", identity());
-    Section listen = top.section("listen", "client", "peer", "operations");
+    Section ports = top.section("listen", "client", "peer", "operations");
+    var listen =
+        new Listen(
+            ports.required("client", Address::parse),
+            ports.required("peer", Address::parse),
+            ports.required("operations", Address::parse));
+    listen.requireDistinct();
     Section tls = top.section("tls", "ca", "cert", "key");
     return new NodeConfig(
         cluster,
         name,
         top.required("data", path),
         top.optional("witness", path, NodeConfig.defaultWitness(cluster, name)),
-        new Listen(
-            listen.required("client", Address::parse),
-            listen.required("peer", Address::parse),
-            listen.required("operations", Address::parse)),
+        listen,
         new Tls(tls.required("ca", path), tls.required("cert", path), tls.required("key", path)),
         top.sections("member", "name", "region", "peer", "url").stream()
             .map(ConfigFile::member)
@@ -146,8 +165,7 @@ public final class ConfigFile {
         budget.optional("record_retention", Units::parseDuration, usual.recordRetention()));
   }
 
-  private static String format(NodeConfig config, Path folder) {
-    Function<Path, String> path = p -> quote(relative(p, folder));
+  private static String format(NodeConfig config) {
     Budget budget = config.budget();
     return """
         format = %s
@@ -180,31 +198,31 @@ public final class ConfigFile {
             quote(config.cluster()),
             config.incarnation() == 0 ? "" : "incarnation = " + quote(config.incarnation()) + "\n",
             quote(config.name()),
-            path.apply(config.data()),
-            path.apply(config.witness()),
-            config.applications().stream().map(path).collect(joining(", ")),
+            quote(config.data()),
+            quote(config.witness()),
+            config.applications().stream().map(ConfigFile::quote).collect(joining(", ")),
             quote(config.listen().client()),
             quote(config.listen().peer()),
             quote(config.listen().operations()),
-            path.apply(config.tls().ca()),
-            path.apply(config.tls().cert()),
-            path.apply(config.tls().key()),
+            quote(config.tls().ca()),
+            quote(config.tls().cert()),
+            quote(config.tls().key()),
             quote(Units.formatSize(budget.memoryBytes())),
             quote(Units.formatDuration(budget.historyRetention())),
             quote(Units.formatSize(budget.historyDiskBytes())),
             quote(Units.formatSize(budget.logDiskBytes())),
             quote(Units.formatDuration(budget.requestRetention())),
             quote(Units.formatDuration(budget.recordRetention())),
-            config.archive() == null ? "" : format(config.archive(), path),
+            config.archive() == null ? "" : format(config.archive()),
             config.members().stream().map(ConfigFile::format).collect(joining()));
   }
 
-  private static String format(ArchiveConfig archive, Function<Path, String> path) {
+  private static String format(ArchiveConfig archive) {
     Duration retention = archive.retention();
     return "\n[archive]\nurl = %s\nkey = %s\ndelay = %s\n%s"
         .formatted(
             quote(archive.url()),
-            path.apply(archive.key()),
+            quote(archive.key()),
             quote(Units.formatDuration(archive.delay())),
             retention == null
                 ? ""
@@ -220,17 +238,8 @@ public final class ConfigFile {
             quote(member.url()));
   }
 
-  private static Path relative(Path path, Path folder) {
-    Path absolute = path.toAbsolutePath().normalize();
-    return absolute.startsWith(folder) ? folder.relativize(absolute) : absolute;
-  }
-
   /** A JSON string is also a TOML basic string. */
   private static String quote(Object value) {
     return TextNode.valueOf(value.toString()).toString();
-  }
-
-  private static Path folderOf(Path file) {
-    return file.toAbsolutePath().resolveSibling("").normalize();
   }
 }

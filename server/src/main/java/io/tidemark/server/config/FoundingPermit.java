@@ -1,8 +1,12 @@
 package io.tidemark.server.config;
 
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidemark.log.disk.FileDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 
 /**
  * The file by which {@code init} lets a node help to found its cluster, once. It lies beside the
@@ -18,6 +23,7 @@ import java.time.temporal.ChronoUnit;
  */
 public record FoundingPermit(Path file) {
   private static final Duration VALIDITY = Duration.ofDays(14);
+  private static final String RESTORED = "restored";
 
   public static FoundingPermit beside(Path configFile) {
     return new FoundingPermit(configFile.resolveSibling("founding"));
@@ -28,13 +34,33 @@ public record FoundingPermit(Path file) {
     Files.writeString(file, expiry + "\n");
   }
 
-  /** Whether it is there, unused and in date. Throws if so, but it could not be spent. */
+  /**
+   * Makes it good only together with the data that was just restored. A node that starts without
+   * that, as from a copy of its folder, then cannot found an empty cluster.
+   *
+   * @param data the data folder, as the configuration gives it
+   */
+  public void tieTo(Path data) throws IOException {
+    new FileDisk(ConfigFile.resolve(file, data)).replace(RESTORED, ByteBuffer.allocate(0));
+    String expiry = Files.readAllLines(file).getFirst();
+    Files.write(file, List.of(expiry, data.resolve(RESTORED).toString()), TRUNCATE_EXISTING, SYNC);
+  }
+
+  /** Whether it {@link #isInDate}, and any data that it is tied to is there. */
   public boolean isValid() throws IOException {
+    return isInDate()
+        && Files.readAllLines(file).stream()
+            .skip(1)
+            .allMatch(mark -> Files.exists(ConfigFile.resolve(file, Path.of(mark))));
+  }
+
+  /** Whether it is there, unused and in date. Throws if so, but it could not be spent. */
+  public boolean isInDate() throws IOException {
     if (!isUnspent()) {
       return false;
     }
     try {
-      if (Instant.parse(Files.readString(file).strip()).isBefore(Instant.now())) {
+      if (Instant.parse(Files.readAllLines(file).getFirst().strip()).isBefore(Instant.now())) {
         return false;
       }
     } catch (DateTimeParseException e) {

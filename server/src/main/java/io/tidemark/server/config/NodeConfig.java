@@ -2,11 +2,13 @@ package io.tidemark.server.config;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +60,7 @@ public record NodeConfig(
     if (!names.contains(name)) {
       throw new ConfigException("name", "is '" + name + "', which is not among the members");
     }
-    if (witness.toAbsolutePath().normalize().startsWith(data.toAbsolutePath().normalize())) {
+    if (witness.normalize().startsWith(data.normalize())) {
       throw new ConfigException(
           "witness", "must lie outside the data folder, as it vouches for it");
     }
@@ -72,6 +74,13 @@ public record NodeConfig(
    * @param operations plain HTTP for {@code /livez}, {@code /readyz} and {@code /metrics}
    */
   public record Listen(Address client, Address peer, Address operations) {
+    void requireDistinct() {
+      if (client.overlaps(peer) || client.overlaps(operations) || peer.overlaps(operations)) {
+        int port = (peer.overlaps(operations) ? peer : client).port();
+        throw new ConfigException("listen", "gives port " + port + " twice");
+      }
+    }
+
     /** Names the setting whose port cannot be had, which a server's own error would not. */
     public void requireFree() throws IOException {
       client.requireFree("listen.client");
@@ -120,6 +129,9 @@ public record NodeConfig(
 
     private static final long MIN_BYTES = 16L << 20;
 
+    /** In nanoseconds, it still fits in 64 bits. */
+    private static final Duration MAX_TIME = Duration.ofDays(100_000);
+
     /** What a node gets unless its file says otherwise. */
     public static final Budget DEFAULT =
         new Budget(
@@ -135,9 +147,9 @@ public record NodeConfig(
       requireBytes("budget.memory", memoryBytes);
       requireBytes("budget.history_disk", historyDiskBytes);
       requireBytes("budget.log_disk", logDiskBytes);
-      requirePositive("budget.history_retention", historyRetention);
-      requirePositive("budget.request_retention", requestRetention);
-      requirePositive("budget.record_retention", recordRetention);
+      requireTime("budget.history_retention", historyRetention);
+      requireTime("budget.request_retention", requestRetention);
+      requireTime("budget.record_retention", recordRetention);
     }
 
     /** This budget with another amount of memory. */
@@ -173,9 +185,12 @@ public record NodeConfig(
       }
     }
 
-    private static void requirePositive(String setting, Duration duration) {
+    private static void requireTime(String setting, Duration duration) {
       if (!duration.isPositive()) {
         throw new ConfigException(setting, "must be longer than zero");
+      }
+      if (duration.compareTo(MAX_TIME) > 0) {
+        throw new ConfigException(setting, "must be at most " + Units.formatDuration(MAX_TIME));
       }
     }
   }
@@ -216,10 +231,60 @@ public record NodeConfig(
         archive);
   }
 
+  /** This configuration with other jars. */
+  public NodeConfig withApplications(List<Path> jars) {
+    return new NodeConfig(
+        cluster, name, data, witness, listen, tls, members, jars, budget, incarnation, archive);
+  }
+
   /** This configuration after a machine has moved. */
   public NodeConfig withAddresses(Listen own, List<Member> all) {
     return new NodeConfig(
         cluster, name, data, witness, own, tls, all, applications, budget, incarnation, archive);
+  }
+
+  /**
+   * This configuration with the members' addresses that its file has now.
+   *
+   * @throws ConfigException if the file has become another node's, or another cluster's
+   */
+  public NodeConfig withAddressesOf(NodeConfig reread) {
+    if (!reread.lineage().equals(lineage())) {
+      throw new ConfigException(
+          "cluster", "is now %s, and this node runs in %s".formatted(reread.lineage(), lineage()));
+    }
+    if (!reread.name.equals(name)) {
+      throw new ConfigException(
+          "name", "is now %s, and this node is %s".formatted(reread.name, name));
+    }
+    return withAddresses(listen, reread.members);
+  }
+
+  /** This configuration with every path changed. */
+  public NodeConfig withPaths(UnaryOperator<Path> change) {
+    return new NodeConfig(
+        cluster,
+        name,
+        change.apply(data),
+        change.apply(witness),
+        listen,
+        new Tls(change.apply(tls.ca()), change.apply(tls.cert()), change.apply(tls.key())),
+        members,
+        applications.stream().map(change).toList(),
+        budget,
+        incarnation,
+        archive == null ? null : archive.withKey(change.apply(archive.key())));
+  }
+
+  /** Names the setting whose file cannot be read, which the reader's own error would not. */
+  public void requireFiles() {
+    requireFile("tls.ca", tls.ca());
+    requireFile("tls.cert", tls.cert());
+    requireFile("tls.key", tls.key());
+    applications.forEach(jar -> requireFile("applications", jar));
+    if (archive != null) {
+      requireFile("archive.key", archive.key());
+    }
   }
 
   /** This configuration in another incarnation, or with another archive. */
@@ -246,6 +311,12 @@ public record NodeConfig(
   /** The witness folder of a node whose file names none. */
   public static Path defaultWitness(String cluster, String name) {
     return Path.of("/dev/shm", "tidemark-" + cluster + "-" + name);
+  }
+
+  private static void requireFile(String setting, Path file) {
+    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+      throw new ConfigException(setting, "names " + file + ", which is no file that can be read");
+    }
   }
 
   private static void requireName(String setting, String value) {

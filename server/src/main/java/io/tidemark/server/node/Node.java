@@ -6,6 +6,7 @@ import io.tidemark.log.Packing;
 import io.tidemark.log.Witness;
 import io.tidemark.server.app.BuiltIn;
 import io.tidemark.server.app.JarLibrary;
+import io.tidemark.server.config.ConfigException;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.NodeConfig;
@@ -13,6 +14,8 @@ import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.time.MajorityClock;
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -53,9 +56,10 @@ public final class Node implements AutoCloseable {
   private Node(Path configFile) throws IOException {
     this.configFile = configFile;
     config = ConfigFile.read(configFile);
+    config.requireFiles();
     tls = NodeTls.load(config);
     JarLibrary.check(config.applications());
-    folder = DataFolder.open(config.data(), config.lineage(), config.name());
+    folder = openDataFolder(config);
     try {
       config.listen().requireFree();
       applications =
@@ -93,6 +97,19 @@ public final class Node implements AutoCloseable {
         }
         Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(RELOAD_NANOS));
       }
+    }
+  }
+
+  private static DataFolder openDataFolder(NodeConfig config) {
+    try {
+      return DataFolder.open(config.data(), config.lineage(), config.name());
+    } catch (UncheckedIOException e) {
+      if (Mishap.of(e) == Mishap.DISK_FULL
+          || (Files.isDirectory(config.data()) && Files.isWritable(config.data()))) {
+        throw e;
+      }
+      throw new ConfigException(
+          "data", "names a folder that cannot be made or written: " + e.getCause());
     }
   }
 
@@ -192,9 +209,9 @@ public final class Node implements AutoCloseable {
       if (tls.reload()) {
         LOG.info("Took up a new certificate");
       }
-      NodeConfig read = ConfigFile.read(configFile);
+      NodeConfig read = config.withAddressesOf(ConfigFile.read(configFile));
       if (assembly != null && !read.members().equals(config.members())) {
-        config = config.withAddresses(config.listen(), read.members());
+        config = read;
         assembly.reconfigure(config);
         LOG.info("Took up the new list of members and addresses");
       }

@@ -19,6 +19,7 @@ public final class StartCheck {
   /** Returns lines that say what was found, or throws what a start would. */
   public static List<String> run(Path configFile) throws IOException {
     NodeConfig config = ConfigFile.read(configFile);
+    config.requireFiles();
     var _ = NodeTls.load(config);
     JarLibrary.check(config.applications());
     List<String> lines = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.tidemark.server.transfer;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
@@ -33,8 +34,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Fills a node of a new cluster with an earlier state. One node is enough, since the others copy
- * from it at their first roll call; restoring the same on several gives them the same state.
+ * Fills a node of a new cluster with an earlier state. The others copy from it at their first roll
+ * call. No two restores are alike, so nodes that were restored apart refuse each other.
  *
  * <p>The restored IDs keep their terms. One more transaction, the restore's mark, follows them in a
  * term above all earlier ones, and the term history records the gap before it.
@@ -118,25 +119,30 @@ public record Restoration(TxId restored, TxId position) {
   }
 
   /**
-   * The old cluster may have gone on after the backup, and may have been restored before. So terms
-   * start at the millisecond of the new cluster's {@code init}: every node knows it, and it is
-   * above all terms of an older cluster, unless that held an election every millisecond.
+   * The old cluster may have gone on after the backup, and the backup may have been restored
+   * before, even from a copy of the same folder. So terms start at the present millisecond. That is
+   * above all terms of an earlier cluster, unless it held an election every millisecond. A clock
+   * that is behind gives way to the time of {@code init}.
    */
   public static long firstTerm(NodeConfig config, String oldCluster, long highestOldTerm)
       throws IOException {
-    if (!oldCluster.equals(config.cluster())) {
-      Instant made =
-          CertificateAuthority.issuedAt(Pem.readCertificates(config.tls().ca()).getFirst());
-      long founded = config.incarnation() > 0 ? config.incarnation() : made.toEpochMilli();
-      return Math.max(founded, highestOldTerm + 1);
+    if (oldCluster.equals(config.cluster())) {
+      requireSuccessor(config, highestOldTerm);
     }
-    if (config.incarnation() <= highestOldTerm) {
+    Instant made =
+        CertificateAuthority.issuedAt(Pem.readCertificates(config.tls().ca()).getFirst());
+    return Longs.max(
+        System.currentTimeMillis(), made.toEpochMilli(), config.incarnation(), highestOldTerm + 1);
+  }
+
+  /** Refuses an incarnation that was made before one of the same cluster reached this term. */
+  public static void requireSuccessor(NodeConfig config, long term) throws IOException {
+    if (config.incarnation() <= term) {
       throw new IOException(
-          "that state is of this same cluster, or a later one, whose history it would fork. Make a"
-              + " new cluster with 'tidemark init --from'; or, if this node has only lost its disk,"
-              + " start it empty");
+          "that state, or the archive, is of this same cluster or a later one, whose history it would"
+              + " fork. Make a new cluster with 'tidemark init --from'; or, if this node has only"
+              + " lost its disk, start it empty");
     }
-    return config.incarnation();
   }
 
   private static void startLog(DataFolder data, LogPosition start) throws IOException {

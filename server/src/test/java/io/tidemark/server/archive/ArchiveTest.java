@@ -156,6 +156,21 @@ class ArchiveTest {
   }
 
   @Test
+  void aTimeThatTheClocksPassedTwiceIsRefusedRatherThanDroppingWhatLiesBetween()
+      throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 2);
+    long jump = Duration.ofDays(60).toMillis();
+    cluster.millis += jump;
+    cluster.commit();
+    cluster.millis -= jump;
+    withChunks(cluster, 3);
+
+    ArchiveRestore plan = ArchiveRestore.to(archive, cluster.millis + 60_000);
+    assertThatThrownBy(() -> restore(plan, new MemoryEngine()))
+        .hasMessageContainingAll("the clocks went back", cluster.committed.position().toString());
+  }
+
+  @Test
   void aChunkThatIsDamagedForeignOrGoneIsReportedAndWrittenAgain() throws IOException {
     ArchivedCluster cluster = founded(null);
     cluster.keepsLog = true;

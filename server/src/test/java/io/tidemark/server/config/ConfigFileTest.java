@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,8 @@ class ConfigFileTest {
           ca = "ca.pem"     | #                  | 'tls.ca' is missing
           format = 1        | format = 2         | 'format' must be 1
           cluster = "c1"    | cluster = "../c1"  | 'cluster' must be
+          memory = "4GiB"   | request_retention = "99999999999d" | 'budget.request_retention' must be at most
+          127.0.0.1:7402    | 127.0.0.1:7400     | 'listen' gives port 7400 twice
           [[member]]        | [member]           | 'member' must be a list
           [tls]             | [tls               | not TOML at line 9
           """)
@@ -87,5 +90,21 @@ class ConfigFileTest {
 
   private NodeConfig read(String text) throws IOException {
     return ConfigFile.read(Files.writeString(folder.resolve("node.toml"), text));
+  }
+
+  @Test
+  void aRunningNodeTakesAddressesOnlyFromAFileOfItsOwn() throws IOException {
+    NodeConfig running = read(FILE);
+    String moved = FILE.replace("a.example", "b.example");
+    assertThat(running.withAddressesOf(read(moved)).self().url()).hasHost("b.example");
+
+    for (String foreign :
+        List.of(
+            moved.replace("c1", "c2"),
+            "incarnation = \"7\"\n" + moved,
+            moved.replace("name = \"a\"", "name = \"b\""))) {
+      NodeConfig reread = read(foreign);
+      assertThatThrownBy(() -> running.withAddressesOf(reread)).hasMessageContaining("is now");
+    }
   }
 }

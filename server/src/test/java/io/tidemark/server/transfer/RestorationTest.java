@@ -46,15 +46,19 @@ class RestorationTest {
   }
 
   @Test
-  void nodesRestoredApartAgreeAndUseTermsThatTheOldClusterCannotReach() throws IOException {
+  void eachRestoreHasTheSameRowsAndTermsThatNoEarlierClusterCanReach() throws IOException {
+    long before = System.currentTimeMillis();
     Restoration first = restore(backup, "n1");
-    assertThat(restore(backup, "n2")).isEqualTo(first);
+    assertThat(restore(backup, "n2").position().term()).isGreaterThan(first.position().term());
     assertThat(first.restored()).isEqualTo(new TxId(7, 20));
-    assertThat(first.position().term()).isGreaterThan(1_000_000_000);
+    assertThat(first.position().term()).isGreaterThanOrEqualTo(before);
 
     try (var n1 = new Machine(network.config("n1"));
         var n2 = new Machine(network.config("n2"))) {
-      assertThat(n1.digest()).isEqualTo(n2.digest());
+      assertThat(n1.digest())
+          .usingRecursiveComparison()
+          .ignoringFields("version")
+          .isEqualTo(n2.digest());
       assertThat(n1.digest().keys()).isEqualTo(20);
       assertThat(n1.log.log().last()).isEqualTo(first.position());
       assertThat(n1.log.log().terms().termAt(20)).isEqualTo(7);

@@ -24,7 +24,7 @@ public final class Revocations {
   static final String TABLE = "sys.revoked";
 
   /** A row's key is a serial number in hexadecimal, or this and a name. */
-  private static final String NAME_PREFIX = "name/";
+  public static final String NAME_PREFIX = "name/";
 
   private final Store store;
   private final Catalog catalog;

@@ -201,7 +201,7 @@ public final class LocalCluster implements AutoCloseable {
             config.withHistory(
                 0, options.archive.apply(folder.root()).withKey(folder.archiveKey(machine.name())));
       }
-      folder.write(config);
+      folder.write(folder.portable(config));
       entries.add(ClusterFolder.entry(config, network.clientUrls(machine)));
     }
     return new ClusterFile(folder.describe(entries, options.roundTrips));

@@ -104,6 +104,7 @@ class LogArchiveIT {
         var admin = connect(cluster.file(), cluster.file().admin())) {
       List<String> nodes = cluster.file().names();
       admin.write(note("first"));
+      shell.ok("tidemark backup --dir old old.backup");
       shell.ok("tidemark archive sync --dir old");
       for (String node : nodes) {
         cluster.powerOff(node);
@@ -149,6 +150,7 @@ class LogArchiveIT {
           .contains("UNAVAILABLE");
     }
 
+    shell.ok("tidemark init --dir standby --from old");
     shell.ok("tidemark init --dir new --from old");
     shell.ok(
         "tidemark restore --archive '%s' --to %s new/east-1/node.toml".formatted(url, between));
@@ -156,7 +158,11 @@ class LogArchiveIT {
     try (var _ = startRestored(shell);
         var admin = connect(restored, restored.admin())) {
       assertThat(noteIn(admin)).isEqualTo("second");
+      shell.ok("tidemark archive sync --dir new");
     }
+    // Its objects would be mixed up with those of the incarnation that has run meanwhile.
+    assertThat(shell.run("tidemark restore old.backup standby/east-1/node.toml").output())
+        .contains("whose history it would fork");
   }
 
   private LocalCluster startOld(URI archive) throws IOException {

@@ -87,6 +87,25 @@ class OperateIT {
     shell.eventually(read.formatted("c/certs/bank", port + 9), "\"value\"");
     shell.ok("tidemark compare --dir c");
     shell.eventually("tidemark scan --dir c sys.revoked", held);
+
+    // A second administrator takes over from the first.
+    shell.ok("tidemark cert issue --dir c boss --role admin");
+    shell.ok("tidemark cert revoke --dir c --as boss --name admin");
+    shell.eventually("tidemark cert revoke --dir c --name nobody --force", "admin is revoked");
+    shell.ok("tidemark cert revoke --dir c --as boss --name bank");
+    shell.ok("tidemark cert revoke --dir c --as boss --serial abc123 --force");
+    shell.ok("tidemark init --dir successor --from c");
+    assertThat(Files.readAllLines(folder.resolve("successor/a-1/revoked")))
+        .as("what a restore revokes, however old the backup")
+        .contains("name/bank", "abc123");
+    shell.ok("tidemark member add --dir c --as boss b-2 b=127.0.0.1:" + (port + 6));
+    shell.ok("tidemark replace --dir c --as boss b-2 127.0.0.1:" + (port + 6));
+
+    assertThat(shell.ok("tidemark init --dir voters --from c")).contains("b-2 did not vote");
+    assertThat(folder.resolve("voters/a-1/node.toml"))
+        .content()
+        .contains("b-1")
+        .doesNotContain("b-2");
   }
 
   @Test

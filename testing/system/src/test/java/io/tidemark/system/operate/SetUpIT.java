@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** The installed command on a cluster's folder. No node runs, and no host is looked up. */
 class SetUpIT {
   private static final String INIT = "tidemark init --dir c east=a.invalid.,b.invalid,c.invalid";
+
+  private static final String RESTORE =
+      "tidemark restore '%s' "
+          .formatted(Path.of("src/test/frozen/0.1.0/ledger.backup").toAbsolutePath());
 
   @TempDir Path folder;
   private Shell shell;
@@ -61,6 +67,67 @@ class SetUpIT {
     assertThat(folder.resolve("f/east-1/node.toml")).content().contains("data = \"data\"");
   }
 
+  @Test
+  void aSuccessorKeepsPathsAsTheyWereWrittenAndTakesTheOptionsThatItIsGiven() throws IOException {
+    shell.ok("sed -i 's,^data = .*,data = \"../data\",' c/east-1/node.toml");
+    shell.ok("tidemark init --dir d --from c --memory 1GiB --open-metrics");
+
+    assertThat(folder.resolve("d/east-1/node.toml"))
+        .content()
+        .contains("data = \"../data\"", "memory = \"1GiB\"", "operations = \"0.0.0.0:7402\"");
+  }
+
+  @Test
+  void initTakesNothingOverFromAnEarlierCluster() throws IOException {
+    String before = Files.readString(folder.resolve("c/east-1/node.toml"));
+    Files.delete(folder.resolve("c/cluster.json")); // As a demo does when it stops.
+    assertThat(shell.run("tidemark init --dir c east=d.invalid").exitCode()).isEqualTo(2);
+    shell.ok("rm -r c/certs");
+    assertThat(shell.run("tidemark init --dir c east=d.invalid").exitCode()).isEqualTo(2);
+
+    assertThat(folder.resolve("c/east-1/node.toml")).hasContent(before);
+    assertThat(folder.resolve("c/certs")).doesNotExist();
+  }
+
+  @Test
+  void anInitThatFailsLeavesNothingInTheWayOfTheNext() throws IOException {
+    assertThat(shell.run("tidemark init --dir d --data /dev/shm east=d.invalid").output())
+        .contains("witness");
+    assertThat(folder.resolve("d/certs")).doesNotExist();
+    shell.ok("tidemark init --dir d east=d.invalid");
+  }
+
+  @Test
+  void aBackupIsNotRestoredOnTheAdministratorsMachineForANodeThatRunsElsewhere()
+      throws IOException {
+    shell.ok("tidemark init --dir d --data data east=192.0.2.1");
+    Shell.Result refused = shell.run(RESTORE + "d/east-1/node.toml");
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.output()).contains("runs on 192.0.2.1");
+    assertThat(folder.resolve("data")).doesNotExist();
+
+    shell.ok("cp -r d/east-1 machine");
+    assertThat(shell.ok(RESTORE + "machine/node.toml")).contains(folder.resolve("data").toString());
+    var permit = FoundingPermit.beside(folder.resolve("machine/node.toml"));
+    assertThat(permit.isValid()).isTrue();
+    shell.ok("rm -r data");
+    assertThat(permit.isValid()).as("it may found an empty cluster").isFalse();
+  }
+
+  @Test
+  void eachRestoreStartsAboveTheTermsOfThoseBeforeItWheneverItsFolderWasMade() throws IOException {
+    shell.ok("tidemark init --dir standby east=127.0.0.1");
+    shell.ok("tidemark init --dir d east=127.0.0.1");
+    shell.ok("cp -r d again");
+
+    List<Long> terms = new ArrayList<>();
+    for (String cluster : List.of("d", "again", "standby")) {
+      String said = shell.ok(RESTORE + cluster + "/east-1/node.toml");
+      terms.add(Long.parseLong(said.replaceFirst("(?s).* goes on from ([0-9]+).*", "$1")));
+    }
+    assertThat(terms).isSorted().doesNotHaveDuplicates();
+  }
+
   private List<String> hosts(String node) throws IOException {
     var tls = ConfigFile.read(folder.resolve(node + "/node.toml")).tls();
     return Credential.read(tls.cert(), tls.key()).hosts();
@@ -78,7 +145,7 @@ class SetUpIT {
       assertThat(result.output()).contains("ca.pem");
     }
     Files.delete(folder.resolve("c/cluster.json"));
-    assertThat(shell.run(INIT).output()).contains("would overwrite ca.key");
+    assertThat(shell.run(INIT).output()).contains("certs exists");
     assertThat(key).hasContent(before);
   }
 
@@ -107,6 +174,21 @@ class SetUpIT {
     assertThat(expiries).hasSize(3);
     for (Instant later : expiries.tailSet(expiries.first(), false)) {
       assertThat(Duration.between(expiries.lower(later), later)).isGreaterThan(Duration.ofDays(13));
+    }
+  }
+
+  @Test
+  void aSettingThatNamesWhatCannotBeHadStopsTheStartByName() throws IOException {
+    String sound = Files.readString(folder.resolve("c/east-1/node.toml"));
+    for (String wrong :
+        List.of(
+            "cert = \"nope.pem\"", "applications = [\"nope.jar\"]", "data = \"node.pem/data\"")) {
+      String setting = wrong.substring(0, wrong.indexOf(' '));
+      Files.writeString(
+          folder.resolve("c/east-1/node.toml"), sound.replaceFirst(setting + " = .*", wrong));
+      Shell.Result result = shell.run("tidemark start c/east-1/node.toml");
+      assertThat(result.exitCode()).as(result.output()).isEqualTo(2);
+      assertThat(result.output()).contains(setting + "' ");
     }
   }
 }

@@ -1,0 +1,57 @@
+package io.tidemark.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.admin.Inventory;
+import io.tidemark.server.config.NodeConfig.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class MemberFilesTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../data", "data", "link/../data", "/srv/NODE", "FOLDER/NODE/data"})
+  void aChangeOfMembersLeavesEachPathAsItWasWritten(String data) throws IOException {
+    String hosts = "a=a.invalid,b.invalid";
+    assertThat(new CommandLine(new InitCommand()).execute("--dir", folder.toString(), hosts))
+        .isZero();
+    for (String node : List.of("a-1", "a-2")) {
+      Files.writeString(
+          file(node),
+          Files.readString(file(node))
+              .replaceFirst("data = .*", setting(data, node))
+              .replace("applications = []", "applications = [\"../app.jar\"]")
+              .replace("\"node.key\"", "\"../keys/node.key\""));
+    }
+    String before = Files.readString(file("a-1"));
+
+    var files = new MemberFiles(Inventory.read(folder), folder);
+    files.place(Hosts.member("a-2", "a", "c.invalid"));
+    files.write();
+    assertThat(file("a-1")).hasContent(before.replace("b.invalid", "c.invalid"));
+
+    Member added = Hosts.member("a-3", "a", "d.invalid");
+    files.place(added);
+    files.certify(added, 1);
+    files.write();
+    for (String node : List.of("a-1", "a-2", "a-3")) {
+      assertThat(file(node)).content().contains(setting(data, node), "[\"../app.jar\"]");
+    }
+  }
+
+  private Path file(String node) {
+    return folder.resolve(node).resolve("node.toml");
+  }
+
+  private String setting(String data, String node) {
+    return "data = \"%s\""
+        .formatted(data.replace("NODE", node).replace("FOLDER", folder.toString()));
+  }
+}

@@ -1,0 +1,42 @@
+# A restore into the administrator's copy of a node's folder succeeded, and the cluster then started empty
+
+Kind: loss. State: fixed.
+
+## Who found it
+
+A model testing the operator's tools at a67a63e.
+
+## How it showed
+
+The runbook said to restore into `NEW/NODE/node.toml`. The data landed on the administrator's machine, `restore` named
+no folder, and the real nodes founded an empty cluster that took writes.
+
+## The cause
+
+Nothing connected the restored data with the node that later started. 0.2.0 had mended the runbook, and a cluster made
+by `init --from` refuses to serve without a restore. One made by a plain `init` did not.
+
+## The fix
+
+- `restore` refuses a file inside a cluster's folder unless the node's host is this machine.
+- It ties the founding permit beside the file to the restored folder. A copy of that node's files without the data
+  cannot help to found a cluster.
+- It prints the folder that it filled.
+
+## The test
+
+`SetUpIT.aBackupIsNotRestoredOnTheAdministratorsMachineForANodeThatRunsElsewhere`. It failed without the fix.
+
+## What it cost
+
+One look-up of the node's host. The permit has a second line, and the data folder an empty file `restored`.
+
+## Failed tries and wrong guesses
+
+The first try spent the permit. `LogArchiveIT` showed that the restored node needs it: its vote does not count as intact
+until it is first confirmed.
+
+## What is left
+
+After a plain `init` of nodes on loopback, one can still copy a node's folder, restore into the original and start the
+copy. That cannot be told from starting a new cluster; `init --from` can.
