@@ -136,8 +136,9 @@ class RetirementIT {
                   .entries())
           .as("at a version that still had them")
           .hasSize(2);
-      assertThat(statement(shell, "south/b --as south --since 2020-01-01T00:00:00Z"))
-          .isEqualTo(lines);
+      List<JsonNode> since = statement(shell, "south/b --as south --since 2020-01-01T00:00:00Z");
+      assertThat(since.removeFirst().toString()).contains("opening", "\"amount\":1000000,");
+      assertThat(since).isEqualTo(lines);
       assertThat(statement(shell, "south/b --as south --cycle one"))
           .containsExactly(lines.getFirst());
       assertThat(statement(shell, "south --cycle two"))
