@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
@@ -35,6 +36,7 @@ import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,8 +63,17 @@ public final class JarLibrary implements Library {
 
   /** What an application declared when it was loaded, so that it is asked only once. */
   private record Declared(
-      String name, List<Table> tables, List<Procedure<?>> procedures, List<Sweep> sweeps)
-      implements Application {}
+      String name,
+      List<Table> tables,
+      List<Procedure<?>> procedures,
+      List<Sweep> sweeps,
+      Application code)
+      implements Application {
+    @Override
+    public void total(Table table, Row row, ObjLongConsumer<String> totals) {
+      code.total(table, row, totals);
+    }
+  }
 
   private final Path folder;
   private final BuiltIn builtIn;
@@ -242,7 +253,8 @@ public final class JarLibrary implements Library {
                     each.name(),
                     List.copyOf(each.tables()),
                     List.copyOf(each.procedures()),
-                    List.copyOf(each.sweeps())))
+                    List.copyOf(each.sweeps()),
+                    each))
         .toList();
   }
 

@@ -15,7 +15,9 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Report;
 import io.tidemark.server.replica.Standing;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.View;
 import io.tidemark.store.os.Trees;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -99,7 +102,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
     archived = new ArchivedLog(archive, health::damaged);
-    unbroken = new UnbrokenLog(archive, archived, settings.retention(), InstantSource.system());
+    InstantSource lasting = () -> lastingTime(engine);
+    unbroken = new UnbrokenLog(archive, archived, settings.retention(), lasting);
     TxId through = bookmark.read().orElse(log.base());
     archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
     Trees.delete(folder.resolve("state"));
@@ -112,6 +116,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
             settings.retention(),
             archiver::progress,
             InstantSource.system(),
+            lasting,
             AtOnce.withinHeap(threads));
   }
 
@@ -121,6 +126,13 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     threads.execute(() -> repeat(LOG_JOB, () -> takeLog(revocations), wake));
     threads.execute(() -> repeat(STATE_JOB, this::takeState, new Semaphore(0)));
     threads.execute(() -> repeat(SURVEY_JOB, this::survey, new Semaphore(0)));
+  }
+
+  private Instant lastingTime(Engine engine) {
+    try (View state = engine.view()) {
+      long millis = Horizon.read(state::get).lastingMs(config.budget().requestRetention());
+      return Instant.ofEpochMilli(Math.min(millis, System.currentTimeMillis()));
+    }
   }
 
   private interface Job {

@@ -8,6 +8,7 @@ import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a node's state into the archive, so that a restore need not replay the whole log, and
  * applies the retention. Pieces are named by their content, so those that an earlier copy has, or
- * an interrupted one, are not sent again. One thread at a time.
+ * an interrupted one, are read and not sent again. One thread at a time.
  */
 public final class StateCopier {
   private static final Logger LOG = LoggerFactory.getLogger(StateCopier.class);
@@ -41,6 +42,7 @@ public final class StateCopier {
   private final @Nullable Duration retention;
   private final Supplier<Archiver.Progress> progress;
   private final InstantSource clock;
+  private final InstantSource lasting;
   private final AtOnce atOnce;
   private long logBytesAtLastCopy;
   private String lastSeen = "";
@@ -50,6 +52,9 @@ public final class StateCopier {
   /** The copy whose pieces are all there. It waits for the log to be archived as far. */
   private @Nullable StateCopy unpublished;
 
+  /**
+   * The retention goes by {@code lasting}, a time that a short jump of the clocks does not move.
+   */
   public StateCopier(
       Archive archive,
       String node,
@@ -58,6 +63,7 @@ public final class StateCopier {
       @Nullable Duration retention,
       Supplier<Archiver.Progress> progress,
       InstantSource clock,
+      InstantSource lasting,
       AtOnce atOnce) {
     this.atOnce = atOnce;
     this.archive = archive;
@@ -67,6 +73,7 @@ public final class StateCopier {
     this.retention = retention;
     this.progress = progress;
     this.clock = clock;
+    this.lasting = lasting;
   }
 
   /** Does what is due, which may take hours. */
@@ -83,7 +90,7 @@ public final class StateCopier {
       long millis = now.millis() > 0 ? now.millis() : clock.millis();
       new StateCopy(StateCopy.FORMAT, copy.position(), node, millis, copy.files()).put(archive);
       LOG.info("Archived the state at {}, of {} bytes", copy.position(), copy.bytes());
-      prune(Math.min(now.millis(), clock.millis()));
+      prune(Math.min(now.millis(), lasting.millis()));
     }
   }
 
@@ -153,25 +160,33 @@ public final class StateCopier {
     }
     String piece = archive.key().nameOf(content);
     String name = StateCopy.pieceFolder(archive, node) + piece;
-    if (present.add(name)) {
+    if (present.add(name) || !isWhole(name)) {
       archive.put(name, content);
-      readBack(name);
+      var _ = archive.get(name);
     }
     return piece;
   }
 
-  private void readBack(String name) throws IOException {
+  /** A cold file's piece serves every copy for years, so each copy checks it. */
+  private boolean isWhole(String piece) throws IOException {
     try {
-      var _ = archive.get(name);
-    } catch (DamagedObjectException e) {
-      archive.store().delete(name);
-      throw e;
+      var _ = archive.get(piece);
+      return true;
+    } catch (DamagedObjectException | NoSuchFileException e) {
+      LOG.warn("The archive's piece {} is damaged or gone: {}", piece, e.getMessage());
+      return false;
     }
   }
 
+  private boolean isWhole(StateCopy copy) throws IOException {
+    String folder = StateCopy.pieceFolder(archive, copy.node());
+    List<String> pieces = copy.files().stream().flatMap(file -> file.pieces().stream()).toList();
+    return !atOnce.map(pieces, piece -> isWhole(folder + piece)).contains(false);
+  }
+
   /**
-   * Keeps the newest copy from before the retention, and all that follows it. A node deletes only
-   * its own pieces, so none can vanish from under a copy that another is making.
+   * Keeps the newest whole copy from before the retention, and all that follows it. A node deletes
+   * only its own pieces, so none can vanish from under a copy that another is making.
    */
   private void prune(long nowMillis) throws IOException {
     List<StateCopy.Listed> copies = StateCopy.list(archive);
@@ -179,6 +194,9 @@ public final class StateCopier {
         retention == null
             ? -1
             : StateCopy.countUntil(archive, copies, nowMillis - retention.toMillis()) - 1;
+    while (firstKept >= 0 && !isWhole(copies.get(firstKept).read(archive))) {
+      firstKept--;
+    }
     if (firstKept < 0) {
       return;
     }

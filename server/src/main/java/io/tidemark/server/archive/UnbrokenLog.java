@@ -24,6 +24,7 @@ final class UnbrokenLog {
   private volatile long wantedAfter = NOT_ASKED;
   private volatile Stretch found = new Stretch(0, 0);
 
+  /** The clock is one that a short jump does not move. */
   UnbrokenLog(Archive archive, ArchivedLog log, @Nullable Duration retention, InstantSource clock) {
     this.archive = archive;
     this.log = log;
@@ -68,7 +69,7 @@ final class UnbrokenLog {
     Archive listed = null;
     long listedThrough = 0;
     while (reached < through) {
-      if (terms.isRestoreAt(reached + 1)) {
+      if (!ArchivedLog.markAfter(terms, reached).isEmpty()) {
         reached++;
         continue;
       }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
@@ -13,8 +16,10 @@ import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +45,11 @@ class JarLibraryTest {
     @Override
     public List<Procedure<?>> procedures() {
       return List.of();
+    }
+
+    @Override
+    public void total(Table table, Row row, ObjLongConsumer<String> totals) {
+      totals.accept("sold", row.value().asLong());
     }
   }
 
@@ -79,6 +89,18 @@ class JarLibraryTest {
 
     Files.writeString(folder.resolve("kept/" + first + ".jar"), "rot");
     assertThat(start().find("shop", first)).isNull();
+  }
+
+  @Test
+  void anApplicationFromAJarKeepsItsTotals() throws IOException {
+    JarLibrary library = start(shop(""));
+    Application shop = library.find("shop", listed(library)).parts().getFirst();
+    Map<String, Long> totals = new HashMap<>();
+
+    var sale = new Row(Bytes.EMPTY, Bytes.ofLong(7), TxId.ZERO);
+    shop.total(Table.of("sales", Table.Layout.RECORD), sale, totals::put);
+
+    assertThat(totals).isEqualTo(Map.of("sold", 7L));
   }
 
   @Test

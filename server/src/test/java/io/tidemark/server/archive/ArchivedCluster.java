@@ -47,6 +47,9 @@ final class ArchivedCluster {
   long term;
   long millis = 1_000_000;
 
+  /** The part of {@link #millis} that is a short jump of all clocks. */
+  long jumpMillis;
+
   private final Random random;
   private final Path scratch;
   private final List<Entry> entries = new ArrayList<>();
@@ -140,6 +143,7 @@ final class ArchivedCluster {
               retention,
               archiver::progress,
               () -> Instant.ofEpochMilli(millis),
+              () -> Instant.ofEpochMilli(millis - jumpMillis),
               new AtOnce(Runnable::run, 3));
     }
 

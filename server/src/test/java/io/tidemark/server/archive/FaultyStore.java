@@ -16,6 +16,7 @@ final class FaultyStore implements ObjectStore {
   double faults;
 
   int chunkPuts;
+  int copyPuts;
 
   FaultyStore(Random random) {
     this.random = random;
@@ -25,6 +26,7 @@ final class FaultyStore implements ObjectStore {
   public void put(String name, byte[] content) throws IOException {
     maybeFail();
     chunkPuts += name.contains("/log/") ? 1 : 0;
+    copyPuts += name.contains("/state/") ? 1 : 0;
     objects.put(name, maybeDamaged(content, 1));
     maybeFail();
   }

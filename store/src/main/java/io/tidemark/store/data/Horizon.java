@@ -5,6 +5,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
@@ -62,6 +63,11 @@ public record Horizon(
 
   public boolean hasForgotten(String caller) {
     return Collections.binarySearch(forgotten, caller) >= 0;
+  }
+
+  /** A time that the clocks have supported for a period, so that no short jump can have made it. */
+  public long lastingMs(Duration requestRetention) {
+    return forgottenBeforeMs == 0 ? 0 : forgottenBeforeMs + requestRetention.toMillis();
   }
 
   public Retired retired() {

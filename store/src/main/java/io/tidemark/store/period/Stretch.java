@@ -7,6 +7,7 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -46,23 +47,25 @@ final class Stretch {
     return hashes.size() / RecordHash.ROW_BYTES;
   }
 
-  /** Takes the row that the cursor is at. */
+  /** Takes the row that the cursor is at. If it throws, that row is still to be taken. */
   void add(Cursor at, Catalog catalog) {
     byte[] key = at.key();
-    from = Arrays.copyOf(key, key.length + 1);
-    if (RequestKeys.RESULTS.contains(key)) {
-      return;
+    if (!RequestKeys.RESULTS.contains(key)) {
+      addRow(key, at.value(), catalog);
     }
+    from = Arrays.copyOf(key, key.length + 1);
+  }
+
+  private void addRow(byte[] key, Versioned stored, Catalog catalog) {
     if (!space.contains(key)) {
       space = Space.ofKey(key);
       table = space.name();
     }
-    var stored = at.value();
     var row = new Row(Space.userKey(key), stored.bytes(), stored.version());
+    tally.add(table, row, catalog);
     long place = (stored.seqno() - after) << Character.SIZE | RecordKey.number(row.key());
     places.add(place << INDEX_BITS | rows());
     hashes.put(RecordHash.of(table, row), 0, RecordHash.ROW_BYTES);
-    tally.add(table, row, catalog);
   }
 
   void finish(RecordHash hash) {

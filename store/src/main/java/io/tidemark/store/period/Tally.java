@@ -2,6 +2,7 @@ package io.tidemark.store.period;
 
 import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,17 +21,21 @@ final class Tally {
   private final Map<String, Map<String, Long>> totals = new HashMap<>();
   private final Set<String> failed = new HashSet<>();
 
-  /** An application that fails costs its table's totals, and never holds up a retirement. */
+  /**
+   * An application that fails costs its table's totals, and never holds up a retirement. But if
+   * this node merely lacks its active version, that is {@code UNAVAILABLE} and the row is not
+   * counted.
+   */
   void add(String table, Row row, Catalog catalog) {
+    Table declared = catalog.table(table);
     rows.merge(table, 1L, Long::sum);
     if (!failed.contains(table)) {
       Map<String, Long> sums = sumsOf(table);
       try {
         catalog
             .applicationOf(table)
-            .orElseThrow(() -> new IllegalStateException("this node runs no application for it"))
-            .total(
-                catalog.table(table), row, (name, amount) -> sums.merge(name, amount, Long::sum));
+            .orElseThrow(() -> new IllegalStateException("no application declares it"))
+            .total(declared, row, (name, amount) -> sums.merge(name, amount, Long::sum));
         Limits.require("the number of totals", sums.size(), MOST_NAMES);
       } catch (RuntimeException | LinkageError | StackOverflowError e) {
         LOG.warn("A period gets no totals for table {}: {}", table, e.toString());

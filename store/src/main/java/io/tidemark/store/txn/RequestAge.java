@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import com.google.common.base.Utf8;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
@@ -23,6 +24,7 @@ record RequestAge(Duration retention) {
 
   /** Refuses an attempt to run a request that may have run before. */
   void requireNew(Request request, Bytes id, long nowMillis, Snapshot snapshot) {
+    requireUnpadded(id);
     boolean cancels = request.operation() instanceof Operation.Cancel;
     ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
     long dateMillis = RequestId.dateMillis(id);
@@ -46,12 +48,30 @@ record RequestAge(Duration retention) {
 
   /** Throws unless the store would still have this ID if it had run. */
   void requireRemembered(Principal caller, Bytes id, long nowMillis, Snapshot snapshot) {
+    requireUnpadded(id);
     long dateMillis = RequestId.dateMillis(id);
     if (dateMillis != RequestId.UNDATED) {
       requireKept(dateMillis, nowMillis, snapshot, ErrorCode.TOO_OLD);
     } else {
       requireNotForgotten(caller, snapshot, ErrorCode.TOO_OLD);
     }
+  }
+
+  /**
+   * HTTP/1.1 strips the blanks around a header, so such a request may have run under the shorter
+   * ID. An ID that is not text cannot have been a header.
+   */
+  private static void requireUnpadded(Bytes id) {
+    if ((isBlank(id.byteAt(0)) || isBlank(id.byteAt(id.length() - 1)))
+        && Utf8.isWellFormed(id.array())
+        && id.asUtf8().chars().noneMatch(c -> c != '\t' && Character.isISOControl(c))) {
+      throw TidemarkException.badRequest(
+          "a request ID cannot start or end with a blank. If it was sent as a header, it may have taken effect without its blanks");
+    }
+  }
+
+  private static boolean isBlank(int character) {
+    return character == ' ' || character == '\t';
   }
 
   private static void requireNotForgotten(Principal caller, Snapshot snapshot, ErrorCode code) {

@@ -78,6 +78,7 @@ class PeriodKeeperTest {
     long trueMillis = nowMillis;
     nowMillis += 1000 * HOUR;
     busyHours(1);
+    assertThat(horizon().lastingMs(Duration.ofDays(1))).isBetween(START, trueMillis);
     nowMillis = trueMillis;
     busyHours(2);
 

@@ -1,6 +1,7 @@
 package io.tidemark.store.period;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
@@ -24,6 +25,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +54,23 @@ class SummariserTest {
       put(Summary.TABLE, put.key(), put.value());
     }
     assertThat(step(summariser)).isInstanceOf(Summariser.Step.Idle.class);
+  }
+
+  @Test
+  void aNodeThatLacksTheApplicationMakesNoSummaryUntilItHasIt() {
+    Summary expected = period(0, 40);
+    var summariser = new Summariser();
+    var lacking = new Catalog.Builder();
+    lacking.withholdTable(SUMMED.name(), "this node lacks version 2");
+
+    try (Snapshot state = Snapshot.of(engine.view())) {
+      assertThatThrownBy(() -> summariser.step(state, lacking.build()))
+          .hasMessageContaining("lacks version 2");
+    }
+
+    var write = (Operation.ServerWrite) ((Summariser.Step.Done) step(summariser)).write();
+    assertThat(Summary.decode(((Mutation.Put) write.mutations().getFirst()).value()))
+        .isEqualTo(expected);
   }
 
   private Summariser.Step step(Summariser summariser) {

@@ -195,6 +195,21 @@ class ResendsTest {
   }
 
   @Test
+  void anIdThatAHeaderWouldShortenIsNeitherRunNorCalledAbsentOrCancelled() {
+    send("INV-1", 1);
+    List<String> padded = List.of("INV-1   ", " INV-1", "INV-1\t");
+
+    assertThat(padded).map(id -> send(id, 1).outcome).hasOnlyElementsOfType(Outcome.Refused.class);
+    assertThat(padded).map(id -> code(cancel(id))).containsOnly(ErrorCode.BAD_REQUEST);
+    assertThat(padded).map(this::lookUpError).containsOnly(ErrorCode.BAD_REQUEST);
+    assertThat(paid()).isEqualTo(1);
+
+    send("INV 2", 1);
+    send("\0\0\0 ", 1);
+    assertThat(paid()).isEqualTo(3);
+  }
+
+  @Test
   void onlyItsOwnSenderFindsARequest() {
     send("r", 1);
 

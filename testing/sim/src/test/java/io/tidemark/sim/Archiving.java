@@ -92,6 +92,7 @@ final class Archiving implements ObjectStore {
               null,
               archiver::progress,
               () -> Instant.ofEpochMilli(world.now() / World.MS),
+              () -> Instant.EPOCH,
               new AtOnce(Runnable::run, 3));
       node.storage().keepLogAfter(() -> archiver.progress().through().seqno());
       node.later(0, this::step);

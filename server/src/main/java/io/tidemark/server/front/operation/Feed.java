@@ -150,7 +150,8 @@ final class Feed implements Source<FeedPage> {
 
   /**
    * A plain table may be followed before its first write, so only a name that an application's
-   * prefix claims can be known to be a mistake.
+   * prefix claims can be known to be a mistake. A record table that a version has left out is none,
+   * though its rows may all be in the archive.
    */
   private void requireKnown(String table, Access access) {
     String prefix = table.substring(0, table.indexOf('.') + 1);
@@ -161,6 +162,7 @@ final class Feed implements Source<FeedPage> {
             .toList();
     if (!siblings.isEmpty()
         && !siblings.contains(table)
+        && sources.catalog().table(table).layout() != Table.Layout.RECORD
         && access.scan(sources.catalog().table(table), KeyRange.ALL, 1).isEmpty()) {
       throw new TidemarkException(
           ErrorCode.NOT_FOUND,

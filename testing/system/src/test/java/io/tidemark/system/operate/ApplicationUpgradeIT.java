@@ -1,10 +1,14 @@
 package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.admin.Await;
+import io.tidemark.api.TxId;
+import io.tidemark.client.Feed;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.LocalCluster;
@@ -64,6 +68,32 @@ class ApplicationUpgradeIT {
       assertThat(shell.run("tidemark app activate --dir c abc").output())
           .contains("no running node");
       assertThat(shell.ok("tidemark history --dir c sys.set.applications vault")).contains(second);
+    }
+  }
+
+  /** It has no row on the nodes, as when all of them have been retired. */
+  @Test
+  void aRecordTableThatAVersionLeftOutStillHasItsFeed() throws Exception {
+    var shell = new Shell(folder);
+    Path jar = folder.resolve("diary.jar");
+    String first = Vault.writeJar(jar, Diary.class);
+    var options = LocalCluster.options().voters(1).small().folder(folder.resolve("c"));
+    try (LocalCluster cluster = options.application(jar).start();
+        TidemarkClient client = connect(cluster.file())) {
+      shell.eventually("tidemark status --dir c", first.substring(0, 12) + " is active");
+      String second = Vault.writeJar(jar, Diary.Second.class);
+      restart(cluster, cluster.file().names().getFirst());
+      shell.eventually("tidemark status --dir c", second.substring(0, 12) + " is active");
+
+      TxId now = client.version(View.LINEARIZABLE);
+      try (Feed left = client.feed(TxId.ZERO, List.of("diary.notes"));
+          Feed mistyped = client.feed(TxId.ZERO, List.of("diary.note"))) {
+        while (left.position().compareTo(now) < 0) {
+          assertThat(left.poll(Duration.ofSeconds(1))).isEmpty();
+        }
+        assertThatThrownBy(() -> mistyped.poll(Duration.ofMinutes(1)))
+            .hasMessageContaining("there is no table");
+      }
     }
   }
 

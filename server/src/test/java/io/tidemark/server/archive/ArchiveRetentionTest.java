@@ -1,0 +1,125 @@
+package io.tidemark.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
+import io.tidemark.log.LogPosition;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.history.StateDigest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The retention deletes nothing that a restore within it still needs. */
+class ArchiveRetentionTest {
+  private static final Duration RETENTION = Duration.ofMinutes(4);
+
+  private final Random random = new Random(1);
+  private final FaultyStore store = new FaultyStore(random);
+  private final Archive archive = new Archive(store, ArchiveKey.generate(), "c", 0);
+  private ArchivedCluster cluster;
+
+  @TempDir Path scratch;
+
+  @BeforeEach
+  void found() {
+    cluster =
+        new ArchivedCluster(
+            archive, new MemoryEngine(), LogPosition.ORIGIN, RETENTION, random, scratch);
+  }
+
+  @Test
+  void aShortJumpOfEveryClockDeletesNothing() throws IOException {
+    commitUntilThereAreCopies(1);
+    TxId recent = cluster.committed.position();
+    commitUntilThereAreCopies(2);
+
+    cluster.jumpMillis = Duration.ofDays(60).toMillis();
+    cluster.millis += cluster.jumpMillis;
+    commitUntilThereAreCopies(3);
+
+    assertRestores(recent);
+  }
+
+  @Test
+  void theLogIsKeptWhileTheCopyThatWouldReplaceItIsDamaged() throws IOException {
+    commitUntilThereAreCopies(2);
+    store.names("/pieces/").forEach(store::damage);
+    TxId within = cluster.committed.position();
+    commitUntilThereAreCopies(4);
+
+    assertRestores(within);
+  }
+
+  @Test
+  void aDamagedPieceThatTheNextCopySharesIsSentAgain() throws IOException {
+    cluster.commit();
+    cluster.committed.flush();
+    copyState();
+    List<String> pieces = store.names("/pieces/");
+    pieces.forEach(store::damage);
+
+    copyState();
+
+    assertThat(store.names("/pieces/")).isNotEmpty().isEqualTo(pieces);
+    for (String piece : pieces) {
+      assertThat(archive.get(piece)).isNotEmpty();
+    }
+  }
+
+  @Test
+  @KnownIssue("An archive that lacks the start of the log lets nothing retire")
+  void theRecordAfterAHoleRetires() throws IOException {
+    commitUntilThereAreCopies(2);
+    store.objects.remove(store.names("/log/").getFirst());
+    long last = cluster.committed.position().seqno();
+    var log = new UnbrokenLog(archive, new ArchivedLog(archive, _ -> {}), null, Instant::now);
+    var _ = log.reachAfter(0);
+
+    log.survey(cluster.terms(), last);
+
+    assertThat(log.reachAfter(0)).isEqualTo(last);
+  }
+
+  private void copyState() throws IOException {
+    cluster.millis += Duration.ofDays(2).toMillis();
+    var due = new Archiver.Progress(cluster.committed.position(), true, true, cluster.millis, 0);
+    InstantSource clock = () -> Instant.ofEpochMilli(cluster.millis);
+    var one = new AtOnce(Runnable::run, 1);
+    new StateCopier(
+            archive,
+            "n",
+            cluster.committed,
+            scratch.resolve("copy"),
+            null,
+            () -> due,
+            clock,
+            clock,
+            one)
+        .step();
+  }
+
+  private void commitUntilThereAreCopies(int count) throws IOException {
+    while (store.copyPuts < count) {
+      cluster.commit();
+      cluster.settle();
+    }
+  }
+
+  private void assertRestores(TxId id) throws IOException {
+    var engine = new MemoryEngine();
+    var _ =
+        ArchiveRestore.to(archive, id)
+            .into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+    assertThat(StateDigest.of(engine.view()))
+        .isEqualTo(StateDigest.of(cluster.committed.viewAt(id)));
+  }
+}
