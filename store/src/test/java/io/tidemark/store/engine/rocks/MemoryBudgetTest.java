@@ -11,6 +11,8 @@ import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -38,6 +40,24 @@ class MemoryBudgetTest {
   void aHeapOf64MibAppliesIt(String work) throws Exception {
     ChildProcess.Ended ended = ChildProcess.run(Child.class, temp, "64m", work);
     assertThat(ended.exitCode()).as(ended.output()).isZero();
+  }
+
+  @Test
+  void aMuchRewrittenRowIsNotCopiedWholeToReadItsNeighbours() {
+    try (Rig rig = new Rig(temp.resolve("state"), EngineOptions.DEFAULT.withMemoryBytes(1 << 30))) {
+      rig.put(DETAILS, "a", "old");
+      TxId before = rig.put(DETAILS, "c", "old");
+      for (int i = 0; i < 30; i++) {
+        rig.put(DETAILS, "b", Integer.toString(i % 10).repeat(1_000_000));
+      }
+      rig.put(DETAILS, "a", "new");
+      rig.put(DETAILS, "c", "new");
+      rig.engine.flush();
+
+      assertThat(rig.read(before, DETAILS, "a")).isEqualTo("old");
+      assertThat(rig.read(before, DETAILS, "c")).isEqualTo("old");
+      assertThat(rig.engine.stats().undoBytesRead()).isLessThan(10_000_000);
+    }
   }
 
   @Test
@@ -168,6 +188,8 @@ class MemoryBudgetTest {
           assertThat(past.get(keyOf(i)).value()).hasSize(1 << 20);
           assertThat(present.get(keyOf(i))).isNull();
         }
+        var all = ScanRange.forward(DETAILS.start(), DETAILS.end());
+        assertThat(Rig.rows(past, all, 1)).hasSize(1);
       }
     }
 

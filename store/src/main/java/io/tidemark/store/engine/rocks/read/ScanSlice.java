@@ -20,8 +20,12 @@ final class ScanSlice {
   /** Where a row's key and its {@link StoredValue} lie in the array. */
   private record Place(int key, int value, int end) {}
 
-  /** Bounds the heap that one scan holds. */
-  static final int MOST_BYTES = 8 << 20;
+  /**
+   * Bounds the heap that one scan holds. Gathering deleted rows takes about six times as much for a
+   * moment, and all of a node's sixteen readers may be at it.
+   */
+  static final int MOST_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 384, 256 << 10, 8 << 20);
 
   /** A slice of the present costs one seek, so it can be small enough to waste little of a page. */
   private static final int MOST_PRESENT_BYTES = 256 << 10;
