@@ -49,7 +49,7 @@ public final class Database implements AutoCloseable {
 
   static {
     Platform.prepare();
-    // RocksDB's exit handler waits for compactions, and those call into a JVM that has stopped.
+    // RocksDB's exit handler waits for compactions, which may last for hours.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> OPEN.forEach(Database::endCompactions)));
   }
 

@@ -95,7 +95,7 @@ public final class Tuning implements AutoCloseable {
     settings.put("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
     return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(settings)))
         .setSstFileManager(deletes)
-        .setListeners(List.of(preloader))
+        .setListeners(Preloader.isEnabled() ? List.of(preloader) : List.of())
         .setAllowFAllocate(false)
         .setMaxOpenFiles(openFiles(Platform.openFileLimit()))
         .setCreateIfMissing(true)
