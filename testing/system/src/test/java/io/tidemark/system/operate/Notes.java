@@ -1,0 +1,78 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.admin.Await;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
+import io.tidemark.client.Write;
+import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.lab.cluster.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Random;
+
+/** Rows of a megabyte of noise, for tests of disks. */
+record Notes(LocalCluster cluster, TidemarkClient client) implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A cluster whose log is soon trimmed. */
+  static ClusterOptions withShortLog() {
+    return LocalCluster.options().budget(ClusterOptions.BUDGET.withLogDisk(16 << 20)).small();
+  }
+
+  static Notes in(LocalCluster cluster) {
+    ClusterFile file = cluster.file();
+    var builder =
+        TidemarkClient.builder()
+            .timeout(PATIENCE)
+            .identity(
+                Path.of(file.ca()), Path.of(file.admin().cert()), Path.of(file.admin().key()));
+    file.nodes().forEach(node -> builder.node(node.name(), node.url().toString()));
+    return new Notes(cluster, builder.build());
+  }
+
+  static Write put(int number) {
+    return Write.put("notes", Bytes.ofLong(number), noise(number));
+  }
+
+  void write(int count) {
+    for (int number = 0; number < count; number++) {
+      client.write(put(number));
+    }
+  }
+
+  /** Writes rows, and waits until these nodes' logs no longer hold the first. */
+  void outgrowTheLogOf(Collection<String> nodes, int count) {
+    write(count);
+    Await.until(
+        "trimmed logs",
+        PATIENCE,
+        () -> nodes.stream().noneMatch(node -> Files.exists(data(node, "log/000000000001.seg"))));
+  }
+
+  void assertHasTheFirst() {
+    var row = client.get("notes", Bytes.ofLong(0), View.LINEARIZABLE).value();
+    assertThat(row.map(Row::value)).contains(noise(0));
+  }
+
+  Path data(String node, String path) {
+    return Path.of(cluster.file().node(node).data(), path);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  static Bytes noise(int seed) {
+    byte[] noise = new byte[1_000_000];
+    new Random(seed).nextBytes(noise);
+    return Bytes.wrap(noise);
+  }
+}
