@@ -74,9 +74,12 @@ final class Roll {
 
   /**
    * Those whose disks must yet take the caller's boot. Until then an earlier boot of it could make
-   * a majority with members that have forgotten this one.
+   * a majority with members that have forgotten this one. Nobody records a machine that has left.
    */
   List<NodeId> yetToRemember() {
+    if (!isMember()) {
+      return List.of();
+    }
     List<NodeId> unaware =
         boots().stream()
             .map(Origin::node)
@@ -139,7 +142,7 @@ final class Roll {
    * @param vouched whether an operator has accepted the loss of whatever these disks lack
    */
   @Nullable String obstacle(boolean vouched) {
-    if (lists.stream().noneMatch(list -> list.contains(own.from().node()))) {
+    if (!isMember()) {
       return "an operator: %s is not among the members, %s"
           .formatted(own.from().node(), lists.getLast().members().keySet());
     }
@@ -168,6 +171,10 @@ final class Roll {
     return ("an operator: the disks of %s are empty or damaged, so Committed writes may be lost."
             + " Put them back, restore a backup, or accept the loss with 'tidemark recover'")
         .formatted(lost());
+  }
+
+  private boolean isMember() {
+    return lists.stream().anyMatch(list -> list.contains(own.from().node()));
   }
 
   private String lost() {

@@ -4,7 +4,6 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Membership;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 
 /** {@link Plots} around changes of members. Each aims at one way of parting two majorities. */
@@ -58,22 +57,20 @@ final class MemberPlots {
 
   /** A commit is left on the successor alone, while the old machine answers a roll call. */
   void standIn(Machine old) {
+    int voters = cluster.history().members().voters().size();
     operator.replace(old);
-    nemesis.after(
-        world.millis(900, 1500),
-        () -> {
+    plots.onNext(
+        message -> listsSoManyVoters(message, voters),
+        (leader, _) -> {
           Machine successor = cluster.machine(old.name());
-          List<Machine> holders = new ArrayList<>(List.of(successor));
-          cluster.leaders().forEach(leader -> holders.add(leader.machine()));
-          Machine emptied = holders.getLast();
-          cluster.isolate(holders);
+          nemesis.after(world.millis(1, 50), () -> cluster.isolate(List.of(leader, successor)));
           nemesis.after(
-              world.millis(100, 300),
+              world.millis(150, 300),
               () -> {
                 network.between(cluster.machines(), cluster.machines(), Network.Link::heal);
                 nemesis.bothWays(List.of(successor), Network.Link::cut);
-                nemesis.loseData(emptied, Machine::wipe);
-                emptied.start();
+                nemesis.loseData(leader, Machine::wipe);
+                leader.start();
               });
         });
   }

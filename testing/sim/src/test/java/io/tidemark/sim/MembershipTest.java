@@ -195,6 +195,17 @@ class MembershipTest {
   }
 
   @Test
+  void aRemovedMachineThatRebootsIsNotConfirmedAndSaysWhy() {
+    assertThat(change(REMOVE, c.name())).isCompleted();
+
+    c.powerOff();
+    c.start();
+    s.run(ofSeconds(2));
+
+    assertThat(s.limitedBy(c)).contains("is not among the members");
+  }
+
+  @Test
   void aNameThatComesBackHasANewGeneration() {
     s.isolate(c);
     assertThat(change(REMOVE, c.name())).isCompleted();
