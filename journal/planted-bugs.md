@@ -71,6 +71,15 @@ With random changes alone, `promote-without-staging` survived 6,000 seeds and `r
 12,000. `MemberPlots` aims at them, and at the two rules on when a change may begin. A thirteenth, one vote
 for both machines of a name, was dropped unrun: the old machine can never win, so it should do no harm.
 
+Four more came with [ordered boots](ordered-boots.md), and the faults `MOVE`, `STAND_IN` and `REMOVED_REBOOTS`. Without a patch, seeds 1 to 20,000 passed then.
+
+| Patch | The bug | First seed | Caught by |
+| --- | --- | --- | --- |
+| `moved-machine-votes` | A boot that a later one has superseded still counts | 95 | `COMMITTED_FOR_GOOD`, `UNIQUE_IDS` |
+| `boots-forgotten-at-start` | A restart forgets the others' latest boots | 1083 | `UNIQUE_IDS` |
+| `removed-node-passes-roll-call` | A roll call confirms a machine that has left | 44 | `LEFT_FOR_GOOD` |
+| `replaced-machine-answers` | A roll call takes the old machine's answer for its successor's | 2841, the only one in 5,000 | `COMMITTED_FOR_GOOD`; also a scenario in `MembershipTest` |
+
 Seeds without a patch found two real hangs. A log cut at damage, with nothing appended, showed that damage at
 every start, so its disk counted as lost again. And an empty node whose configuration was stale asked nobody
 who was left. They also found a wrong check: a removal that was queued before the healing could begin after it,

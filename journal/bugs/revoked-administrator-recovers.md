@@ -16,6 +16,6 @@ is still replaying its log answers `UNAVAILABLE`.
 
 A revocation that only absent members hold cannot be known, and is lost with their other commits.
 
-**Test.** `LostMajorityIT`, on real nodes.
+**Test.** `LostMajorityIT`, on real nodes. It failed with the question to the peers taken out.
 
 **Cost.** One round trip. An administrator whose revocation is in a survivor's log, committed or not, needs another to recover.

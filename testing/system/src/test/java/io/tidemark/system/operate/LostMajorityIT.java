@@ -1,8 +1,10 @@
 package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.grpc.StatusRuntimeException;
+import io.tidemark.admin.Await;
 import io.tidemark.admin.Nodes;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.identity.Credential;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +32,7 @@ class LostMajorityIT {
       shell.ok("tidemark cert issue --dir c leaver --role admin");
       shell.ok("tidemark cert revoke --dir c --name leaver");
       losePowerAndWest(cluster, shell);
+      awaitLimit(cluster, limit -> limit.endsWith("roll call from west-1"));
       shell.ok("tidemark recover --dir c --accept-risk east-1 central-1");
       shell.eventually(READ, "first");
 
@@ -42,11 +46,22 @@ class LostMajorityIT {
       wipe(cluster, List.of("east-1", "central-1"));
       shell.eventually("tidemark status --dir c", "central-1, east-1 are empty or damaged");
       assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
+      awaitLimit(cluster, limit -> limit.contains("empty or damaged"));
       assertThatARevokedAdministratorRecoversNothing(cluster);
       shell.ok("tidemark recover --dir c --accept-risk east-1 central-1 west-1");
       shell.eventually(READ, "second");
       wipe(cluster, cluster.file().names());
       shell.eventually("tidemark status --dir c", "east-1, west-1 are empty or damaged");
+    }
+  }
+
+  /** Waits until the two nodes that call the roll have heard from all that run. */
+  private static void awaitLimit(LocalCluster cluster, Predicate<String> expected) {
+    for (String node : List.of("east-1", "central-1")) {
+      Await.until(
+          "the roll call of " + node,
+          Duration.ofMinutes(1),
+          () -> expected.test(cluster.nodes().awaitStatus(node).getLimitedBy()));
     }
   }
 
@@ -57,9 +72,16 @@ class LostMajorityIT {
     var leaver = Credential.read(certs.resolve("leaver.pem"), certs.resolve("leaver.key"));
     var request = RecoverRequest.newBuilder().setAcceptRisk(true).build();
     try (var nodes = new Nodes(cluster::file, leaver)) {
-      nodes.awaitStatus("east-1");
-      assertThatThrownBy(() -> nodes.stub("east-1", Duration.ofSeconds(30)).recover(request))
-          .hasMessageContaining("revoked");
+      // Until all of its links are up, the node has other reasons to refuse.
+      Await.until(
+          "a refusal of the revoked certificate",
+          Duration.ofMinutes(1),
+          () ->
+              assertThrows(
+                      StatusRuntimeException.class,
+                      () -> nodes.stub("east-1", Duration.ofSeconds(30)).recover(request))
+                  .getMessage()
+                  .contains("revoked"));
     }
   }
 
