@@ -16,6 +16,9 @@ Kind: loss. State: fixed.
 generation, whatever is revoked, and a roll call goes by the most advanced log that answers. The three reproductions were run again on real
 nodes at 9bd4e92, and each reached its trigger and kept the write.
 
+In case 2 the old certificate still stays valid, though it counts for nothing, so `replace` and `member remove` now say that they revoked those "from this folder".
+`cert revoke --serial` ends any other.
+
 **Tests.** `MembershipTest.aReplacedMachineElectsNobodyAndCommitsNothing` (1 and 2: the simulator revokes nothing),
 `MembershipTest.anOldDiskThatStillListsTheReplacedMachineLearnsBetterInItsRollCall` (3), and `ReplacedMachineIT`. Random seeds catch the planted
 `members-from-flushed-state` (1), `replaced-machine-votes` (2), and `roll-call-of-own-list` and the new `replaced-machine-answers` (3).

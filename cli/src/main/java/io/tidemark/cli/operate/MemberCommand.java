@@ -79,7 +79,7 @@ public final class MemberCommand {
       files.write();
       System.out.printf(
           """
-          %s is out, and its certificates are revoked: %s. Now:
+          %s is out, and its certificates from this folder are revoked: %s. Now:
             1. stop it
             2. copy each other node's node.toml from %s to its machine; it needs no restart
           """,

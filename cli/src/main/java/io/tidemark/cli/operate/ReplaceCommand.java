@@ -48,7 +48,8 @@ public final class ReplaceCommand implements Callable<Integer> {
     files.write();
     System.out.printf(
         """
-        The old %s is shut out: it no longer counts, and its certificates are revoked. Now:
+        The old %s is shut out. It no longer counts, and its certificates from this folder are
+        revoked. Now:
           1. copy each other node's node.toml from %s to its machine; it needs no restart
           2. copy %s/ to %s, and run 'tidemark start node.toml' there
         """,
