@@ -11,4 +11,4 @@ a cluster that got its archive after trimming its log, or that began from a back
 **What a fix needs.** A lower bound beside `retiredThrough`, below which rows stay. The horizon, the engine's expiry of whole files, the check of each read, the audit and three readers of the feed all take the retired rows for a prefix.
 It was not tried.
 
-**Test.** `ArchiveRetentionTest.theRecordAfterAHoleRetires`, expected to fail.
+**Test.** `LostArchiveIT.aRecordThatTheNewArchiveHasLeavesTheNodes`, expected to fail.

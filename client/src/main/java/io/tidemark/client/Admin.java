@@ -61,10 +61,11 @@ public final class Admin {
         new Query<>(Route.only(node), request, (reply, from) -> reply.getStatus()), timeout);
   }
 
-  /** The keys most fought over in the last minute, as the JSON of the leader's {@code sys.hot}. */
-  public Bytes hotKeys() {
-    var atLeader = new Reads(dispatcher, () -> Route.LEADER);
-    return dispatcher.await(atLeader.query("sys.hot", Bytes.utf8("{}"), View.COMMITTED)).json();
+  /** The keys most fought over on a node in the last minute, as the JSON of {@code sys.hot}. */
+  public CompletableFuture<Bytes> hotKeysAsync(String node) {
+    return new Reads(dispatcher, () -> Route.only(node))
+        .query("sys.hot", Bytes.utf8("{}"), View.COMMITTED)
+        .thenApply(Answer::json);
   }
 
   /** Reads the node's whole state, so the timeout should suit its size. */
@@ -95,6 +96,11 @@ public final class Admin {
 
   public Digest digest(String node, TxId at) {
     return dispatcher.await(digestAsync(node, at, dispatcher.timeout()));
+  }
+
+  /** A feed that is read from the archive alone, and is {@code TOO_OLD} at a hole in that. */
+  public Feed archivedFeed(TxId after, List<String> tables) {
+    return new Feed(dispatcher, after, tables, true);
   }
 
   /** Waits until a Committed ID is in the archive, and returns how far that reaches. */

@@ -32,7 +32,7 @@ public final class Feed implements AutoCloseable {
   private record Source(String node, Channel channel) {}
 
   private final Dispatcher dispatcher;
-  private final List<String> tables;
+  private final FeedRequest wanted;
   private TxId position;
   private @Nullable CompletableFuture<Source> source;
   private @Nullable FeedStream stream;
@@ -46,10 +46,10 @@ public final class Feed implements AutoCloseable {
   private int failures;
   private long failingSinceNanos;
 
-  Feed(Dispatcher dispatcher, TxId after, List<String> tables) {
+  Feed(Dispatcher dispatcher, TxId after, List<String> tables, boolean fromArchive) {
     this.dispatcher = dispatcher;
     this.position = after;
-    this.tables = List.copyOf(tables);
+    this.wanted = FeedRequest.newBuilder().addAllTables(tables).setFromArchive(fromArchive).build();
   }
 
   /** Everything up to this version has been returned. Keep it, to resume from later. */
@@ -147,9 +147,7 @@ public final class Feed implements AutoCloseable {
     node = found.node();
     openedAtNanos = System.nanoTime();
     return FeedStream.open(
-        node,
-        found.channel(),
-        FeedRequest.newBuilder().setAfter(Wire.version(position)).addAllTables(tables).build());
+        node, found.channel(), wanted.toBuilder().setAfter(Wire.version(position)).build());
   }
 
   private @Nullable Source findSource(long deadlineNanos) throws InterruptedException {

@@ -211,7 +211,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Follows the changes committed after a version, in the given tables or, if none, in all. */
   public Feed feed(TxId after, List<String> tables) {
-    return new Feed(dispatcher, after, tables);
+    return new Feed(dispatcher, after, tables, false);
   }
 
   /** The status of any transaction, from a node that can vouch for it. */

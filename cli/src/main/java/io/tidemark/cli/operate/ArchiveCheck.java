@@ -26,11 +26,11 @@ import me.tongfei.progressbar.ProgressBar;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Reads periods through the feed, which reaches into the archive, and hashes them again. */
+/** Reads periods from the archive, through a node, and hashes them again. */
 @Command(
     name = "check",
     description =
-        "Check each period's record against its hash. Exits with 6 if one differs, and 1 if the archive no longer has one.")
+        "Check each period's record against its hash. Exits with 6 if one differs, and 1 if the archive lacks one.")
 final class ArchiveCheck extends ClientCommand {
   private static final Comparator<Change> COMMIT_ORDER =
       Comparator.comparing(Change::id).thenComparingInt(change -> RecordKey.number(change.key()));
@@ -41,7 +41,7 @@ final class ArchiveCheck extends ClientCommand {
   /** From best to worst. */
   private enum Finding {
     MATCHES("matches its hash", Exit.OK),
-    GONE("is no longer in the archive", Exit.FAILED),
+    GONE("is not in the archive", Exit.FAILED),
     DIFFERS("DOES NOT MATCH its hash", Exit.UNHEALTHY);
 
     private final String words;
@@ -108,7 +108,7 @@ final class ArchiveCheck extends ClientCommand {
       return hash.finish();
     }
     try (ProgressBar bar = progress("Period " + summary.period(), last - after.seqno());
-        Feed feed = client().feed(after, List.copyOf(summary.rows().keySet()))) {
+        Feed feed = client().admin().archivedFeed(after, List.copyOf(summary.rows().keySet()))) {
       while (feed.position().seqno() < last) {
         feed.poll(Duration.ofSeconds(1)).stream()
             .filter(change -> change.id().seqno() <= last && change.isAppend())

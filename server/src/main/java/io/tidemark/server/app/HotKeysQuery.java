@@ -13,8 +13,13 @@ import io.tidemark.store.IndexSpace;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.watch.HotKeys;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The query for the keys that were most fought over while this node led, in the last minute. */
@@ -39,10 +44,30 @@ public record HotKeysQuery(HotKeys hotKeys) implements Application {
       @Nullable String index,
       @Nullable Bytes key,
       long losses,
-      List<String> procedures) {}
+      List<String> procedures) {
+    private HotKey plus(HotKey other) {
+      var both = Stream.concat(procedures.stream(), other.procedures.stream());
+      return new HotKey(
+          table, index, key, losses + other.losses, both.distinct().sorted().toList());
+    }
+  }
 
   /** Worst first. A member is told only of keys that it may read. */
-  public record Answer(List<HotKey> keys) {}
+  public record Answer(List<HotKey> keys) {
+    /** Several nodes' answers as one. Keys that are not shown cannot be matched, and stay apart. */
+    public static Answer sum(List<Answer> answers) {
+      Map<Object, HotKey> sums = new LinkedHashMap<>();
+      for (Answer answer : answers) {
+        for (HotKey hot : answer.keys) {
+          Object name =
+              hot.key == null ? sums.size() : Arrays.asList(hot.table, hot.index, hot.key);
+          sums.merge(name, hot, HotKey::plus);
+        }
+      }
+      var worstFirst = Comparator.comparingLong(HotKey::losses).reversed();
+      return new Answer(sums.values().stream().sorted(worstFirst).limit(MOST).toList());
+    }
+  }
 
   @Override
   public String name() {

@@ -53,6 +53,9 @@ public interface ArchiveService extends AutoCloseable {
   /** The committed log from as far back as this node or the archive has it. */
   LogReader log(Supplier<TermHistory> terms);
 
+  /** The committed log as the archive alone has it now. A read in a hole is {@code TOO_OLD}. */
+  LogReader archivedLog(Supplier<TermHistory> terms);
+
   /** Has a Committed ID archived at once. Completes when that is done, or fails within seconds. */
   CompletableFuture<TxId> sync(TxId through);
 

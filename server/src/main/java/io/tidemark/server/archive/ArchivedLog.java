@@ -142,6 +142,11 @@ final class ArchivedLog {
     chunks.cleanUp();
   }
 
+  /** Has the next reads go to the archive, which may have lost what was read from it before. */
+  void forgetChunks() {
+    chunks.invalidateAll();
+  }
+
   private Optional<Place> cachedPlace(Archive part, long seqno) {
     return chunks.asMap().keySet().stream()
         .filter(place -> place.incarnation() == part.incarnation() && place.holds(seqno))

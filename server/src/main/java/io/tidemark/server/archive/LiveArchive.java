@@ -271,6 +271,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   }
 
   @Override
+  public LogReader archivedLog(Supplier<TermHistory> terms) {
+    archived.forgetChunks();
+    return new ArchiveOnlyLog(new WholeLog(log, terms, archived, health::isSilent), archiver);
+  }
+
+  @Override
   public CompletableFuture<TxId> sync(TxId through) {
     archiver.hurry(through.seqno());
     return whenArchived(through, looks.get(), SYNC_WAIT.dividedBy(SYNC_POLL));

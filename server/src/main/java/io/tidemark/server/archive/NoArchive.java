@@ -43,8 +43,13 @@ record NoArchive(LogReader local) implements ArchiveService {
   }
 
   @Override
+  public LogReader archivedLog(Supplier<TermHistory> terms) {
+    throw none();
+  }
+
+  @Override
   public CompletableFuture<TxId> sync(TxId through) {
-    throw TidemarkException.badRequest("this node has no [archive] in its configuration");
+    throw none();
   }
 
   @Override
@@ -54,4 +59,8 @@ record NoArchive(LogReader local) implements ArchiveService {
 
   @Override
   public void close() {}
+
+  private static TidemarkException none() {
+    return TidemarkException.badRequest("this node has no [archive] in its configuration");
+  }
 }

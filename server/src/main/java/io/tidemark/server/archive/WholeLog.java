@@ -31,23 +31,26 @@ record WholeLog(
     try {
       return local.read(seqno, maxBytes);
     } catch (TrimmedException trimmed) {
-      // Readers share few threads, which must not all end up waiting for it.
-      if (isSilent.getAsBoolean()) {
-        throw outOfReach();
-      }
-      List<Entry> older;
-      try {
-        older =
-            archived == null
-                ? ArchivedLog.markAfter(terms.get(), seqno)
-                : archived.read(terms.get(), seqno, maxBytes);
-      } catch (IOException _) {
-        throw outOfReach();
-      }
+      List<Entry> older = readArchived(seqno, maxBytes);
       if (older.isEmpty()) {
         throw trimmed;
       }
       return older;
+    }
+  }
+
+  /** None if the archive lacks the next entry. */
+  List<Entry> readArchived(long seqno, int maxBytes) {
+    // Readers share few threads, which must not all end up waiting for it.
+    if (isSilent.getAsBoolean()) {
+      throw outOfReach();
+    }
+    try {
+      return archived == null
+          ? ArchivedLog.markAfter(terms.get(), seqno)
+          : archived.read(terms.get(), seqno, maxBytes);
+    } catch (IOException _) {
+      throw outOfReach();
     }
   }
 
@@ -59,6 +62,6 @@ record WholeLog(
   /** The cause names folders and buckets, which are not for members. Status has it. */
   private static TidemarkException outOfReach() {
     return TidemarkException.unavailable(
-        "that position is only in the archive, which this node cannot read now");
+        "that position must come from the archive, which this node cannot read now");
   }
 }

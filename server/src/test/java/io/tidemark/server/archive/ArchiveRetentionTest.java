@@ -3,7 +3,6 @@ package io.tidemark.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
@@ -73,20 +72,6 @@ class ArchiveRetentionTest {
     for (String piece : pieces) {
       assertThat(archive.get(piece)).isNotEmpty();
     }
-  }
-
-  @Test
-  @KnownIssue("An archive that lacks the start of the log lets nothing retire")
-  void theRecordAfterAHoleRetires() throws IOException {
-    commitUntilThereAreCopies(2);
-    store.objects.remove(store.names("/log/").getFirst());
-    long last = cluster.committed.position().seqno();
-    var log = new UnbrokenLog(archive, new ArchivedLog(archive, _ -> {}), null, Instant::now);
-    var _ = log.reachAfter(0);
-
-    log.survey(cluster.terms(), last);
-
-    assertThat(log.reachAfter(0)).isEqualTo(last);
   }
 
   private void copyState() throws IOException {

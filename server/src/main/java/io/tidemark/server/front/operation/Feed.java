@@ -29,6 +29,7 @@ final class Feed implements Source<FeedPage> {
   private static final long HEARTBEAT_NANOS = FeedTicker.HEARTBEAT.toNanos();
 
   private final Sources sources;
+  private final LogReader log;
   private final FeedTicker ticker;
   private final Caller caller;
   private final Set<String> tables;
@@ -52,12 +53,14 @@ final class Feed implements Source<FeedPage> {
 
   Feed(
       Sources sources,
+      LogReader log,
       FeedTicker ticker,
       Caller caller,
       Set<String> tables,
       CompletableFuture<TxId> after,
       Consumer<Caller> check) {
     this.sources = sources;
+    this.log = log;
     this.ticker = ticker;
     this.caller = caller;
     this.tables = tables;
@@ -191,9 +194,9 @@ final class Feed implements Source<FeedPage> {
 
   private List<Entry> entriesAfter(TxId after, Standing standing) {
     try {
-      return committedEntries(sources.log(), after, standing);
+      return committedEntries(log, after, standing);
     } catch (TrimmedException _) {
-      TxId oldest = sources.log().base();
+      TxId oldest = log.base();
       throw TidemarkException.about(
           ErrorCode.TOO_OLD,
           oldest,

@@ -5,6 +5,7 @@ import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.log.LogReader;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
@@ -112,9 +113,14 @@ public final class Operations {
   public Source<FeedPage> feed(Caller caller, FeedRequest request) {
     Limits.require("the number of tables in a feed", request.getTablesCount(), 1000);
     request.getTablesList().forEach(table -> Names.require("table", table));
+    LogReader log = sources.log();
+    if (request.getFromArchive()) {
+      requireReadsEverything(caller);
+      log = sources.archive().archivedLog(() -> sources.replica().standing().terms());
+    }
     var after = versions.committed(request.hasAfter() ? request.getAfter() : null);
     return new Feed(
-        sources, feedTicker, caller, Set.copyOf(request.getTablesList()), after, this::check);
+        sources, log, feedTicker, caller, Set.copyOf(request.getTablesList()), after, this::check);
   }
 
   public Source<BackupChunk> backup(Caller caller, BackupRequest request) {
@@ -171,9 +177,7 @@ public final class Operations {
                         nodeStatuses.answer(caller.principal(), request.getStatus(), status)));
       }
       case DIGEST -> {
-        if (!caller.principal().readsEverything()) {
-          throw TidemarkException.forbidden("only an administrator or an auditor may do this");
-        }
+        requireReadsEverything(caller);
         yield audits.digest(caller, request.getDigest()).thenApply(reply::setDigest);
       }
       case ARCHIVE_SYNC -> {
@@ -201,6 +205,12 @@ public final class Operations {
       case WRITE, OPERATION_NOT_SET ->
           throw TidemarkException.badRequest("the request has no operation that this node knows");
     };
+  }
+
+  private static void requireReadsEverything(Caller caller) {
+    if (!caller.principal().readsEverything()) {
+      throw TidemarkException.forbidden("only an administrator or an auditor may do this");
+    }
   }
 
   private static void requireAdmin(Caller caller) {

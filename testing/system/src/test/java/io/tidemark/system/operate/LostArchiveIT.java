@@ -2,6 +2,7 @@ package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
@@ -9,6 +10,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Ledger;
@@ -22,6 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,81 +34,108 @@ import org.junit.jupiter.api.io.TempDir;
 class LostArchiveIT {
   private static final Duration PATIENCE = Duration.ofMinutes(4);
 
-  @TempDir Path folder;
+  @TempDir static Path folder;
+  private static LocalCluster cluster;
+  private static TidemarkClient client;
+  private static Shell shell;
+  private static TxId lacking;
+  private static TxId archived;
+  private static Shell.Result syncWhileLost;
 
-  @Test
-  void theCommandsSaySoAndARecordThatItLacksStaysOnTheNodes() throws IOException {
+  @BeforeAll
+  static void loseTheArchive() throws IOException {
     Path archive = folder.resolve("archive");
-    var shell = new Shell(folder);
-    ClusterOptions options =
+    shell = new Shell(folder);
+    cluster =
         LocalCluster.options()
             .folder(folder.resolve("c"))
             .voters(1)
             .budget(ClusterOptions.BUDGET.withLogDisk(16 << 20))
             .small()
-            .archive(archive.toUri(), null);
-    try (var cluster = options.start();
-        var client = ApplicationUpgradeIT.connect(cluster.file())) {
-      var node = cluster.file().nodes().getFirst();
-      TxId funded = fund(client);
-      Path firstSegment = Path.of(node.data(), "log", "000000000001.seg");
-      Await.until(
-          "the log to be trimmed",
-          PATIENCE,
-          () -> {
-            note(client, noise());
-            return !Files.exists(firstSegment);
-          });
-      shell.ok("tidemark archive sync --dir c");
+            .archive(archive.toUri(), null)
+            .start();
+    client = ApplicationUpgradeIT.connect(cluster.file());
+    var node = cluster.file().nodes().getFirst();
+    var account = Map.of("account", "north/a", "currency", "EUR", "balance", 0);
+    write(Write.call(Ledger.OPEN, Map.of("accounts", List.of(account))));
+    lacking = fund("first");
+    Path firstSegment = Path.of(node.data(), "log", "000000000001.seg");
+    writeUntil("the log to be trimmed", noise(), () -> !Files.exists(firstSegment));
+    shell.ok("tidemark archive sync --dir c");
 
-      Files.move(archive, folder.resolve("lost"));
-      assertThat(shell.run("tidemark archive sync --dir c --wait 3").output())
-          .contains("not known to hold");
+    Files.move(archive, folder.resolve("lost"));
+    syncWhileLost = shell.run("tidemark archive sync --dir c --wait 3");
 
-      cluster.process(node.name()).kill();
-      Files.createDirectory(archive);
-      Path config = cluster.folder().configFile(node.name());
-      Files.writeString(
-          config,
-          Files.readString(config)
-              .replaceAll("(request|record)_retention = .*", "$1_retention = \"3s\""));
-      cluster.start(List.of(node.name()));
-      shell.ok("tidemark archive sync --dir c --wait 200");
-      // A seal takes a second or more, so these are several retentions.
-      long period = horizon(client).period();
-      Await.until(
-          "more periods",
-          PATIENCE,
-          () -> {
-            note(client, Bytes.EMPTY);
-            return horizon(client).period() > period + 12;
-          });
-
-      assertThat(horizon(client).retiredThrough()).isLessThan(funded);
-      assertThat(shell.ok("tidemark ledger statement --dir c north/a")).contains(funded.toString());
-    }
+    cluster.process(node.name()).kill();
+    Files.createDirectory(archive);
+    Path config = cluster.folder().configFile(node.name());
+    Files.writeString(
+        config,
+        Files.readString(config)
+            .replaceAll("(request|record)_retention = .*", "$1_retention = \"3s\""));
+    cluster.start(List.of(node.name()));
+    archived = fund("second");
+    shell.ok("tidemark archive sync --dir c --wait 200");
+    // A seal takes a second or more, so these are several retentions.
+    long period = horizon().period();
+    writeUntil("more periods", Bytes.EMPTY, () -> horizon().period() > period + 12);
   }
 
-  private static TxId fund(TidemarkClient client) {
-    var account = Map.of("account", "north/a", "currency", "EUR", "balance", 0);
-    client.write(Write.call(Ledger.OPEN, Map.of("accounts", List.of(account))));
-    var funding = Map.of("account", "north/a", "amount", 7, "currency", "EUR", "reference", "f");
-    return client.write(Write.call(Ledger.FUND, funding)).id();
+  @AfterAll
+  static void stop() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void theCommandsSayWhatIsGone() throws IOException {
+    assertThat(syncWhileLost.output()).contains("not known to hold");
+    assertThat(shell.run("tidemark archive check --dir c").output())
+        .contains("is not in the archive");
+  }
+
+  @Test
+  void aRecordThatTheNewArchiveLacksStaysOnTheNodes() throws IOException {
+    assertThat(horizon().retiredThrough()).isLessThan(lacking);
+    assertThat(shell.ok("tidemark ledger statement --dir c north/a")).contains(lacking.toString());
+  }
+
+  @Test
+  @KnownIssue("Nothing retires after a hole in the archive's log")
+  void aRecordThatTheNewArchiveHasLeavesTheNodes() {
+    assertThat(horizon().retiredThrough()).isGreaterThanOrEqualTo(archived);
+  }
+
+  private static TxId fund(String reference) {
+    var funding =
+        Map.of("account", "north/a", "amount", 7, "currency", "EUR", "reference", reference);
+    return write(Write.call(Ledger.FUND, funding));
   }
 
   private static Bytes noise() {
     byte[] value = new byte[1_000_000];
-    new Random().nextBytes(value);
+    new Random(1).nextBytes(value);
     return Bytes.wrap(value);
   }
 
-  /** Under an undated ID, since a busy machine may take longer than the retention to send it. */
-  private static void note(TidemarkClient client, Bytes value) {
-    Write put = Write.put("notes", Bytes.utf8("k"), value);
-    client.write(put.withRequestId(UUID.randomUUID().toString()).withFirstAttempt(Instant.EPOCH));
+  private static void writeUntil(String what, Bytes value, BooleanSupplier condition) {
+    Await.until(
+        what,
+        PATIENCE,
+        () -> {
+          write(Write.put("notes", Bytes.utf8("k"), value));
+          return condition.getAsBoolean();
+        });
   }
 
-  private static Horizon horizon(TidemarkClient client) {
+  /** Under an undated ID, since a busy machine may take longer than the retention to send it. */
+  @CanIgnoreReturnValue
+  private static TxId write(Write write) {
+    String id = UUID.randomUUID().toString();
+    return client.write(write.withRequestId(id).withFirstAttempt(Instant.EPOCH)).id();
+  }
+
+  private static Horizon horizon() {
     var row = client.get(Horizon.TABLE.name(), Horizon.KEY, View.LINEARIZABLE).value();
     return Horizon.decode(row.map(Row::value).orElse(null));
   }

@@ -100,6 +100,7 @@ class ProceduresIT {
         .limit(500)
         .toList()
         .forEach(CompletableFuture::join);
+    shell.ok("tidemark transfer-leader --dir c");
 
     assertThat(shell.ok("tidemark hot --dir c --json").lines().findFirst().orElseThrow())
         .contains("\"table\":\"counts\"", "\"key\":\"south/busy\"", "\"procedures\":[\"raise\"]");

@@ -151,6 +151,12 @@ class RetirementIT {
 
       assertOnlyAnAdminForgetsAndUndatedIdsAreThenRefused(admin, north);
       shell.ok("tidemark compare --dir c");
+
+      // The nodes still have the whole log, which must not stand in for the archive.
+      Files.move(folder.resolve("archive"), folder.resolve("away"));
+      assertThat(shell.run("tidemark archive check --dir c --timeout 3").output())
+          .contains("cannot read now")
+          .doesNotContain("Period 0, ");
     }
   }
 
