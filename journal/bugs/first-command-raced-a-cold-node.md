@@ -10,4 +10,6 @@ Kind: test. State: fixed, by reasoning.
 start to share the command's 10 s. The message says that a connection was up when the time ran out, and that the write had not been sent. The test keeps no
 log of the node, so which of those was slow is not known.
 
-**Fix.** The test waits until `status` says "Writes possible".
+**Fix.** The test waits until `status` says that writes are possible.
+
+**A failed try.** That change was committed without being run. It looked for one blank between the two words, where `status` prints a column, and failed the full check at b58e6aa.

@@ -93,7 +93,7 @@ class ArchiveIT {
 
     try (Shell.Job node = shell.start(commands.remove().replace("&", ""))) {
       node.awaitOutput("is listening");
-      shell.eventually(BARE + "tidemark status --dir box", "Writes possible");
+      shell.eventually(BARE + "tidemark status --dir box", " possible");
       var output = new StringBuilder();
       for (String command : commands) {
         output.append(shell.ok(command));
