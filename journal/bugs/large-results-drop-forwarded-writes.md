@@ -39,3 +39,4 @@ identities.
 
 An identity that sends many calls with small results, and then a burst with large ones, is believed for that burst.
 Closing that needs the leader to pace results by the follower's acknowledgements.
+`OffersTest.noRunOfSmallResultsLetsABankAskForMegabytesOfLargeOnes` shows it, as a known issue.

@@ -13,6 +13,7 @@ attempt, so a padded ID that ran under 0.1.0 still gets its outcome. An ID that 
 
 **Test.** `ResendsTest.anIdThatAHeaderWouldShortenIsNeitherRunNorCalledAbsentOrCancelled`, seen to fail.
 
-**Cost.** A program that sends padded IDs, other than over HTTP/1.1, must trim them. The changelog says so.
+**Cost.** A program that sends padded IDs, other than over HTTP/1.1, must trim them. The changelog says so. Random bytes can look like such text: about one ID in 40,000 of 8 bytes, and one in 50
+million of 16, by estimate. `SerializabilityTest` drew 8 random bytes, and so failed. Its IDs are now the same numbers as text.
 
 **What else was weighed.** Stripping everywhere needs no change of any program. But the resend of a padded ID from before the upgrade would then be new, and pay twice.

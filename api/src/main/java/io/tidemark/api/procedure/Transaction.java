@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A procedure's view of the store: one version plus its own writes. Whatever it reads, including
- * absent keys and ranges, is unchanged at the moment that it gets its ID.
+ * absent keys and ranges, is unchanged at the moment that it gets its ID. Only the thread that runs
+ * the procedure may use it.
  */
 public interface Transaction extends Reader {
   Principal caller();

@@ -9,6 +9,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.txn.Operation;
@@ -89,6 +90,18 @@ class OffersTest {
 
     queue("south", 1);
     assertThat(propose()).isEqualTo(1);
+  }
+
+  @Test
+  @KnownIssue("After many small results, one bank's burst of large ones can fill a slow link")
+  void noRunOfSmallResultsLetsABankAskForMegabytesOfLargeOnes() {
+    queue("north", 4000);
+    for (int round = 0; round < 2; round++) {
+      propose();
+      answerWith(10);
+    }
+
+    assertThat((long) propose() * Limits.RESULT_BYTES).isLessThanOrEqualTo(16 << 20);
   }
 
   @Test

@@ -60,6 +60,7 @@ final class Draft implements StoredTransaction {
   private final long nowMillis;
   private final long startNanos;
   private final Footprint footprint;
+  private final Thread thread = Thread.currentThread();
   private @Nullable Catalog catalog;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
@@ -403,6 +404,9 @@ final class Draft implements StoredTransaction {
   }
 
   private void requireUsable() {
+    if (!Thread.currentThread().equals(thread)) {
+      throw new IllegalStateException("the transaction was used by another thread than its own");
+    }
     if (finished) {
       throw new IllegalStateException("the transaction was used after its procedure returned");
     }

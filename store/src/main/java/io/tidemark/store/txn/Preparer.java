@@ -39,6 +39,7 @@ public final class Preparer {
   private final @Nullable CallMonitor monitor;
   private final TransactionOptions options;
   private final RequestAge age;
+  private final BusyReruns busyReruns;
   private final RunFailures failures = new RunFailures();
 
   public Preparer(Catalogs catalogs) {
@@ -61,6 +62,7 @@ public final class Preparer {
     this.code = code;
     this.catalogs = catalogs;
     this.options = options;
+    this.busyReruns = new BusyReruns(options.nanoClock());
     this.age = new RequestAge(options.requestRetention());
   }
 
@@ -197,7 +199,24 @@ public final class Preparer {
   }
 
   /** Throws only {@link VersionNotYetKnown}, and only if there is a forecast. */
-  <T> Prepared<T> run(Attempt<T> attempt, Snapshot snapshot, ReadTimer reads, Forecast forecast) {
+  <T> Prepared<T> runAgain(Attempt<T> attempt, Snapshot snapshot, Forecast forecast) {
+    try (BusyReruns.Run busy = busyReruns.tryBegin(attempt.request)) {
+      if (busy == null) {
+        var blocked =
+            TidemarkException.overloaded(
+                RunFailures.nameOf(attempt.request)
+                    + " lost a race, and its earlier calls that did have not returned",
+                Duration.ofSeconds(1));
+        return new Prepared<>(
+            attempt, snapshot, new Ending.Failed(blocked, null), List.of(), List.of(), 0);
+      }
+      attempt.moveOnTo(wallMillis());
+      return run(attempt, snapshot, newReadTimer(), forecast);
+    }
+  }
+
+  private <T> Prepared<T> run(
+      Attempt<T> attempt, Snapshot snapshot, ReadTimer reads, Forecast forecast) {
     Draft draft = new Draft(catalogs, options, attempt, snapshot, reads, forecast);
     if (attempt.isEarly) {
       draft.footprint().stopAtRanges();

@@ -21,6 +21,9 @@ public final class Rerun<T> {
   /** Others wait for the reserved keys, so no further call is begun after this long. */
   static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** A run that notices its own time limit has this long to say so. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+
   final Reservation<T> reservation;
   private final Store store;
   private final List<Prepared<T>> runs = new ArrayList<>();
@@ -38,8 +41,7 @@ public final class Rerun<T> {
       long nanos = 0;
       for (int i = 0; i < calls().size() && nanos < TURN_NANOS; i++) {
         Attempt<T> call = calls().get(i);
-        call.moveOnTo(call.preparer.wallMillis());
-        Prepared<T> run = call.preparer.run(call, snapshot, call.preparer.newReadTimer(), forecast);
+        Prepared<T> run = call.preparer.runAgain(call, snapshot, forecast);
         runs.add(run);
         nanos += run.runNanos;
         forecastToWrite.set(i, i + 1 < calls().size() && forecast.add(run));
@@ -49,6 +51,11 @@ public final class Rerun<T> {
     } catch (TidemarkException noSnapshot) {
       runs.clear();
     }
+  }
+
+  boolean isOverdue(long nowNanos) {
+    long limitNanos = calls().getFirst().preparer.timeLimit().toNanos();
+    return nowNanos - reservation.sentNanos > limitNanos + GRACE_NANOS;
   }
 
   List<Attempt<T>> calls() {

@@ -16,8 +16,10 @@ import io.tidemark.store.window.Window;
 import io.tidemark.store.window.WindowView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,10 @@ public final class Sequencer<T> {
   private final List<T> heldTokens = new ArrayList<>();
   private final List<Outcome> heldOutcomes = new ArrayList<>();
   private final WaitingRefusals<T> refusals = new WaitingRefusals<>();
+
+  /** The reruns whose calls are still owed an outcome, oldest first. */
+  private final SequencedSet<Rerun<T>> away = new LinkedHashSet<>();
+
   private final SequencerTime time = new SequencerTime();
   private int wokenKeys;
   private long lostRaces;
@@ -115,6 +121,9 @@ public final class Sequencer<T> {
 
   /** Takes back a rerun that this sequencer sent. Once closed, it refuses the rerun's calls. */
   public void resume(Rerun<T> rerun) {
+    if (!away.remove(rerun)) {
+      return; // It was given up on.
+    }
     reservations.release(rerun);
     List<Prepared<T>> runs = rerun.runs();
     if (closed || runs.isEmpty()) {
@@ -154,11 +163,15 @@ public final class Sequencer<T> {
    */
   public void flush(long nowNanos) {
     reservations.lapse(nowNanos);
+    giveUpOnOverdueReruns(nowNanos);
     submitWoken();
     wokenKeys = 0;
     seal();
     refusals.release(store.committed().seqno(), output::outcome);
-    reservations.send(nowNanos).forEach(output::rerun);
+    for (Rerun<T> rerun : reservations.send(nowNanos)) {
+      away.add(rerun);
+      output.rerun(rerun);
+    }
   }
 
   /** Whether the last flush left work that need not wait, so that another should follow at once. */
@@ -168,7 +181,7 @@ public final class Sequencer<T> {
 
   /** Whether a flush has nothing to do, now or later. */
   public boolean isIdle() {
-    return heldTokens.isEmpty() && refusals.isEmpty() && reservations.isEmpty();
+    return heldTokens.isEmpty() && refusals.isEmpty() && reservations.isEmpty() && away.isEmpty();
   }
 
   /** How often a run turned out to be stale, conflicts included. */
@@ -188,6 +201,13 @@ public final class Sequencer<T> {
     heldTokens.forEach(token -> output.outcome(token, notLeading()));
     heldTokens.clear();
     heldOutcomes.clear();
+  }
+
+  /** All its calls may be sent again. The one that is to blame then overruns in a first run. */
+  private void giveUpOnOverdueReruns(long nowNanos) {
+    while (!away.isEmpty() && away.getFirst().isOverdue(nowNanos)) {
+      away.removeFirst().calls().forEach(call -> output.outcome(call.token, notReturned()));
+    }
   }
 
   /** Once for all the runs, from the clock that their preparer was given. */
@@ -400,6 +420,12 @@ public final class Sequencer<T> {
             "the transaction runs too long to have busy keys held for it; make it smaller",
             Duration.ofSeconds(5),
             null));
+  }
+
+  private static Outcome notReturned() {
+    return new Outcome.Refused(
+        TidemarkException.unavailable(
+            "the call lost a race, and it or one that ran again with it has not returned"));
   }
 
   private static Outcome notLeading() {

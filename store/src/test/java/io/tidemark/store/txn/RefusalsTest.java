@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,18 @@ class RefusalsTest {
     assertThat(mistakes)
         .map(mistake -> refusal(leader.execute(new Operation.Inline(mistake))).code())
         .containsOnly(ErrorCode.PROCEDURE_FAILED);
+  }
+
+  @Test
+  void aWriteFromAnotherThreadFailsTheProcedureEvenIfThatIsIgnored() {
+    Reply reply =
+        call(
+            "",
+            (tx, _) ->
+                CompletableFuture.runAsync(() -> tx.put(ROWS, KEY, KEY), Thread::startVirtualThread)
+                    .exceptionally(_ -> null)
+                    .join());
+    assertThat(refusal(reply).code()).isEqualTo(ErrorCode.PROCEDURE_FAILED);
   }
 
   @Test

@@ -101,7 +101,7 @@ class SerializabilityTest {
   }
 
   private static Request request(long seed) {
-    Bytes requestId = seed % 5 == 0 ? null : Bytes.ofLong(seed);
+    Bytes requestId = seed % 5 == 0 ? null : Bytes.utf8("r" + seed);
     return new Request(Leader.ADMIN, requestId, 0, Leader.call("script", new Script(seed)));
   }
 

@@ -1,0 +1,37 @@
+# A leader whose monotonic clock runs over 1% slow may say Pending of a write that is already Invalid
+
+Kind: wrong answer. State: open.
+
+## Found by
+
+The project's own documents state it as an assumption.
+
+## How it showed
+
+By reasoning. It needs a leader that is cut off, and whose clock loses more than the lease's margin within that one
+lease. Nothing Committed is lost.
+
+## Cause
+
+A leader shows uncommitted writes, and says Pending, for as long as its own clock says that nobody else can have been
+elected.
+
+## Fix
+
+None, and I believe that none is possible while a node answers from its own copy. Take two runs in which a leader is cut
+off. In one, a millisecond has passed. In the other its clock has stood still, while the rest have elected a leader and
+called its last write Invalid. It has received the same messages and reads the same time in both, so it must answer
+alike. Either it never answers without first hearing from a majority, or it is wrong in the second run. The first makes
+every current read and every Pending ID wait for a round trip between regions, which is what a linearizable read already
+offers. Nor can the others wait for its consent, or a dead leader could never be replaced.
+
+Comparing clock rates between nodes would notice a steady drift, but not one that starts with the cut. I did not build
+it.
+
+## Test
+
+`ClockDriftTest`, marked as a known issue.
+
+## Cost
+
+None.

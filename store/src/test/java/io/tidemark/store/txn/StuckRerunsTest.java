@@ -1,0 +1,80 @@
+package io.tidemark.store.txn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.txn.Leader.Reply;
+import io.tidemark.store.window.WindowLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A procedure that does not return from a rerun holds up nobody for good. */
+class StuckRerunsTest {
+  private static final Table ROWS = Table.of("rows", Table.Layout.SMALL);
+  private static final Bytes HOT = Bytes.utf8("hot");
+  private static final Bytes DONE = Bytes.utf8("done");
+
+  private Runnable inRerun = () -> {};
+  private int stuck;
+  private final Leader leader =
+      new Leader(
+          WindowLimits.defaults(),
+          new Leader.App(
+              "app",
+              List.of(ROWS),
+              List.of(new Procedure<>("work", String.class, (tx, _) -> work(tx)))));
+
+  private Object work(Transaction tx) {
+    leader.nanos += Duration.ofMillis(10).toNanos(); // So that each has a rerun to itself.
+    if (tx.get(ROWS, HOT) != null) {
+      inRerun.run();
+    }
+    tx.put(ROWS, DONE, DONE);
+    return null;
+  }
+
+  private List<Reply> loseARace(int calls) {
+    List<Prepared<Reply>> runs =
+        Stream.generate(() -> leader.prepare(Leader.call("work", ""))).limit(calls).toList();
+    leader.execute(new Operation.Inline(tx -> tx.put(ROWS, HOT, HOT)));
+    leader.sequencer.submitAll(runs);
+    leader.sequencer.flush(leader.nanos);
+    return runs.stream().map(Prepared::token).toList();
+  }
+
+  @Test
+  void itsCallIsRefusedAndStaysWithoutEffectIfItReturnsAfterAll() {
+    Reply reply = loseARace(1).getFirst();
+    leader.nanos += Duration.ofSeconds(7).toNanos();
+    leader.sequencer.flush(leader.nanos);
+
+    assertThat(reply.outcome)
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.error().code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    leader.finishReruns();
+    assertThat(leader.get(ROWS, DONE)).isNull();
+  }
+
+  @Test
+  void itTakesOnlyAQuarterOfTheThreads() {
+    // Each rerun stays on the stack while the sequencer goes on with the next.
+    inRerun =
+        () -> {
+          stuck++;
+          leader.nanos += Duration.ofMillis(260).toNanos();
+          leader.finishReruns();
+        };
+    List<Reply> replies = loseARace(Lines.MAX_RERUNS);
+    leader.finishReruns();
+
+    assertThat(stuck).isEqualTo(Lines.MAX_RERUNS / 4);
+    assertThat(replies).allMatch(reply -> reply.outcome != null);
+  }
+}
