@@ -1,6 +1,8 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Role;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Transaction;
@@ -9,10 +11,16 @@ import java.util.List;
 
 /** Opens accounts, and sets their details and their credit. */
 final class Accounts {
+  /** A close reads two rows for each bank and currency, and must fit in one transaction. */
+  private static final int MOST_CURRENCIES = 100;
+
   private Accounts() {}
 
   static Open.Result open(Transaction tx, Open open) {
     open.accounts().forEach(wanted -> requireMayOpen(tx, wanted));
+    if (!Access.runsNetwork(tx.caller())) {
+      requireFewCurrencies(tx, open);
+    }
     int opened = 0;
     for (Open.NewAccount wanted : open.accounts()) {
       Bytes stored = tx.get(Tables.ACCOUNTS, Bytes.utf8(wanted.account()));
@@ -93,6 +101,21 @@ final class Accounts {
     }
     if (wanted.balance() != 0) {
       throw Access.forbidden(tx, "create money: only an admin or operator gives opening balances");
+    }
+  }
+
+  /** For a member's own accounts. An operator may give a bank more. */
+  private static void requireFewCurrencies(Transaction tx, Open open) {
+    String bank = tx.caller().name();
+    long added =
+        open.accounts().stream()
+            .map(Open.NewAccount::currency)
+            .distinct()
+            .filter(currency -> tx.get(Tables.FUNDED, Keys.position(bank, currency)) == null)
+            .count();
+    if (added > 0) {
+      int had = tx.scan(Tables.FUNDED, KeyRange.prefix(Keys.bank(bank)), MOST_CURRENCIES).size();
+      Limits.require("the number of the currencies of " + bank, had + added, MOST_CURRENCIES);
     }
   }
 

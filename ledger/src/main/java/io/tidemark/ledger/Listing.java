@@ -109,9 +109,18 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
 
   private static void requireSeen(
       Reader reader, Table table, Bytes key, TxId txid, Predicate<Row> shown) {
-    if (txid.seqno() > reader.retired().through().seqno()
-        && reader.scan(table, new KeyRange(key, key.successor()), 1).stream()
-            .noneMatch(row -> row.version().equals(txid) && shown.test(row))) {
+    if (txid.seqno() > reader.retired().through().seqno()) {
+      requireVersion(reader, table, key, txid, shown);
+    }
+  }
+
+  /**
+   * Refuses a cursor that rests on a row which this version has from another transaction, or lacks.
+   */
+  static void requireVersion(
+      Reader reader, Table table, Bytes key, TxId txid, Predicate<Row> shown) {
+    if (reader.scan(table, new KeyRange(key, key.successor()), 1).stream()
+        .noneMatch(row -> row.version().equals(txid) && shown.test(row))) {
       throw TidemarkException.unavailable(
           "the cursor follows %s, which is not here yet or is Invalid; ask with after=%s to learn which"
               .formatted(txid, txid));

@@ -12,9 +12,11 @@ import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -126,9 +128,16 @@ public final class Queries {
   public record BankList(List<String> banks) {}
 
   static BankList banks(Reader reader) {
-    List<Row> funded = reader.scan(Tables.FUNDED, KeyRange.ALL, Integer.MAX_VALUE);
-    return new BankList(
-        funded.stream().map(row -> Keys.bankOf(row.key().asUtf8())).distinct().toList());
+    Set<String> banks = new LinkedHashSet<>();
+    List<Row> funded = reader.scan(Tables.FUNDED, KeyRange.ALL, PAGE_ROWS);
+    while (!funded.isEmpty()) {
+      funded.forEach(row -> banks.add(Keys.bankOf(row.key().asUtf8())));
+      // A bank has a row for each of its currencies, and the rest of the last one's tell nothing.
+      Bytes last = Keys.bank(Keys.bankOf(funded.get(funded.size() - 1).key().asUtf8()));
+      var rest = new KeyRange(Objects.requireNonNull(KeyRange.prefix(last).to()), null);
+      funded = reader.scan(Tables.FUNDED, rest, PAGE_ROWS);
+    }
+    return new BankList(List.copyOf(banks));
   }
 
   static Statement account(Transaction tx, OfAccount query) {

@@ -116,7 +116,7 @@ public final class Statements {
    * What a cursor holds. Its reader could forge it only to mislead itself.
    *
    * @param question tells a cursor of another statement
-   * @param endSeqno the cycle's closing ID, if the span is a cycle
+   * @param end the cycle's closing ID, if the span is a cycle
    * @param untilAfter the place from which {@code until} counts. It is where a span since that time
    *     would start its search, so the two meet even if the clocks have gone back
    * @param foldsOpenings whether the span's opening balances count as before it, with no entry
@@ -127,7 +127,7 @@ public final class Statements {
       int question,
       BankRecords.Position position,
       Part part,
-      long endSeqno,
+      @Nullable TxId end,
       long untilAfter,
       boolean foldsOpenings,
       Map<String, Long> within,
@@ -146,7 +146,7 @@ public final class Statements {
    */
   public static final class Archived {
     private final Query query;
-    private final long endSeqno;
+    private final @Nullable TxId end;
     private final boolean foldsOpenings;
     private final Map<String, Long> within = new TreeMap<>();
     private final Map<String, Long> after = new TreeMap<>();
@@ -155,7 +155,7 @@ public final class Statements {
     /** {@code cycle} is the one that the query names, if any. */
     public Archived(Query query, Cycles.@Nullable Closed cycle) {
       this.query = query;
-      endSeqno = cycle == null ? Long.MAX_VALUE : cycle.txid().seqno();
+      end = cycle == null ? null : cycle.txid();
       foldsOpenings = foldsOpenings(query, cycle == null ? null : cycle.previousTxid());
     }
 
@@ -167,7 +167,7 @@ public final class Statements {
       List<Entry> listed = new ArrayList<>();
       for (Entry entry : Entry.in(table, row)) {
         if (Keys.bankOf(entry.account()).equals(query.owner())) {
-          part = partOf(entry, part, query, endSeqno, 0);
+          part = partOf(entry, part, query, end, 0);
           boolean folded = part == Part.WITHIN && foldsOpenings && entry.opensAccount();
           if (part != Part.BEFORE && !folded && isAskedFor(entry, query)) {
             (part == Part.WITHIN ? within : after)
@@ -186,8 +186,7 @@ public final class Statements {
       var position = BankRecords.Position.after(through.seqno());
       return query.at(
           Json.write(
-              new Place(
-                  question(query), position, part, endSeqno, 0, foldsOpenings, within, after)));
+              new Place(question(query), position, part, end, 0, foldsOpenings, within, after)));
     }
   }
 
@@ -195,6 +194,9 @@ public final class Statements {
     Map<String, Long> balances = balances(tx, query);
     var records = new BankRecords(tx, query.owner());
     Place place = query.cursor() == null ? start(tx, query, records) : resume(query);
+    if (query.cycle() != null && place.end != null) {
+      Listing.requireVersion(tx, Tables.CYCLES, Bytes.utf8(query.cycle()), place.end, row -> true);
+    }
     records.seek(place.position);
     Part part = place.part;
     List<Entry> entries = new ArrayList<>();
@@ -207,7 +209,7 @@ public final class Statements {
       }
       Entry entry = records.peek();
       // Any of the bank's entries can end a part, so its accounts' statements add up to its own.
-      part = partOf(entry, part, query, place.endSeqno, place.untilAfter);
+      part = partOf(entry, part, query, place.end, place.untilAfter);
       boolean folded = place.foldsOpenings && entry.opensAccount();
       if (part == Part.WITHIN && !folded && isAskedFor(entry, query)) {
         room -= Json.write(entry).length() + 1;
@@ -227,7 +229,7 @@ public final class Statements {
                 place.question,
                 records.position(),
                 part,
-                place.endSeqno,
+                place.end,
                 place.untilAfter,
                 place.foldsOpenings,
                 place.within,
@@ -261,13 +263,13 @@ public final class Statements {
 
   private static Place start(Transaction tx, Query query, BankRecords records) {
     var position = BankRecords.Position.START;
-    long endSeqno = Long.MAX_VALUE;
+    TxId end = null;
     TxId previous = null;
     if (query.cycle() != null) {
       Row close = Cycles.find(tx, query.cycle());
       previous = Cycles.previousClose(tx, close);
       position = previous == null ? position : BankRecords.Position.after(previous.seqno());
-      endSeqno = close.version().seqno();
+      end = close.version();
     } else if (query.since() != null) {
       position = records.before(millis(query.since()));
     }
@@ -276,7 +278,7 @@ public final class Statements {
         question(query),
         position,
         Part.BEFORE,
-        endSeqno,
+        end,
         untilAfter,
         foldsOpenings(query, previous),
         Map.of(),
@@ -316,9 +318,10 @@ public final class Statements {
         : entry.account().equals(query.account());
   }
 
-  private static Part partOf(Entry entry, Part soFar, Query query, long endSeqno, long untilAfter) {
+  private static Part partOf(
+      Entry entry, Part soFar, Query query, @Nullable TxId end, long untilAfter) {
     if (soFar == Part.AFTER
-        || entry.txid().seqno() > endSeqno
+        || (end != null && entry.txid().seqno() > end.seqno())
         || (query.until() != null
             && entry.txid().seqno() >= untilAfter
             && entry.atMs() >= millis(query.until()))) {

@@ -41,6 +41,11 @@ final class AccountSheet {
   private static final Pattern PADDING = Pattern.compile("\\A[\\h\\v]+|[\\h\\v]+\\z");
 
   private static final Pattern STARTS_WITH_DIGIT = Pattern.compile("\\d");
+
+  /** What has the shape of one amount, though a sign or too many decimals make it a bad one. */
+  private static final Pattern BAD_AMOUNT =
+      Pattern.compile("\\D*\\d[\\d.,]*(,\\d{3}\\.\\d.*|,\\d+\\h*(?i:[-−)\\p{Sc}]|[cd]r\\.?))");
+
   private static final Pattern DEBIT = Pattern.compile("(?i)(dr|db|dbit|debit|soll)\\.?");
 
   /** These mean a debit only under a heading that {@link #SIGN_COLUMN} finds. */
@@ -244,7 +249,7 @@ final class AccountSheet {
         i < row.size() && STARTS_WITH_DIGIT.matcher(row.get(i)).lookingAt();
         i++) {
       joined += "," + trim(row.get(i));
-      if (amounts.couldBeAmount(joined, currency)) {
+      if (amounts.couldBeAmount(joined, currency) || BAD_AMOUNT.matcher(joined).matches()) {
         throw new IllegalArgumentException(
             ("the balance and the cell after it could be the one amount %s; if so put it in quotes,"
                     + " and if not write %s with its decimals")

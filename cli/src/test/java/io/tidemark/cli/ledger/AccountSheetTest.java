@@ -151,6 +151,16 @@ class AccountSheetTest {
   }
 
   @Test
+  void aSplitAmountIsFoundAlsoIfItWouldBeBadInQuotes() throws IOException {
+    for (String amount :
+        List.of("1,250.00-", "12,500.00 CR", "3,400 DR", "7,250.005", "1.250,00-")) {
+      assertThat(read("account,currency,balance,details\na/1,EUR," + amount, UTF_8).get(2L))
+          .asString()
+          .contains("could be the one amount");
+    }
+  }
+
+  @Test
   void penceAreNotReadAsPounds() throws IOException {
     assertThat(read("account,currency,balance\na/1,GBp,500\na/2,GBP,500 GBp", UTF_8).values())
         .hasSize(2)

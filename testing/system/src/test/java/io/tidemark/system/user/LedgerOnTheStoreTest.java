@@ -1,10 +1,13 @@
 package io.tidemark.system.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Fund;
 import io.tidemark.ledger.Hold;
@@ -13,9 +16,12 @@ import io.tidemark.ledger.Limit;
 import io.tidemark.ledger.Netting;
 import io.tidemark.ledger.Open;
 import io.tidemark.ledger.Queries;
+import io.tidemark.ledger.Statements;
 import io.tidemark.ledger.Transfer;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.txn.Result;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,10 +92,60 @@ class LedgerOnTheStoreTest {
     assertThat(balance("east/1")).isZero();
   }
 
+  @Test
+  void aMemberCannotAddCurrenciesUntilEveryCloseAndStatementIsTooLarge() {
+    assertThatThrownBy(() -> answer(Ledger.OPEN, inCurrencies("east", 100)))
+        .hasMessageContaining("over the limit of 100");
+    assertThat(answer(Ledger.OPEN, inCurrencies("east", 99))).contains("\"opened\":99");
+  }
+
+  @Test
+  void theBanksAreListedWithoutReadingAllTheirCurrencies() {
+    for (int bank = 0; bank < 6; bank++) {
+      var _ = store.call(EmbeddedStore.OWNER, Ledger.OPEN, inCurrencies("b" + bank, 9000));
+    }
+    assertThat(answer(Ledger.BANKS, new Queries.All()))
+        .contains("[\"b0\",\"b1\",\"b2\",\"b3\",\"b4\",\"b5\",\"east\",\"south\"]");
+  }
+
+  @Test
+  @KnownIssue(
+      "a batch that debits an account beyond its credit is declined though its sum is a credit")
+  void anAccountBeyondItsCreditNeedsFundsOnlyForTheSumOfABatch() {
+    asAdmin(batch(new Batch.Call(Ledger.LIMIT, new Limit("east/2", 500))));
+    answer(Ledger.BATCH, batch(pay("east/2", "east/1", 500)));
+    asAdmin(batch(new Batch.Call(Ledger.LIMIT, new Limit("east/2", 0))));
+    assertThat(
+            answer(Ledger.BATCH, batch(pay("east/1", "east/2", 100), pay("east/2", "east/1", 10))))
+        .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      "among many banks, a statement with a time is too large as a call, and works only as a query")
+  void aStatementSinceATimeAnswersAsACallAmongManyBanks() {
+    for (int bank = 0; bank < 300; bank++) {
+      var _ = store.call(EmbeddedStore.OWNER, Ledger.OPEN, open("b" + bank + "/1", 0));
+    }
+    var query = new Statements.Query("east/1", null, null, Instant.now(), null, null, null);
+    assertThat(answer(Ledger.STATEMENT, query)).contains("closing");
+  }
+
+  private static Open inCurrencies(String bank, int count) {
+    List<Open.NewAccount> accounts = new ArrayList<>();
+    for (int n = 0; n < count; n++) {
+      String code = "%c%c%c".formatted('A' + n / 676, 'A' + n / 26 % 26, 'A' + n % 26);
+      accounts.add(new Open.NewAccount(bank + '/' + code, code, 0, null));
+    }
+    return new Open(accounts);
+  }
+
+  @CanIgnoreReturnValue
   private String asAdmin(Batch batch) {
     return store.call(EmbeddedStore.OWNER, Ledger.BATCH, batch).result().json().asUtf8();
   }
 
+  @CanIgnoreReturnValue
   private String answer(String procedure, Object arguments) {
     return store.call(EAST, procedure, arguments).result().json().asUtf8();
   }
