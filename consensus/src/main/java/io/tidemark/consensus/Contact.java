@@ -8,6 +8,7 @@ import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.pace.RoundTrip;
 import io.tidemark.log.NodeId;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What hellos have shown of one other member. Only timing and {@code status} rely on it. */
@@ -113,6 +114,11 @@ final class Contact {
 
   boolean stalled() {
     return report != null && report.stalled();
+  }
+
+  /** The names of the members that, as it last said, do not answer it. */
+  List<String> unreached() {
+    return report == null ? List.of() : report.unreached();
   }
 
   boolean reachable(long now) {

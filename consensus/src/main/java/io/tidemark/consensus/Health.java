@@ -9,7 +9,7 @@ final class Health {
   private long applied;
   private boolean storeStuck;
   private boolean stalled;
-  private boolean behind;
+  private long storeLag;
 
   Health(Timing timing) {
     this.timing = timing;
@@ -26,7 +26,7 @@ final class Health {
     disk.update(durable, last, now);
     store.update(applied, last, now);
     stalled = storeStuck || disk.behindFor(now) > timing.diskStall();
-    behind = store.behindFor(now) > timing.lease();
+    storeLag = store.behindFor(now);
   }
 
   /** How much of the log the host has applied. */
@@ -41,6 +41,11 @@ final class Health {
 
   /** Whether clients would have to wait if this member were elected now. */
   boolean unfitToLead() {
-    return stalled || behind;
+    return stalled || storeLag > timing.lease();
+  }
+
+  /** Whether a leader should give way: it can run nothing until it has applied its whole log. */
+  boolean holdsUpWrites() {
+    return stalled || storeLag > timing.diskStall();
   }
 }

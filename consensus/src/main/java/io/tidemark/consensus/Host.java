@@ -31,7 +31,7 @@ public interface Host {
 
   /**
    * Starts a read from the log on disk, to be answered with {@link Consensus#logRead}. There is at
-   * most one for each member at a time. A read that fails may go unanswered.
+   * most one for each member at a time. A read that fails is answered with no entries.
    */
   void readLog(LogRead read);
 

@@ -6,8 +6,8 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a leader hands over, and to whom: at an operator's request, when its own disk has
- * stalled, or when another member is clearly nearer to a majority.
+ * Decides when a leader hands over, and to whom: at an operator's request, when its own disk or
+ * store has stalled, or when another member is clearly nearer to a majority.
  *
  * <p>It hands over only once every entry is committed. Followers that are cut off then keep a lease
  * on nothing that could turn Invalid, so the voters need not wait for the leases to run out. The
@@ -127,7 +127,7 @@ final class LeaderTransfer {
     if (beginRequested(now)) {
       return;
     }
-    boolean stalled = health.stalled();
+    boolean stalled = health.holdsUpWrites();
     Progress best =
         followers.all().stream()
             .filter(follower -> follower.couldLead(now))

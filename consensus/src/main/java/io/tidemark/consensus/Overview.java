@@ -1,13 +1,19 @@
 package io.tidemark.consensus;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.tidemark.api.TxId;
 import io.tidemark.log.Membership;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     roll-call}
  * @param stalled whether this node's disk has stopped taking writes
  * @param waitingFor what keeps this node from taking its full part, or null if nothing does
- * @param spareMembers how many more working voters can be lost; negative without a majority
+ * @param spareMembers how many more voters can be lost, of those that work and reach each other;
+ *     negative without a majority
  * @param members those of this node's log, in name order
  */
 public record Overview(
@@ -104,7 +111,24 @@ public record Overview(
         state.durable(),
         log.committed(),
         role.waitingFor(now),
-        (int) members.stream().filter(Member::counts).count() - membership.quorum(),
+        connected(members, roster) - membership.quorum(),
         List.copyOf(members));
+  }
+
+  /**
+   * How many working voters all reach each other, so that any of them could be elected by the rest.
+   * Leaving out the worst connected first may find too few, but never too many.
+   */
+  private static int connected(List<Member> members, Roster roster) {
+    var left = new ArrayList<>(members.stream().filter(Member::counts).map(Member::name).toList());
+    Map<String, List<String>> unreached =
+        roster.others().stream().collect(toMap(Contact::name, Contact::unreached));
+    BiPredicate<String, String> misses = (a, b) -> unreached.getOrDefault(a, List.of()).contains(b);
+    ToLongFunction<String> cuts =
+        a -> left.stream().filter(b -> misses.test(a, b) || misses.test(b, a)).count();
+    while (left.stream().anyMatch(name -> cuts.applyAsLong(name) > 0)) {
+      left.remove(Collections.max(left, Comparator.comparingLong(cuts)));
+    }
+    return left.size();
   }
 }

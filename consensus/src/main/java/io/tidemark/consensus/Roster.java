@@ -109,6 +109,7 @@ final class Roster {
         settings.region(),
         settings.protocol(),
         state.boots().isOnDisk(to),
+        others().stream().filter(other -> !other.reachable(now)).map(Contact::name).toList(),
         state.sightings());
   }
 

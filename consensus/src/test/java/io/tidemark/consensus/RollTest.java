@@ -57,6 +57,7 @@ class RollTest {
         "east",
         Membership.FIRST_PROTOCOL,
         true,
+        List.of(),
         List.of());
   }
 }

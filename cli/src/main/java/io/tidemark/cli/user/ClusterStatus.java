@@ -1,5 +1,7 @@
 package io.tidemark.cli.user;
 
+import static java.util.function.Predicate.not;
+
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
@@ -83,6 +85,7 @@ record ClusterStatus(
    * @param lag versions that the leader has and the replica has not acknowledged; null if no leader
    *     answered
    * @param reachable whether the leader hears from it; null if no leader answered
+   * @param unreached the nodes that the leader hears from, and it does not
    * @param stalled whether its disk has stopped taking writes
    */
   record Node(
@@ -93,6 +96,7 @@ record ClusterStatus(
       @Nullable TxId committed,
       @Nullable Long lag,
       @Nullable Boolean reachable,
+      List<String> unreached,
       boolean voter,
       boolean stalled,
       @Nullable String limitedBy) {}
@@ -120,7 +124,7 @@ record ClusterStatus(
         Archive.of(answers.values()),
         DiskStatus.of(answers.values()),
         best.getReplicasList().stream()
-            .map(replica -> node(replica, answers.get(replica.getName()), leads(best)))
+            .map(replica -> node(replica, answers.get(replica.getName()), best))
             .toList(),
         VersionStatus.all(answers).stream().filter(VersionStatus::isCurrent).toList());
   }
@@ -165,6 +169,9 @@ record ClusterStatus(
     if (Objects.equals(node.reachable(), false)) {
       return "the leader cannot reach it";
     }
+    if (!node.unreached().isEmpty()) {
+      return "it cannot reach " + String.join(", ", node.unreached());
+    }
     return node.role() == null ? "no answer" : node.voter() ? "" : "non-voter";
   }
 
@@ -175,7 +182,8 @@ record ClusterStatus(
     return failuresSurvivable + (failuresSurvivable == 1 ? " more failure" : " more failures");
   }
 
-  private static Node node(Replica replica, @Nullable NodeStatus own, boolean fromLeader) {
+  private static Node node(Replica replica, @Nullable NodeStatus own, NodeStatus best) {
+    boolean fromLeader = leads(best);
     return new Node(
         replica.getName(),
         replica.getRegion(),
@@ -184,9 +192,19 @@ record ClusterStatus(
         own == null ? null : Wire.txId(own.getCommitted()),
         fromLeader && replica.hasLag() ? replica.getLag() : null,
         fromLeader ? replica.getReachable() : null,
+        fromLeader && own != null
+            ? reached(best).stream().filter(not(reached(own)::contains)).toList()
+            : List.of(),
         !replica.getNonVoter(),
         replica.getStalled(),
         own == null ? null : orNull(own.getLimitedBy()));
+  }
+
+  private static List<String> reached(NodeStatus status) {
+    return status.getReplicasList().stream()
+        .filter(Replica::getReachable)
+        .map(Replica::getName)
+        .toList();
   }
 
   private static boolean leads(NodeStatus status) {

@@ -186,6 +186,7 @@ public sealed interface Message {
    * @param founded false if its log has no list, and {@code members} is from its configuration
    * @param protocol the newest version of the peer protocol that it speaks
    * @param remembers whether it has {@code toBoot} on its disk
+   * @param unreached the names of the members that do not answer it
    */
   record Report(
       Origin from,
@@ -203,6 +204,7 @@ public sealed interface Message {
       String region,
       int protocol,
       boolean remembers,
+      List<String> unreached,
       List<Sighting> sightings)
       implements Control, Gossip {}
 

@@ -111,19 +111,24 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   public void readLog(Host.LogRead read) {
     logReads.execute(
         () -> {
-          try {
-            List<Entry> entries = storage.log().reader().read(read.afterSeqno(), read.maxBytes());
-            core.post(replica -> replica.logRead(read, entries));
-          } catch (TrimmedException e) {
-            LOG.debug("Entries for {} were trimmed before they were read", read.member());
-          } catch (DamagedLogException e) {
-            // What the engine has taken is only trimmed early, and the reader fetches a checkpoint.
-            if (read.afterSeqno() >= storage.engine().position().seqno()) {
-              throw e;
-            }
-            LOG.warn("{}. It will be trimmed", e.getMessage());
-          }
+          List<Entry> entries = entriesFor(read);
+          core.post(replica -> replica.logRead(read, entries));
         });
+  }
+
+  private List<Entry> entriesFor(Host.LogRead read) {
+    try {
+      return storage.log().reader().read(read.afterSeqno(), read.maxBytes());
+    } catch (TrimmedException e) {
+      LOG.debug("Entries for {} were trimmed before they were read", read.member());
+    } catch (DamagedLogException e) {
+      // What the engine has taken is only trimmed early, and the reader fetches a checkpoint.
+      if (read.afterSeqno() >= storage.engine().position().seqno()) {
+        throw e;
+      }
+      LOG.warn("{}. It will be trimmed", e.getMessage());
+    }
+    return List.of();
   }
 
   @Override

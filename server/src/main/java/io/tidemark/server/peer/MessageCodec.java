@@ -260,7 +260,8 @@ public final class MessageCodec {
         .setFounded(m.founded())
         .setRegion(m.region())
         .setProtocol(m.protocol())
-        .setRemembers(m.remembers());
+        .setRemembers(m.remembers())
+        .addAllUnreached(m.unreached());
   }
 
   private static Report decode(Origin from, Peer.Report m, List<Sighting> sightings) {
@@ -281,6 +282,7 @@ public final class MessageCodec {
         m.getRegion(),
         m.getProtocol(),
         m.getRemembers(),
+        List.copyOf(m.getUnreachedList()),
         sightings);
   }
 

@@ -35,7 +35,7 @@ final class Applier {
   private final Deque<Entry> fetched = new ArrayDeque<>();
 
   private @Nullable LogRead reading;
-  private long readingSinceNanos;
+  private long readAgainNanos = Long.MIN_VALUE;
   private long truncationTicket;
   private boolean suspended;
   private TxId committed;
@@ -137,6 +137,7 @@ final class Applier {
     if (read == reading) {
       reading = null;
       fetched.addAll(entries);
+      readAgainNanos = entries.isEmpty() ? clock.getAsLong() + READ_RETRY_NANOS : Long.MIN_VALUE;
     }
   }
 
@@ -185,7 +186,7 @@ final class Applier {
     if (fetched.isEmpty() && seqno < log.last().seqno()) {
       if (seqno >= log.memoryBase()) {
         fetched.addAll(log.entriesAfter(seqno, STEP_BYTES));
-      } else if (reading == null || clock.getAsLong() - readingSinceNanos > READ_RETRY_NANOS) {
+      } else if (reading == null && clock.getAsLong() >= readAgainNanos) {
         readFromDisk(seqno);
       }
     }
@@ -196,7 +197,6 @@ final class Applier {
     // Until a truncation is on disk, a read could return the entries that it drops.
     if (log.durableTicket() >= truncationTicket) {
       reading = new LogRead(READER, seqno, READ_BYTES);
-      readingSinceNanos = clock.getAsLong();
       environment.readLog(reading);
     }
   }

@@ -28,7 +28,7 @@ public interface Environment {
 
   void witness(WitnessState state);
 
-  /** Reads the log on disk, to be answered with {@link Replica#logRead}, or never. */
+  /** Reads the log on disk, and answers with {@link Replica#logRead}, also on failure. */
   void readLog(Host.LogRead read);
 
   void checkpointNeeded(String source, long throughSeqno);

@@ -86,6 +86,7 @@ class MessageCodecTest {
               "east",
               5,
               true,
+              List.of("b"),
               SEEN),
           new CopyRequest(FROM, new TxId(5, 50), ID),
           new CopyReply(FROM, 12, new TxId(5, 50), ID, ANCHOR, 6, 45, ENTRIES));

@@ -42,6 +42,7 @@ final class Machine {
   private @Nullable Library jars;
   private @Nullable WitnessState outdatedWitness;
   private long syncNanos;
+  private long readNanos;
   private boolean diskStalled;
   private boolean engineStalled;
   private boolean forgetful;
@@ -247,6 +248,15 @@ final class Machine {
 
   long syncNanos() {
     return syncNanos;
+  }
+
+  /** Makes each read of the log take this much longer. */
+  void slowReads(long nanos) {
+    readNanos = nanos;
+  }
+
+  long readNanos() {
+    return readNanos;
   }
 
   void stallDisk(boolean stalled) {

@@ -116,8 +116,9 @@ final class Storage {
   }
 
   void read(Host.LogRead read) {
+    world.tally().count("log read begun");
     node.later(
-        world.millis(0.1, 20),
+        world.millis(0.1, 20) + machine.readNanos(),
         () -> {
           try {
             List<Entry> entries = files.reader().read(read.afterSeqno(), read.maxBytes());
@@ -125,6 +126,7 @@ final class Storage {
             node.later(world.millis(0.1, 20), () -> node.deliver(r -> r.logRead(read, entries)));
           } catch (TrimmedException | DamagedLogException unreadable) {
             world.trace(machine, unreadable);
+            node.deliver(r -> r.logRead(read, List.of()));
           }
         });
   }

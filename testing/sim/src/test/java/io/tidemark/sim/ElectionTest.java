@@ -335,4 +335,29 @@ class ElectionTest {
 
     s.assertEverywhere(id, TxStatus.COMMITTED);
   }
+
+  @Test
+  void twoFollowersThatCannotReachEachOtherAreNoMarginForTheLeadersDeath() {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    List<Machine> followers = s.allBut(leader);
+    s.network.between(followers.subList(0, 1), followers.subList(1, 2), Network.Link::cut);
+    s.run(ofSeconds(2));
+
+    s.commit(leader);
+    assertThat(leader.running().replica().report().failuresSurvivable()).isZero();
+    s.cluster.heal(followers);
+    s.await("both count", () -> leader.running().replica().report().failuresSurvivable() == 1);
+  }
+
+  @Test
+  void aFollowerThatReachesOnlyTheLeaderCostsOneFailureOfTheMargin() {
+    var s = new Scenario(7);
+    Machine leader = s.leader();
+    Machine lonely = s.allBut(leader).getLast();
+    s.network.between(List.of(lonely), s.allBut(leader, lonely), Network.Link::cut);
+    s.run(ofSeconds(2));
+
+    assertThat(leader.running().replica().report().failuresSurvivable()).isEqualTo(2);
+  }
 }
