@@ -77,7 +77,25 @@ public final class SegmentedLog implements AutoCloseable {
           "the log, from %s to %s, does not continue from the engine's position, %s"
               .formatted(tail.base(), tail.last(), engine));
     }
-    tail.reset(unfinished.get());
+    restartAt(unfinished.get());
+  }
+
+  /**
+   * If the log has lost entries that the engine holds, has it go on from the engine's position. It
+   * may have lost later ones too, so the disk no longer counts as intact. Call it before any other
+   * thread uses the log.
+   */
+  public void skipLostThrough(LogPosition engine) {
+    if (tail.last().seqno() < engine.seqno()) {
+      Vote vote = tail.vote().withIntact(false);
+      long term = engine.id().term();
+      tail.saveVote(vote.term() < term ? vote.withBallot(term, null) : vote);
+      restartAt(engine);
+    }
+  }
+
+  private void restartAt(LogPosition position) {
+    tail.reset(position);
     if (writer.step() != LogWriter.Step.SYNCED) {
       throw new DiskFullException("the log");
     }

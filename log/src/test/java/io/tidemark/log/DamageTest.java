@@ -8,6 +8,7 @@ import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -159,6 +160,26 @@ class DamageTest {
     long last = Entries.fill(before, 1, 1, random).getLast().lastSeqno();
     overwrite(disk, disk.list().getFirst(), before.diskBytes(), new byte[200_000]);
     assertThat(SegmentedLog.open(disk, TINY, random, last + 1).damage()).isEmpty();
+  }
+
+  @Property(tries = 200)
+  void aLogThatHasLostTheEnginesLastEntryGoesOnFromThereAndIsNotIntact(@ForAll long seed) {
+    var random = new Random(seed);
+    var disk = new SimulatedDisk(random);
+    var before = SegmentedLog.open(disk, LogOptions.DEFAULT, random, 0);
+    before.log().saveVote(new Vote(1, "a", true));
+    Entries.fill(before, 1, 3, random);
+    long offset = before.diskBytes();
+    long flushed = Entries.fill(before, 2, 1, random).getLast().lastSeqno();
+    LogPosition engine = before.reader().positionAt(flushed);
+    overwrite(disk, disk.list().getFirst(), offset, new byte[RecordHeader.BYTES]);
+
+    SegmentedLog.open(disk, LogOptions.DEFAULT, random, flushed).skipLostThrough(engine);
+
+    var after = SegmentedLog.open(disk, LogOptions.DEFAULT, random, flushed);
+    after.continueFrom(engine.id(), Optional::empty);
+    assertThat(after.log().positionAt(flushed)).contains(engine);
+    assertThat(after.log().vote()).isEqualTo(new Vote(2, null, false));
   }
 
   @Example

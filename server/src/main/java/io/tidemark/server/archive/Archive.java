@@ -41,8 +41,11 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
 
   /** Contacts nothing yet. Close its {@link #store} afterwards. */
   public static Archive open(URI url, Path keyFile, NodeConfig node) throws IOException {
-    return new Archive(
-        ObjectStore.open(url), ArchiveKey.read(keyFile), node.cluster(), node.incarnation());
+    return on(ObjectStore.open(url), keyFile, node);
+  }
+
+  static Archive on(ObjectStore store, Path keyFile, NodeConfig node) throws IOException {
+    return new Archive(store, ArchiveKey.read(keyFile), node.cluster(), node.incarnation());
   }
 
   /** The same archive, at the objects of another incarnation. */

@@ -16,16 +16,11 @@ record Bookmark(Disk disk, URI archive) {
 
   /** Empty if the node has not used this archive before. */
   Optional<TxId> read() {
-    if (!disk.list().contains(NAME)) {
-      return Optional.empty();
-    }
-    try (Disk.File file = disk.open(NAME)) {
-      return FORMAT
-          .read(file)
-          .map(body -> UTF_8.decode(body).toString().split(" ", 2))
-          .filter(words -> words[1].equals(archive.toString()))
-          .map(words -> TxId.parse(words[0]));
-    }
+    return FORMAT
+        .readIfPresent(disk, NAME)
+        .map(body -> UTF_8.decode(body).toString().split(" ", 2))
+        .filter(words -> words[1].equals(archive.toString()))
+        .map(words -> TxId.parse(words[0]));
   }
 
   void write(TxId through) {

@@ -14,19 +14,22 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** Objects as files. A missing root is an outage, as of a mount, and is not made anew. */
+/** Objects as files. */
 final class FolderStore implements ObjectStore {
   private static final String DRAFT_PREFIX = ".";
 
   private final Path root;
+  private final Path landmark;
 
-  FolderStore(Path root) {
+  /** While the folder {@code landmark} is missing, as under a lost mount, every call fails. */
+  FolderStore(Path root, String landmark) {
     this.root = root;
+    this.landmark = root.resolve(landmark);
   }
 
   @Override
   public void put(String name, byte[] content) throws IOException {
-    requireRoot();
+    requireLandmark();
     Path file = root.resolve(name);
     Path folder = requireNonNull(file.getParent());
     create(folder);
@@ -43,13 +46,13 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public byte[] get(String name) throws IOException {
-    requireRoot();
+    requireLandmark();
     return Files.readAllBytes(root.resolve(name));
   }
 
   @Override
   public List<String> list(String folder, String after, int limit) throws IOException {
-    requireRoot();
+    requireLandmark();
     List<String> names = new ArrayList<>();
     collect(folder, after, limit, names);
     return names;
@@ -57,7 +60,7 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
-    requireRoot();
+    requireLandmark();
     Path file = root.resolve(name);
     Files.deleteIfExists(file);
     try {
@@ -102,9 +105,10 @@ final class FolderStore implements ObjectStore {
     }
   }
 
-  private void requireRoot() throws IOException {
-    if (!Files.isDirectory(root)) {
-      throw new IOException("the folder " + root + " is not there");
+  private void requireLandmark() throws IOException {
+    if (!Files.isDirectory(landmark)) {
+      throw new IOException(
+          "the folder %s is not there; mount it, or make it if it is lost".formatted(landmark));
     }
   }
 }

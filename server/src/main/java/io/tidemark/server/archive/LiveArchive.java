@@ -97,7 +97,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     this.settings = settings;
     this.log = log;
     this.clock = clock;
-    archive = Archive.open(settings.url(), settings.key(), config);
+    archive =
+        Archive.on(ObjectStore.open(settings.url(), config.cluster()), settings.key(), config);
     health = new ArchiveHealth(settings.delay());
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
@@ -212,7 +213,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private TxId findEnd() throws IOException {
     // Only a node that has never used the folder makes it. To any other, its absence is an outage.
     if ("file".equals(settings.url().getScheme()) && bookmark.read().isEmpty()) {
-      Files.createDirectories(Path.of(settings.url()));
+      Files.createDirectories(Path.of(settings.url()).resolve(config.cluster()));
     }
     return archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO);
   }

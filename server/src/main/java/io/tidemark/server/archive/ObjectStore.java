@@ -9,7 +9,17 @@ import java.util.List;
 public interface ObjectStore extends AutoCloseable {
   /** Opens {@code file:///FOLDER} or {@code s3://BUCKET/PREFIX}. Nothing is contacted yet. */
   static ObjectStore open(URI url) {
-    return "s3".equals(url.getScheme()) ? new S3Store(url) : new FolderStore(Path.of(url));
+    return open(url, "");
+  }
+
+  /**
+   * The same, where a file system must hold the folder {@code landmark}. An empty mount point then
+   * counts as an outage, and is not filled as if it were a new store.
+   */
+  static ObjectStore open(URI url, String landmark) {
+    return "s3".equals(url.getScheme())
+        ? new S3Store(url)
+        : new FolderStore(Path.of(url), landmark);
   }
 
   /** Stores the whole object durably or not at all, in place of any other of that name. */

@@ -65,6 +65,7 @@ final class Assembly implements AutoCloseable {
   private final Peers peers;
   private final ReplicaService replica;
   private final Repair repair;
+  private final KeptRevocations keptRevocations;
   private volatile NodeConfig config;
   private volatile Membership members;
 
@@ -91,6 +92,7 @@ final class Assembly implements AutoCloseable {
       builtIn.add(new HotKeysQuery(monitor.hotKeys()));
       var catalog = new DeployedCatalogs(store, builtIn, applications);
       var revocations = new Revocations(store, catalog.builtIn());
+      keptRevocations = new KeptRevocations(storage.folder().path(), revocations);
       TxId from = storage.hasState() ? store.head() : storage.log().log().base();
       Set<String> logged = LoggedRevocations.read(storage.log(), from, catalog.builtIn());
       Predicate<Identity> revoked =
@@ -162,8 +164,9 @@ final class Assembly implements AutoCloseable {
     peers.reconfigure(changed);
   }
 
-  /** Gets on with any repair, and says when the storage must be opened again, and how. */
+  /** Prepares for a repair or gets on with one, and says when and how to open the storage again. */
   Optional<Opening> stepRepair() {
+    keptRevocations.save();
     return repair.step(replica, !config.peers().isEmpty());
   }
 

@@ -103,6 +103,7 @@ final class DiskThreads implements AutoCloseable {
 
   private long trimLog() {
     core.post(this::noteFollowersNeeds);
+    storage.saveFlushedPosition();
     long flushed = storage.engine().flushed().seqno();
     long wantedAfter = Math.min(followersNeedAfter, transfersNeedAfter.getAsLong());
     storage.log().writer().maintain(flushed, wantedAfter, archiveNeedsAfter.getAsLong());

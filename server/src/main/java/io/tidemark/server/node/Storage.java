@@ -34,6 +34,7 @@ record Storage(
     DataFolder folder,
     RocksEngine engine,
     SegmentedLog log,
+    FlushedPosition flushedPosition,
     Witness witness,
     FoundingPermit permit,
     boolean hasState)
@@ -76,7 +77,9 @@ record Storage(
       for (String damage : log.damage()) {
         LOG.warn("The log is damaged, and its peers will repair it: {}", damage);
       }
+      var flushed = new FlushedPosition(new FileDisk(folder.path()));
       if (hasState) {
+        flushed.at(engine.position()).ifPresent(log::skipLostThrough);
         requireWithinReach(engine.position(), log.log().base());
         log.continueFrom(engine.position(), () -> InstalledPosition.read(folder.path()));
       }
@@ -86,7 +89,7 @@ record Storage(
       } else if (log.log().members().latest().isEmpty()) {
         folder.requireMembers(config.memberNames(), log.isIntact());
       }
-      var storage = new Storage(folder, engine, log, witness, permit, hasState);
+      var storage = new Storage(folder, engine, log, flushed, witness, permit, hasState);
       storage.spendPermitIfConfirmed();
       return storage;
     } catch (RuntimeException e) {
@@ -109,6 +112,11 @@ record Storage(
 
   static Path standInPath(DataFolder folder) {
     return folder.path().resolve("stand-in");
+  }
+
+  /** Call it soon after each flush. */
+  void saveFlushedPosition() {
+    flushedPosition.save(engine.flushed(), log.reader());
   }
 
   boolean needsRepair() {
@@ -160,5 +168,6 @@ record Storage(
   public void close() {
     log.close();
     engine.close();
+    saveFlushedPosition();
   }
 }

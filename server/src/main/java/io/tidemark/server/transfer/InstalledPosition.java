@@ -2,7 +2,6 @@ package io.tidemark.server.transfer;
 
 import io.tidemark.log.Envelope;
 import io.tidemark.log.LogPosition;
-import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -21,12 +20,7 @@ public final class InstalledPosition {
   /** It is of use only if its ID is the engine's position and the log does not have that. */
   public static Optional<LogPosition> read(Path dataFolder) {
     var disk = new FileDisk(new Folders(dataFolder).root());
-    if (!disk.list().contains(NAME)) {
-      return Optional.empty();
-    }
-    try (Disk.File file = disk.open(NAME)) {
-      return FORMAT.read(file).map(LogPosition::decode);
-    }
+    return FORMAT.readIfPresent(disk, NAME).map(LogPosition::decode);
   }
 
   static void write(Folders folders, LogPosition position) {

@@ -75,6 +75,10 @@ final class Administration {
           case KIND_UNSPECIFIED, UNRECOGNIZED ->
               throw TidemarkException.badRequest("the change is of no kind that this node knows");
         };
+    Standing standing = replica.standing();
+    if (standing.leading() && !standing.serving()) {
+      throw TidemarkException.unavailable("this node cannot yet tell who is revoked; ask again");
+    }
     LOG.info("{} asks for a change of members: {} {}", caller.principal().name(), kind, name);
     return replica
         .changeMembers(new MemberChange(kind, name))

@@ -1,5 +1,6 @@
 package io.tidemark.server.front.operation;
 
+import com.google.common.collect.Sets;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
@@ -41,6 +42,16 @@ public final class Revocations {
     this.store = store;
     this.catalog = catalog;
     refresh(store.committed());
+  }
+
+  /** The keys of all rows that this node knows of. */
+  public Set<String> keys() {
+    return revoked;
+  }
+
+  /** Adds committed rows that the store may lack. */
+  public synchronized void recall(Set<String> keys) {
+    revoked = Set.copyOf(Sets.union(revoked, keys));
   }
 
   /** The answer may be a moment old. It never waits. */

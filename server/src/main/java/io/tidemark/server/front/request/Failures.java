@@ -2,6 +2,7 @@ package io.tidemark.server.front.request;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.log.DamagedLogException;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Reply;
@@ -28,8 +29,8 @@ public final class Failures {
           explain(wrapper.getCause());
       case TimeoutException _ ->
           TidemarkException.unavailable("this node has no answer in time; ask another");
-      case EngineException failure -> {
-        LOG.warn("A read failed: {}", failure.getMessage());
+      case EngineException _, DamagedLogException _ -> {
+        LOG.warn("A read failed: {}", thrown.getMessage());
         yield TidemarkException.unavailable("this node could not read its disk; ask another");
       }
       default -> {

@@ -132,6 +132,7 @@ int statvfs64(const char *path, struct statvfs64 *volume) {
   int result = REAL(statvfs64)(path, volume);
   if (result == 0 && disk->capacity_mib && !strncmp(path, folder, strlen(folder)))
     volume->f_bavail = free_bytes() / volume->f_frsize;
-  if (result == 0 && disk->write_error == ENOSPC && !strcmp(path, folder)) volume->f_bavail = 0;
+  if (result == 0 && disk->write_error == ENOSPC && !disk->only[0] && !strcmp(path, folder))
+    volume->f_bavail = 0;
   return result;
 }

@@ -2,6 +2,7 @@ package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
@@ -14,6 +15,7 @@ import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.server.config.ConfigFile;
 import io.tidemark.store.data.Horizon;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +43,7 @@ class LostArchiveIT {
   private static TxId lacking;
   private static TxId archived;
   private static Shell.Result syncWhileLost;
+  private static List<Path> inTheMountPoint;
 
   @BeforeAll
   static void loseTheArchive() throws IOException {
@@ -56,6 +59,7 @@ class LostArchiveIT {
             .start();
     client = ApplicationUpgradeIT.connect(cluster.file());
     var node = cluster.file().nodes().getFirst();
+    Path config = cluster.folder().configFile(node.name());
     var account = Map.of("account", "north/a", "currency", "EUR", "balance", 0);
     write(Write.call(Ledger.OPEN, Map.of("accounts", List.of(account))));
     lacking = fund("first");
@@ -68,7 +72,12 @@ class LostArchiveIT {
 
     cluster.process(node.name()).kill();
     Files.createDirectory(archive);
-    Path config = cluster.folder().configFile(node.name());
+    cluster.start(List.of(node.name()));
+    shell.eventually("tidemark status --dir c", "is not there; mount it");
+    inTheMountPoint = MoreFiles.listFiles(archive);
+
+    cluster.process(node.name()).kill();
+    Files.createDirectory(archive.resolve(ConfigFile.read(config).cluster()));
     Files.writeString(
         config,
         Files.readString(config)
@@ -92,6 +101,11 @@ class LostArchiveIT {
     assertThat(syncWhileLost.output()).contains("not known to hold");
     assertThat(shell.run("tidemark archive check --dir c").output())
         .contains("is not in the archive");
+  }
+
+  @Test
+  void anEmptyMountPointIsNotFilled() {
+    assertThat(inTheMountPoint).isEmpty();
   }
 
   @Test

@@ -1,0 +1,53 @@
+package io.tidemark.server.node;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.Envelope;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.log.disk.Disk;
+import io.tidemark.log.disk.DiskFullException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * The log's position at the engine's last flush, kept outside the log. The engine knows only the
+ * ID, which is too little for a log that has lost that entry to go on from.
+ */
+final class FlushedPosition {
+  private static final Envelope FORMAT = new Envelope("TMFP", 1, "flushed position");
+  private static final String NAME = "flushed";
+
+  private final Disk disk;
+  private TxId saved = TxId.ZERO;
+
+  FlushedPosition(Disk disk) {
+    this.disk = disk;
+  }
+
+  Optional<LogPosition> at(TxId flushed) {
+    return FORMAT
+        .readIfPresent(disk, NAME)
+        .map(LogPosition::decode)
+        .filter(position -> position.id().equals(flushed));
+  }
+
+  synchronized void save(TxId flushed, LogReader log) {
+    if (flushed.equals(saved)) {
+      return;
+    }
+    try {
+      LogPosition position = log.positionAt(flushed.seqno());
+      if (position.id().equals(flushed)) {
+        disk.replace(NAME, FORMAT.wrap(ByteBuffer.wrap(position.encode())));
+        saved = flushed;
+      }
+    } catch (IllegalArgumentException
+        | TrimmedException
+        | DamagedLogException
+        | DiskFullException _) {
+      // The log has yet to follow an install, or the disk is at fault. A later call tries again.
+    }
+  }
+}

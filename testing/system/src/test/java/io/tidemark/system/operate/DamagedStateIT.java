@@ -1,0 +1,223 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.admin.Await;
+import io.tidemark.api.Bytes;
+import io.tidemark.client.Write;
+import io.tidemark.known.KnownIssue;
+import io.tidemark.lab.cluster.FaultyDisk;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.cluster.NodeProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The engine's files or the log are damaged, and the other is sound. */
+class DamagedStateIT {
+  private static final String NODE = "west-1";
+  private static final String VALUE = "0123456789".repeat(100);
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aClusterThatCanSpareNoNodeRepairsWhatAReadFinds(int voters) throws IOException {
+    try (var cluster =
+            LocalCluster.options().voters(voters).small().folder(folder.resolve("c")).start();
+        var notes = Notes.in(cluster)) {
+      String node = cluster.file().names().getFirst();
+      var shell = new Shell(folder);
+      stopWithAValueFile(notes, node);
+      flipAValue(notes, node);
+      cluster.start(List.of(node));
+
+      shell.eventually(readOn(node), VALUE);
+
+      assertThat(cluster.process(node).log()).content().contains("A read has met damage");
+    }
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsRepaired() throws IOException {
+    try (var cluster = startWithFaultyDisks();
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      NodeProcess node = cluster.process(NODE);
+      stopWithAValueFile(notes, NODE);
+      cluster.start(List.of(NODE));
+      cluster.nodes().awaitHealthy(cluster.file().names());
+      node.disk().orElseThrow().makeUnreadable(".blob");
+
+      shell.eventually(afterARead("cat " + node.log()), "takes the place of the state");
+
+      node.disk().orElseThrow().mend();
+      shell.eventually(readOn(NODE), VALUE);
+      assertThat(node.crash()).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatAwaitsACopySaysSoAndLeavesTheLeadToOthers() throws IOException {
+    try (var cluster = startWithFaultyDisks();
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      stopWithAValueFile(notes, NODE);
+      flipAValue(notes, NODE);
+      cluster.process(NODE).disk().orElseThrow().fillFor("/transfer/");
+      cluster.start(List.of(NODE));
+      shell.eventually(afterARead("tidemark status --dir c"), "state is damaged");
+
+      String stopped = cluster.nodes().awaitLeader(List.of("east-1", "central-1"));
+      cluster.process(stopped).stop();
+      cluster.nodes().awaitLeader(cluster.network().others(List.of(stopped, NODE)));
+
+      cluster.process(NODE).disk().orElseThrow().mend();
+      shell.eventually(readOn(NODE), VALUE);
+    }
+  }
+
+  @Test
+  void whereEveryStateIsDamagedEachIsRebuiltFromALogThatIsWhole() throws IOException {
+    try (var cluster = LocalCluster.options().voters(3).small().start();
+        var notes = Notes.in(cluster)) {
+      notes.write(1);
+      restartWithDamagedStates(notes, cluster.file().names());
+      notes.assertHasTheFirst();
+    }
+  }
+
+  @Test
+  void aMajorityWithDamagedStatesKeepsTheCommitsThatOnlyItsLogsHold() throws IOException {
+    try (var cluster = Notes.withShortLog().voters(3).folder(folder.resolve("c")).start();
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      notes.outgrowTheLogOf(cluster.file().names(), 24);
+      cluster.process("west-1").stop();
+      shell.ok("tidemark put --dir c notes late held-by-two");
+
+      restartWithDamagedStates(notes, List.of("east-1", "central-1"));
+
+      shell.eventually("tidemark compare --dir c", "3 of 3");
+      shell.eventually("tidemark get --dir c notes late", "held-by-two");
+      notes.assertHasTheFirst();
+    }
+  }
+
+  @Test
+  void aNodeWithoutAStateStillKnowsWhoIsRevoked() throws IOException {
+    try (var cluster = Notes.withShortLog().voters(2).folder(folder.resolve("c")).start();
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      String node = cluster.file().names().getFirst();
+      shell.ok("tidemark cert issue --dir c bank");
+      notes.client().admin().revokeIdentity("bank");
+      notes.outgrowTheLogOf(List.of(node), 24);
+      Await.until("a copy", Notes.PATIENCE, () -> Files.exists(notes.data(node, "revoked")));
+      cluster.file().names().forEach(each -> cluster.process(each).kill());
+      Files.writeString(notes.data(node, "engine/db/CURRENT"), "garbage");
+      cluster.start(List.of(node));
+      cluster.nodes().awaitStatus(node);
+
+      URI status = cluster.file().node(node).url().resolve("/v1/status");
+      String ask =
+          "curl -sS --cacert %s --cert c/certs/bank.pem --key c/certs/bank.key %s"
+              .formatted(cluster.file().ca(), status);
+      assertThat(shell.run(ask).output()).contains("bank is revoked");
+    }
+  }
+
+  @Test
+  void aSoundStateOutlivesItsLogAndServesOnceAnOperatorHasAcceptedTheRisk() throws IOException {
+    try (var cluster =
+            LocalCluster.options().voters(1).small().folder(folder.resolve("c")).start();
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      String node = cluster.file().names().getFirst();
+      notes.write(1);
+      Await.until("a flush", Notes.PATIENCE, () -> !files(notes, node, ".blob").isEmpty());
+      cluster.process(node).stop();
+      LocalCluster.delete(notes.data(node, "log"));
+      cluster.start(List.of(node));
+
+      shell.eventually("tidemark status --dir c", "empty or damaged");
+      shell.ok("tidemark recover --dir c --accept-risk " + node);
+
+      notes.assertHasTheFirst();
+    }
+  }
+
+  @Test
+  @KnownIssue("If every node's state is damaged and the logs are trimmed, only a backup helps")
+  void statesThatAreAllDamagedInDifferentFilesArePutTogether() throws IOException {
+    try (var cluster = Notes.withShortLog().voters(2).start();
+        var notes = Notes.in(cluster)) {
+      List<String> names = cluster.file().names();
+      notes.outgrowTheLogOf(names, 24);
+      names.forEach(node -> cluster.process(node).stop());
+      Files.delete(files(notes, names.getFirst(), ".blob").getFirst());
+      Files.delete(files(notes, names.getLast(), ".sst").getLast());
+      cluster.start(names);
+      Await.until("service", Duration.ofSeconds(10), () -> cluster.nodes().isHealthy(names));
+      notes.assertHasTheFirst();
+    }
+  }
+
+  private static void restartWithDamagedStates(Notes notes, List<String> nodes) throws IOException {
+    LocalCluster cluster = notes.cluster();
+    cluster.file().names().forEach(node -> cluster.process(node).kill());
+    for (String node : nodes) {
+      Files.writeString(notes.data(node, "engine/db/CURRENT"), "garbage");
+    }
+    cluster.start(cluster.file().names());
+  }
+
+  private LocalCluster startWithFaultyDisks() throws IOException {
+    assumeTrue(FaultyDisk.isAvailable(), "a faulty disk takes a C compiler");
+    var options = LocalCluster.options().voters(3).small().faultyDisks(true);
+    return options.folder(folder.resolve("c")).start();
+  }
+
+  private static String afterARead(String command) {
+    return "sh -c '" + readOn(NODE) + "; " + command + "'";
+  }
+
+  private static String readOn(String node) {
+    return "tidemark get --dir c notes k --timeout 2 --node " + node;
+  }
+
+  private static void stopWithAValueFile(Notes notes, String node) {
+    notes.client().write(Write.put("notes", Bytes.utf8("k"), Bytes.utf8(VALUE)));
+    Await.until("a flush", Notes.PATIENCE, () -> !files(notes, node, ".blob").isEmpty());
+    notes.cluster().process(node).stop();
+  }
+
+  private static List<Path> files(Notes notes, String node, String ending) {
+    try {
+      return MoreFiles.listFiles(notes.data(node, "engine/db")).stream()
+          .filter(file -> file.toString().endsWith(ending))
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void flipAValue(Notes notes, String node) throws IOException {
+    for (Path file : files(notes, node, ".blob")) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length - 40] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+}
