@@ -12,6 +12,7 @@ from verify.record import (
     AVAILABLE,
     HELD,
     MODELLED,
+    NO_REPLY,
     PAYMENTS,
     PLAIN,
     POSITIONS,
@@ -167,14 +168,14 @@ def _own_writes(facts: Facts, verdict: Verdict) -> None:
             writes[version] = op
             if op.reply["status"] == INVALID:
                 del writes[version]
-        if op.kind != "read" or op.ask["view"] != "current" or {"at", "after"} & op.ask.keys():
+        if op.kind != "read" or op.ask["view"] != "current" or "at" in op.ask:
             continue
         undone = [txid for txid in writes if facts.fate(txid) == INVALID]
         if undone and op.reply.get("error") == "ROLLED_BACK":
             verdict.exercised[Promise.TOLD_OF_ROLLBACK] += 1
             for txid in undone:
                 del writes[txid]
-        elif version:
+        elif version and op.ask.get("after") != "0.0":
             _includes_all(op, version, writes, facts, verdict)
 
 
@@ -194,8 +195,18 @@ def _includes_all(
 
 
 def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
-    """A read that names no version fails only for a write of its own connection, and only once."""
+    """A read that names no version fails only for a write that its node took.
+
+    The write's own connection is told once, and so is one other, which may be of the same pool.
+    """
     untold: dict[int, set[TxId | None]] = defaultdict(set)
+    pooled: dict[str, set[TxId | None]] = defaultdict(set)
+    unanswered: Counter[str] = Counter()
+    told: set[TxId | None] = set()
+    for op in facts.ops:
+        if op.kind in TRANSACTIONS and not op.java:
+            pooled[op.node].add(shown(op))
+            unanswered[op.node] += op.http == NO_REPLY
     for op in facts.ops:
         if op.java or {"at", "after"} & op.ask.keys():
             continue
@@ -203,8 +214,14 @@ def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
             untold[op.connection].add(shown(op))
         elif op.kind == "read" and op.reply.get("error") == "ROLLED_BACK":
             txid = op.id_in_reply("txid")
-            holds = txid in untold[op.connection]
+            holds = txid in untold[op.connection] or txid in pooled[op.node]
+            if not holds and txid not in told and unanswered[op.node]:
+                holds = True
+                unanswered[op.node] -= 1
             verdict.require(Promise.TOLD_OF_ROLLBACK, holds, "it is owed no such news", op)
+            if txid not in untold[op.connection]:
+                pooled[op.node].discard(txid)
+                told.add(txid)
             untold[op.connection].discard(txid)
 
 

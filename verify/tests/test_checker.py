@@ -466,8 +466,19 @@ class CheckerTest(unittest.TestCase):
         self.answer("waiting read", value("java", "2.18", "2.27"))
         self.assert_breaks(Promise.LOST_MAJORITY)
 
-    def test_a_read_fails_for_the_write_of_another_connection(self) -> None:
+    def test_a_read_fails_for_a_write_that_another_node_took(self) -> None:
         self.answer("cut-off read", self.story["told"].reply, 409)
+        self.story["cut-off read"].node = "c"
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+
+    def test_two_other_connections_are_told_of_one_write(self) -> None:
+        for name in ("speculative read", "cut-off read"):
+            self.answer(name, self.story["told"].reply, 409)
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+
+    def test_a_read_after_an_older_id_silently_steps_back(self) -> None:
+        self.answer("told", value("second", "1.6", "2.7"))
+        self.story["told"].ask["after"] = "1.2"
         self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
 
     def test_a_node_with_a_damaged_disk_will_not_start(self) -> None:

@@ -25,6 +25,9 @@ final class Balancer {
   /** How long a call that wants a certain node waits for the client's first dial of it. */
   private static final long FIRST_DIAL_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** How long the first node to greet is left unused, in case the next says that it is revoked. */
+  private static final long SECOND_NODE_NANOS = SECONDS.toNanos(1);
+
   /** Longer than an election, through which a node keeps what it holds. */
   private static final long LEADERLESS_NANOS = SECONDS.toNanos(1);
 
@@ -54,6 +57,8 @@ final class Balancer {
   private final List<Link> best = new ArrayList<>();
 
   private @Nullable Link home;
+  private long firstGreetedAtNanos = Alarm.NEVER;
+  private boolean heardEnough;
   private int mostChoices;
   private long rebalanceAtNanos;
   private @Nullable Link asked;
@@ -71,6 +76,13 @@ final class Balancer {
   /** Chooses the home anew. Call it at each step, before asking for a link. */
   void update() {
     collectUsable(best);
+    if (!heardEnough && !best.isEmpty()) {
+      firstGreetedAtNanos = Math.min(firstGreetedAtNanos, alarm.now());
+      heardEnough =
+          best.stream().map(Link::name).distinct().count() > 1
+              || nodes.links().stream().noneMatch(Link::isUntried)
+              || alarm.isDue(firstGreetedAtNanos + SECOND_NODE_NANOS);
+    }
     narrow(best, inTouch);
     // A near follower that falters is likely to be overloaded, and its load would sink the leader.
     if (hasFollowerInRegion()) {
@@ -117,7 +129,7 @@ final class Balancer {
 
   /** The link for the next write, or null if it has to wait. */
   @Nullable Link forWrite() {
-    if (home == null || !isInTouch(home)) {
+    if (!heardEnough || home == null || !isInTouch(home)) {
       return null;
     }
     Link link = home;
@@ -184,7 +196,7 @@ final class Balancer {
 
   /** Whether a node would take a write but for its credit. */
   boolean hasWriter() {
-    return home != null && isInTouch(home);
+    return heardEnough && home != null && isInTouch(home);
   }
 
   /** The link for anything but a write, or null if it has to wait. */
@@ -193,6 +205,9 @@ final class Balancer {
     Link named = wanted.isEmpty() ? null : nodes.named(wanted);
     if (route.kind() == Route.Kind.ONLY) {
       return named != null && named.isUsable() ? named : null;
+    }
+    if (!heardEnough) {
+      return null;
     }
     if (named != null && named.isUsable() && isUnshunned(named)) {
       return named;

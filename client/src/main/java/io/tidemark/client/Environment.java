@@ -34,6 +34,11 @@ public interface Environment extends Executor {
 
     void send(ClientMessage message);
 
+    /** The serial number of the node's certificate in hexadecimal, once the node has spoken. */
+    default String serial() {
+      return "";
+    }
+
     /** For feeds and backups, which run beside the session. */
     default Channel channel() {
       throw new UnsupportedOperationException("this environment has only sessions");

@@ -95,6 +95,7 @@ final class Link implements Environment.Listener {
   private @Nullable TidemarkException error;
   private String name;
   private String region = "";
+  private long incarnation;
   private Leadership leadership = Leadership.getDefaultInstance();
   private long leadershipAtNanos;
   private long leaderlessSinceNanos = Alarm.NEVER;
@@ -128,6 +129,15 @@ final class Link implements Environment.Listener {
 
   String region() {
     return region;
+  }
+
+  /** That of the node's certificate. The link must have been greeted. */
+  String serial() {
+    return exchange().connection.serial();
+  }
+
+  long incarnation() {
+    return incarnation;
   }
 
   boolean isUsable() {
@@ -321,6 +331,7 @@ final class Link implements Environment.Listener {
       return false;
     }
     region = welcome.getRegion();
+    incarnation = welcome.getIncarnation();
     error = null;
     if (state == State.CONNECTING) {
       failedDials %= 2; // The address that worked is the first to be tried again.

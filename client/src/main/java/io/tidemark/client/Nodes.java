@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.v1.Leadership;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The client's picture of the cluster: a link to each member, and who leads. */
 final class Nodes {
+  private static final TidemarkException REVOKED =
+      TidemarkException.unavailable("the node's certificate is revoked");
+
+  private final RevokedNodes revoked = new RevokedNodes();
   private final boolean discovers;
   private final BiFunction<String, @Nullable URI, Link> newLink;
 
@@ -57,6 +62,7 @@ final class Nodes {
   }
 
   /** Takes note of who leads, and says whether that is news. The highest term is believed. */
+  @CanIgnoreReturnValue
   boolean learn(Leadership leadership, long nowNanos) {
     if (leadership.getLeader().isEmpty() || leadership.getTerm() <= term) {
       return false;
@@ -84,6 +90,7 @@ final class Nodes {
       throw TidemarkException.forbidden(
           "the node belongs to cluster %s, not %s".formatted(welcome.getClusterId(), clusterId));
     }
+    leaveRevoked(greeter, welcome);
     var leftOver = "the node is left over from before the cluster was restored";
     if (welcome.getIncarnation() < incarnation) {
       throw TidemarkException.unavailable(leftOver);
@@ -98,6 +105,30 @@ final class Nodes {
     clusterId = welcome.getClusterId();
     if (discovers) {
       follow(greeter, addresses(welcome));
+    }
+  }
+
+  /** What a revoked node said of the leader or of a restore is forgotten with it. */
+  private void leaveRevoked(Link greeter, Welcome welcome) {
+    revoked.heard(greeter.serial(), welcome.getRevokedSerialsList());
+    List<Link> others =
+        links.stream().filter(link -> link.isConnected() && !link.equals(greeter)).toList();
+    List<Link> shutOut = others.stream().filter(link -> revoked.contains(link.serial())).toList();
+    if (!shutOut.isEmpty()) {
+      shutOut.forEach(link -> link.drop(REVOKED));
+      incarnation = 0;
+      term = -1;
+      leader = "";
+      others.stream()
+          .filter(Link::isConnected)
+          .forEach(
+              link -> {
+                incarnation = Math.max(incarnation, link.incarnation());
+                learn(link.leadership(), electedAtNanos);
+              });
+    }
+    if (revoked.contains(greeter.serial())) {
+      throw REVOKED;
     }
   }
 

@@ -6,6 +6,7 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ClientStreamTracer;
+import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -17,9 +18,12 @@ import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC connection and the session stream on it. */
@@ -32,6 +36,7 @@ final class Session extends ClientCall.Listener<ServerMessage> implements Enviro
   private final Channel channel;
   private final ClientCall<ClientMessage, ServerMessage> call;
   private final Environment.Listener listener;
+  private @Nullable String serial;
   private boolean closed;
 
   private Session(ManagedChannel connection, Environment.Listener listener) {
@@ -78,6 +83,24 @@ final class Session extends ClientCall.Listener<ServerMessage> implements Enviro
   @Override
   public Channel channel() {
     return channel;
+  }
+
+  @Override
+  public String serial() {
+    if (serial == null) {
+      serial = readSerial();
+    }
+    return serial;
+  }
+
+  private String readSerial() {
+    SSLSession tls =
+        Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+    try {
+      return ((X509Certificate) tls.getPeerCertificates()[0]).getSerialNumber().toString(16);
+    } catch (SSLPeerUnverifiedException e) {
+      throw TidemarkException.unavailable("the node has shown no certificate");
+    }
   }
 
   @Override

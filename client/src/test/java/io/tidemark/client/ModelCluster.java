@@ -31,6 +31,9 @@ import java.util.random.RandomGenerator;
 
 /** Nodes that commit whatever they are sent at a set pace, in simulated time, for real clients. */
 final class ModelCluster implements Environment {
+  /** The address of a load balancer, which leads to the node that is {@link Node#balanced}. */
+  static final String BALANCER = "https://balancer:7400";
+
   private record Event(long atNanos, long number, Runnable task) {}
 
   private final Queue<Event> events =
@@ -110,7 +113,11 @@ final class ModelCluster implements Environment {
   public Connection connect(URI url, Listener listener) {
     Node node =
         members.values().stream()
-            .filter(each -> each.url.equals(url.toString()) && !each.dead)
+            .filter(
+                each ->
+                    (each.url.equals(url.toString())
+                            || (each.balanced && url.toString().equals(BALANCER)))
+                        && !each.dead)
             .findAny()
             .orElse(null);
     var session = new ModelSession(node, listener);
@@ -143,8 +150,12 @@ final class ModelCluster implements Environment {
     /** How long a reply takes to arrive, in parts 10 ms apart. */
     long trickleMillis;
 
+    boolean balanced;
     int pings;
     long incarnation;
+
+    /** The nodes whose certificates it calls revoked. A node's name serves as its serial number. */
+    List<String> revoked = List.of();
 
     private final String region;
     private final long oneWayNanos;
@@ -183,6 +194,10 @@ final class ModelCluster implements Environment {
 
     void kill() {
       dead = true;
+      reset();
+    }
+
+    void reset() {
       sessions.forEach(ModelSession::end);
       sessions.clear();
     }
@@ -190,6 +205,12 @@ final class ModelCluster implements Environment {
     /** Loses power and returns. Its old connections stay silent until something is sent on them. */
     void reboot() {
       sessions.forEach(session -> session.forgotten = true);
+      sessions.clear();
+    }
+
+    /** Its connections carry nothing any more, and say nothing of it. New ones work. */
+    void blackHole() {
+      sessions.forEach(session -> session.closed = true);
       sessions.clear();
     }
 
@@ -225,12 +246,20 @@ final class ModelCluster implements Environment {
     }
 
     @Override
+    public String serial() {
+      return node.name;
+    }
+
+    @Override
     public boolean isReady() {
       return true;
     }
 
     @Override
     public void send(ClientMessage message) {
+      if (closed) {
+        return;
+      }
       if (forgotten) {
         end();
         return;
@@ -285,7 +314,7 @@ final class ModelCluster implements Environment {
 
     void welcome() {
       var welcome = Welcome.newBuilder().setClusterId("c").setNode(node.name);
-      welcome.setIncarnation(node.incarnation);
+      welcome.setIncarnation(node.incarnation).addAllRevokedSerials(node.revoked);
       members
           .values()
           .forEach(m -> welcome.addReplicas(Replica.newBuilder().setName(m.name).setUrl(m.url)));

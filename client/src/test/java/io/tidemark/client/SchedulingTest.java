@@ -383,4 +383,73 @@ class SchedulingTest {
 
     assertThat(outcome).isCompleted();
   }
+
+  @Test
+  void aRevokedNodeIsNotBelievedThoughItGreetsFirstAndAccusesTheRest() {
+    Node rogue = near.getFirst();
+    near.getLast().kill();
+    Stream.of(leader, far).forEach(node -> node.revoked = List.of(rogue.name));
+    rogue.revoked = List.of(leader.name, far.name);
+    rogue.incarnation = 7;
+    rogue.announce(99, rogue.name);
+    client = cluster.client().build();
+
+    var outcome = client.writeAsync(put());
+    cluster.run(5000);
+    assertThat(outcome).isCompleted();
+    assertThat(rogue.requests).isEmpty();
+  }
+
+  @Test
+  void aClientWritesThoughOnlyOneNodeEverGreetsIt() {
+    Stream.of(far, near.getFirst(), near.getLast()).forEach(Node::freeze);
+    client = cluster.client().build();
+    var outcome = client.writeAsync(put());
+    cluster.run(1200);
+    assertThat(outcome).isCompleted();
+  }
+
+  @Test
+  void readsLeaveAFollowerThatHasLostItsPeersThoughTheyTimeOutBeforeItRefuses() {
+    warmUp(cluster.client().timeout(Duration.ofMillis(1500)));
+    home.stall();
+    home.announce(1, "");
+    cluster.run(10);
+    var read = client.getAllAsync(List.of(), View.LINEARIZABLE);
+    cluster.run(10);
+    assertThat(read).isCompleted();
+  }
+
+  @Test
+  void aWriterFindsTheNewLeaderThoughItsIdleConnectionsHaveDiedUnnoticed() {
+    client = cluster.client().region("east").build();
+    far.kill();
+    cluster.run(2000);
+    near.forEach(Node::blackHole);
+    leader.stall();
+    leader.announce(1, "");
+    near.forEach(node -> node.announce(2, "n3"));
+    cluster.run(100);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(15_000);
+    assertThat(outcome).isCompleted();
+  }
+
+  @Test
+  void aSeedThatLandsOnAnotherNodeLeavesNoNodeOut() {
+    leader.balanced = true;
+    client = TidemarkClient.builder().environment(cluster).seed(ModelCluster.BALANCER).build();
+    cluster.run(200);
+    leader.balanced = false;
+    far.balanced = true;
+    leader.reset();
+    cluster.run(5000);
+
+    for (String name : List.of("n1", "n2", "n3", "n4")) {
+      var status = client.admin().statusAsync(name, Duration.ofSeconds(1));
+      cluster.run(100);
+      assertThat(status).as(name).isCompleted();
+    }
+  }
 }

@@ -6,11 +6,13 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
+import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
@@ -94,7 +96,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
       if (request.hasWrite()) {
         credit.received(Wire.writeCost(request));
       }
-      operations.handle(this, visit.ownWrites().apply(request));
+      operations.handle(this, request);
     }
     if (credit.isDue()) {
       flushSoon();
@@ -120,7 +122,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   @Override
   public void reply(Reply reply) {
     unanswered--;
-    visit.ownWrites().observe(reply);
+    visit.replied(reply);
     if (!closed) {
       outbox.add(reply);
       countUnsent();
@@ -134,6 +136,16 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
       outbox.add(status);
       flushSoon();
     }
+  }
+
+  @Override
+  public void answeredPending(TxId id) {
+    visit.answeredPending(id);
+  }
+
+  @Override
+  public void requireOwnWrites(TxId version, ReadOptions options) {
+    visit.requireOwnWrites(version, options);
   }
 
   @Override
@@ -156,6 +168,21 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   @Override
   public boolean isBackedUp() {
     return backedUp;
+  }
+
+  /** Any thread may call this. */
+  void endIfShutOut() {
+    try {
+      operations.check(caller());
+    } catch (TidemarkException e) {
+      mailbox()
+          .post(
+              () -> {
+                if (!closed) {
+                  end(e);
+                }
+              });
+    }
   }
 
   void welcomeAgain() {

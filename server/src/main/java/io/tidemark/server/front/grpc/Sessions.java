@@ -60,11 +60,12 @@ public final class Sessions {
   }
 
   /**
-   * Measures the load, and greets every session again if the members have changed. Call it several
-   * times a second, from one thread at a time.
+   * Measures the load, ends the sessions of callers who are shut out, and greets the rest again if
+   * the members have changed. Call it several times a second, from one thread at a time.
    */
   public void refresh() {
     load.sample(ProcessUsage.cpuNanos(), System.nanoTime());
+    open.forEach(Session::endIfShutOut);
     List<Replica> now = members();
     if (!now.equals(members)) {
       members = now;

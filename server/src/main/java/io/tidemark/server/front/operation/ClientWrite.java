@@ -28,6 +28,10 @@ final class ClientWrite implements Write {
   private final long tag;
   private final Request request;
   private final Wait wait;
+
+  /** Whether the client sees to it that its reads include this write. */
+  private final boolean aheadOfReads;
+
   private final long bytes;
   private final Tally tally;
   private final ProcedureMeters meters;
@@ -45,13 +49,14 @@ final class ClientWrite implements Write {
     this.origin = origin;
     this.tag = message.getTag();
     this.request = WriteRequests.parse(origin.caller().principal(), write);
+    this.aheadOfReads = write.getAheadOfReads();
     this.bytes = bytes;
     this.tally = tally;
     this.meters = meters;
     if (write.getWait() == io.tidemark.wire.v1.Wait.WAIT_PENDING) {
       wait = Wait.PENDING;
     } else {
-      wait = write.getAheadOfReads() ? Wait.FINAL_AHEAD_OF_READS : Wait.FINAL;
+      wait = aheadOfReads ? Wait.FINAL_AHEAD_OF_READS : Wait.FINAL;
     }
   }
 
@@ -92,6 +97,9 @@ final class ClientWrite implements Write {
         .post(
             () -> {
               answered = true;
+              if (!aheadOfReads) {
+                origin.answeredPending(outcome.id());
+              }
               reply(outcome, Status.STATUS_PENDING);
             });
   }

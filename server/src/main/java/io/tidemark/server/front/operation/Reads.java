@@ -216,7 +216,9 @@ final class Reads {
           requireRoom(origin);
           try (Snapshot snapshot = choice.open().get();
               var access = Access.to(snapshot, origin.caller(), sources)) {
-            return body.apply(access, snapshot);
+            T answer = body.apply(access, snapshot);
+            origin.requireOwnWrites(snapshot.version(), options);
+            return answer;
           } catch (TidemarkException e) {
             throw vouched(e);
           }

@@ -1,5 +1,7 @@
 package io.tidemark.server.front.operation;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.pace.Pacer;
@@ -25,6 +27,10 @@ final class TxStatuses {
 
   CompletableFuture<TxReply> status(Origin origin, TxRequest request) {
     TxId id = Wire.txId(request.getTxid());
+    if (id.equals(TxId.ZERO)) {
+      throw TidemarkException.about(
+          ErrorCode.NOT_FOUND, id, id + " is the empty store, not a transaction");
+    }
     // Waiting is what a client should do in place of polling, so it keeps the higher pace.
     boolean waits = request.getWaitUntilFinal() && replica.standing().finalStatus(id) == null;
     Account account = origin.caller().account();

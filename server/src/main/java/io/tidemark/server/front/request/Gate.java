@@ -11,13 +11,16 @@ import io.netty.channel.Channel;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.replica.Standing;
+import io.tidemark.wire.OwnWrites;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,13 +53,14 @@ public final class Gate {
   }
 
   /** What is kept for one connection. */
-  private record Client(Caller caller, OwnWrites ownWrites) {}
+  private record Client(Caller caller, PendingWrites inSessions, PendingWrites inSingles) {}
 
   private final NodeTls tls;
   private final Admission admission;
   private final Consumer<Caller> check;
   private final Supplier<Standing> standing;
   private final Map<EventExecutor, Mailbox> mailboxes = new ConcurrentHashMap<>();
+  private final Map<Principal, OwnWrites> byIdentity = new ConcurrentHashMap<>();
 
   /** {@code check} throws for a caller that is not welcome. */
   public Gate(
@@ -124,7 +128,7 @@ public final class Gate {
     Channel connection = Objects.requireNonNull(context.log().partial().channel());
     Attribute<Client> known = connection.attr(CLIENT);
     if (known.get() == null) {
-      known.set(new Client(identify(context), new OwnWrites(standing)));
+      known.set(newClient(identify(context)));
     }
     Caller caller = known.get().caller();
     FairBudget.Share calls = caller.account().calls();
@@ -136,7 +140,7 @@ public final class Gate {
         new Visit(
             caller,
             mailboxes.computeIfAbsent(context.eventLoop().withoutContext(), Mailbox::new),
-            known.get().ownWrites(),
+            protocol.streamsRequests(context) ? known.get().inSessions() : known.get().inSingles(),
             protocol.streamsRequests(context));
     context.setAttr(VISIT, visit);
     var _ = context.log().whenComplete().thenRun(visit::end);
@@ -147,6 +151,15 @@ public final class Gate {
     }
     protocol.checkHeaders(context);
     return visit;
+  }
+
+  private Client newClient(Caller caller) {
+    var own = new OwnWrites();
+    OwnWrites shared = byIdentity.computeIfAbsent(caller.principal(), _ -> new OwnWrites());
+    return new Client(
+        caller,
+        new PendingWrites(standing, List.of(own)),
+        new PendingWrites(standing, List.of(own, shared)));
   }
 
   private Caller identify(ServiceRequestContext context) {

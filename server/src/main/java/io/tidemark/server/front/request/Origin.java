@@ -1,6 +1,7 @@
 package io.tidemark.server.front.request;
 
 import io.tidemark.api.TxId;
+import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.TxReply;
 
@@ -28,6 +29,12 @@ public abstract class Origin {
   }
 
   public abstract void reply(Reply reply);
+
+  /** The client is about to be told that this write is Pending, and does not follow it itself. */
+  public void answeredPending(TxId id) {}
+
+  /** Throws if a current read may lack one of the client's writes. Any thread may call this. */
+  public void requireOwnWrites(TxId version, ReadOptions options) {}
 
   /** Tells the final status of a write that was answered as Pending, where there is a way to. */
   public void settled(TxReply status) {}

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import java.time.Duration;
@@ -37,7 +38,7 @@ public final class SingleRequest extends Origin {
     if (request.hasWrite() || request.hasRevoke()) {
       single.deadline = visit.mailbox().postLater(single::giveUp, WRITE_DEADLINE.toNanos());
     }
-    handler.accept(single, visit.ownWrites().apply(request));
+    handler.accept(single, request);
     return single.answer;
   }
 
@@ -46,7 +47,7 @@ public final class SingleRequest extends Origin {
     if (deadline != null) {
       deadline.cancel(false);
     }
-    visit.ownWrites().observe(reply);
+    visit.replied(reply);
     visit.holdOutput(reply.getSerializedSize());
     if (delayNanos == 0) {
       answer.complete(reply);
@@ -58,6 +59,16 @@ public final class SingleRequest extends Origin {
   @Override
   public void issued(TxId id) {
     issued = id;
+  }
+
+  @Override
+  public void answeredPending(TxId id) {
+    visit.answeredPending(id);
+  }
+
+  @Override
+  public void requireOwnWrites(TxId version, ReadOptions options) {
+    visit.requireOwnWrites(version, options);
   }
 
   @Override

@@ -2,6 +2,9 @@ package io.tidemark.server.front.request;
 
 import com.google.protobuf.Message;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.wire.v1.ReadOptions;
+import io.tidemark.wire.v1.Reply;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -19,7 +22,7 @@ public final class Visit {
 
   private final Caller caller;
   private final Mailbox mailbox;
-  private final OwnWrites ownWrites;
+  private final PendingWrites pendingWrites;
   private final long unitBytes;
   private Runnable showLife = () -> {};
   private long showLifeAtNanos;
@@ -27,12 +30,12 @@ public final class Visit {
   private long outputBytes;
   private long writingBytes;
   private long chargedBytes;
-  private boolean ended;
+  private volatile boolean ended;
 
   /** Counts as one of the caller's open calls until it {@linkplain #end ends}. */
-  Visit(Caller caller, Mailbox mailbox, OwnWrites ownWrites, boolean isSession) {
+  Visit(Caller caller, Mailbox mailbox, PendingWrites pendingWrites, boolean isSession) {
     caller.account().calls().take(1);
-    this.ownWrites = ownWrites;
+    this.pendingWrites = pendingWrites;
     this.unitBytes = isSession ? UNIT_BYTES : 1;
     this.caller = caller;
     this.mailbox = mailbox;
@@ -46,9 +49,21 @@ public final class Visit {
     return mailbox;
   }
 
-  /** The Pending writes of the call's connection. */
-  public OwnWrites ownWrites() {
-    return ownWrites;
+  /** The caller is about to be told that its write is Pending. */
+  public void answeredPending(TxId id) {
+    pendingWrites.add(id);
+  }
+
+  /** Throws if a current read may lack one of the caller's writes. Any thread may call this. */
+  public void requireOwnWrites(TxId version, ReadOptions options) {
+    pendingWrites.requireIn(version, options, !ended);
+  }
+
+  /** Notes a reply that is about to be sent. */
+  public void replied(Reply reply) {
+    if (!ended) {
+      pendingWrites.observe(reply);
+    }
   }
 
   /**

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -86,6 +87,44 @@ class CutOffIT {
     assertThat(session.ask(read).hasGet()).isTrue();
     assertThat(majority.get("/v1/kv/cut/k?after=" + pending.text("txid")).code()).isEqualTo(409);
     assertThat(waiting.join().text("status")).isNotEqualTo("Committed");
+  }
+
+  @Test
+  void onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt(Rig rig) throws Exception {
+    String old = rig.leader();
+    var bank = rig.member("pooled");
+    Https asker = rig.https(old, bank);
+    Https namer = rig.https(old, bank);
+    Https pooled = rig.https(old, bank);
+    String path = "/v1/kv/notices/pooled/k";
+    String older = asker.put(path, "before").ok().text("txid");
+    for (Https each : List.of(asker, namer, pooled)) {
+      each.put(path + "-warm?wait=pending", "v").ok();
+      each.put(path + "-warm", "v").ok();
+    }
+
+    rig.cluster.network().partition(List.of(old));
+    var lost =
+        Stream.of(pooled, asker, asker, namer)
+            .map(each -> each.put(path + "?wait=pending", "lost").ok().text("txid"))
+            .toList();
+    rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
+    rig.cluster.network().heal();
+    rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+    await()
+        .atMost(PATIENCE)
+        .until(() -> asker.get("/v1/tx/" + lost.get(2)).text("status").equals("Invalid"));
+
+    assertThat(asker.get("/v1/tx/0.0").code()).isEqualTo(404);
+    assertThat(asker.get(path).text("txid")).isEqualTo(lost.get(1));
+    assertThat(namer.get(path + "?after=" + older).text("txid")).isEqualTo(lost.get(3));
+    Answer another = rig.https(old, bank).get(path);
+    assertThat(another.text("error")).isEqualTo("ROLLED_BACK");
+    assertThat(another.text("txid")).isEqualTo(lost.getFirst());
+    assertThat(pooled.get(path).text("txid")).isEqualTo(lost.getFirst());
+    for (Https each : List.of(asker, namer, pooled, rig.https(old, bank))) {
+      assertThat(each.get(path).ok().value()).isEqualTo("before");
+    }
   }
 
   @Test

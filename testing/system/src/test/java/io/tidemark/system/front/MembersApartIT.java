@@ -20,7 +20,6 @@ import io.tidemark.server.identity.Credential;
 import io.tidemark.system.front.Https.Answer;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.BackupRequest;
-import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Request;
@@ -288,8 +287,13 @@ class MembersApartIT {
       assertShutOut(node, revoked);
       rig.https(node, rig.member("alpha")).get("/v1/kv/apart/alpha/k").ok();
     }
-    session.write(ClientMessage.newBuilder().addRequests(parse("status {}")).build());
-    assertThatThrownBy(session::read).hasMessageContaining("revoked");
+    assertThatThrownBy(
+            () -> {
+              while (session.read().getRepliesCount()
+                  == 0) { // It sends nothing, and may be told of the leader before it is ended.
+              }
+            })
+        .hasMessageContaining("revoked");
     assertThatThrownBy(() -> feed.forEachRemaining(new ArrayList<>()::add))
         .hasMessageContaining("revoked");
   }

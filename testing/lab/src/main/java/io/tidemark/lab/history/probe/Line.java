@@ -192,13 +192,14 @@ public final class Line {
 
   private void readFailed(Span span, Question question, @Nullable Failure failure) {
     TxId named = question.at() != null ? question.at() : question.after();
-    if (named != null && is(ErrorCode.ROLLED_BACK, failure)) {
-      history.add(new Event.Told(span, named, TxStatus.INVALID));
-    } else if (question.view() == Event.View.CURRENT
+    if (question.view() == Event.View.CURRENT
+        && question.at() == null
         && failure != null
         && is(ErrorCode.ROLLED_BACK, failure)) {
-      // The connection's own write, which the node waited for unasked.
+      // The ID that the read named, or one of the caller's own writes.
       history.add(new Event.Told(span, Wire.txId(failure.getVersion()), TxStatus.INVALID));
+    } else if (named != null && is(ErrorCode.ROLLED_BACK, failure)) {
+      history.add(new Event.Told(span, named, TxStatus.INVALID));
     } else if (question.at() == null || !is(ErrorCode.TOO_OLD, failure)) {
       expect(NO_ANSWER, failure, span);
     }
