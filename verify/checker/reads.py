@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 
 from verify.checker.effect import Key
-from verify.checker.facts import COMMITTED, INVALID, Facts, claims_committed, shown
+from verify.checker.facts import COMMITTED, INVALID, PENDING, Facts, claims_committed, shown
 from verify.checker.model import Model, Row
 from verify.checker.rows import rows_of
 from verify.checker.verdict import Promise, Verdict
@@ -173,8 +173,10 @@ def _own_writes(facts: Facts, verdict: Verdict) -> None:
         undone = [txid for txid in writes if facts.fate(txid) == INVALID]
         if undone and op.reply.get("error") == "ROLLED_BACK":
             verdict.exercised[Promise.TOLD_OF_ROLLBACK] += 1
+            first = op.id_in_reply("txid")
             for txid in undone:
-                del writes[txid]
+                if first and first.term == txid.term and first <= txid:
+                    del writes[txid]
         elif version and op.ask.get("after") != "0.0":
             _includes_all(op, version, writes, facts, verdict)
 
@@ -195,18 +197,17 @@ def _includes_all(
 
 
 def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
-    """A read that names no version fails only for a write that its node took.
+    """A read that names no version fails only for a write that its node has called Pending.
 
     The write's own connection is told once, and so is one other, which may be of the same pool.
     """
     untold: dict[int, set[TxId | None]] = defaultdict(set)
-    pooled: dict[str, set[TxId | None]] = defaultdict(set)
-    unanswered: Counter[str] = Counter()
-    told: set[TxId | None] = set()
+    pending: dict[tuple[str, TxId | None], list[Op]] = defaultdict(list)
     for op in facts.ops:
-        if op.kind in TRANSACTIONS and not op.java:
-            pooled[op.node].add(shown(op))
-            unanswered[op.node] += op.http == NO_REPLY
+        unheard = op.http == NO_REPLY and op.ask.get("wait") == "pending"
+        said_pending = op.ok and op.reply.get("status") == PENDING
+        if op.kind in TRANSACTIONS and not op.java and (unheard or said_pending):
+            pending[op.node, shown(op)].append(op)
     for op in facts.ops:
         if op.java or {"at", "after"} & op.ask.keys():
             continue
@@ -214,15 +215,16 @@ def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
             untold[op.connection].add(shown(op))
         elif op.kind == "read" and op.reply.get("error") == "ROLLED_BACK":
             txid = op.id_in_reply("txid")
-            holds = txid in untold[op.connection] or txid in pooled[op.node]
-            if not holds and txid not in told and unanswered[op.node]:
-                holds = True
-                unanswered[op.node] -= 1
-            verdict.require(Promise.TOLD_OF_ROLLBACK, holds, "it is owed no such news", op)
-            if txid not in untold[op.connection]:
-                pooled[op.node].discard(txid)
-                told.add(txid)
-            untold[op.connection].discard(txid)
+            if txid in untold[op.connection]:
+                untold[op.connection].remove(txid)
+                continue
+            # If no reply has this ID, it may be that of a write whose reply was lost.
+            writes = pending.get((op.node, txid), pending[op.node, None])
+            write = next((write for write in writes if write.start < op.end), None)
+            verdict.require(Promise.TOLD_OF_ROLLBACK, bool(write), "it is owed no such news", op)
+            if write:
+                writes.remove(write)
+                pending.setdefault((op.node, txid), [])
 
 
 def _own_commits(facts: Facts, verdict: Verdict) -> None:

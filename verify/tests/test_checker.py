@@ -476,6 +476,22 @@ class CheckerTest(unittest.TestCase):
             self.answer(name, self.story["told"].reply, 409)
         self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
 
+    def test_one_other_connection_may_be_told_of_a_pending_write(self) -> None:
+        self.answer("cut-off read", self.story["told"].reply, 409)
+        self.assertEqual(set(), judge(NODES, list(self.story.values())).broken())
+
+    def test_another_connection_is_told_of_a_write_that_was_never_pending(self) -> None:
+        self.answer("cut-off read", self.story["told"].reply, 409)
+        self.story["doomed"].reply["status"] = "Invalid"
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+
+    def test_the_notice_of_a_later_write_excuses_the_loss_of_an_earlier(self) -> None:
+        self.story["cut-off read"].connection = 200
+        self.story["cut-off read"].ask["after"] = "1.8"
+        self.answer("cut-off read", {"error": "ROLLED_BACK", "txid": "1.8"}, 409)
+        self.answer("told", value("second", "1.6", "2.7"))
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+
     def test_a_read_after_an_older_id_silently_steps_back(self) -> None:
         self.answer("told", value("second", "1.6", "2.7"))
         self.story["told"].ask["after"] = "1.2"

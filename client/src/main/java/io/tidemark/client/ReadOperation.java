@@ -83,7 +83,7 @@ final class ReadOperation<T> extends Operation<T> {
     if (isCurrent() && error.code() == ErrorCode.ROLLED_BACK && id != null) {
       ownWrites.invalid(id);
       notice = ownWrites.notice();
-    } else if (error.code() == ErrorCode.LOST && ownWrites.newestCommitted().equals(id)) {
+    } else if (isOfAnotherHistory(error) && ownWrites.newestCommitted().equals(id)) {
       notice = error;
     }
     if (notice == null) {
@@ -98,6 +98,11 @@ final class ReadOperation<T> extends Operation<T> {
     if (notice != null) {
       notice.version().ifPresent(ownWrites::noticeGiven);
     }
+  }
+
+  /** A restore from a backup that keeps no IDs says that it never issued the ID. */
+  private static boolean isOfAnotherHistory(TidemarkException error) {
+    return error.code() == ErrorCode.LOST || error.code() == ErrorCode.NOT_FOUND;
   }
 
   private boolean isCurrent() {

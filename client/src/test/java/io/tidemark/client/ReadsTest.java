@@ -21,12 +21,15 @@ import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.Value;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ReadsTest extends ClientFixture {
   private static final TxId VERSION = new TxId(1, 9);
@@ -188,13 +191,26 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
-  void aWriteThatARestoreLostFailsOneReadAndNoMore() throws Exception {
+  void aReadIncludesAWriteThatALookUpFound() throws Exception {
+    var found = CompletableFuture.supplyAsync(() -> client.lookUp("paid"));
+    n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
+    assertThat(found.get()).isPresent();
+
+    for (View view : List.of(View.CURRENT, View.COMMITTED)) {
+      var _ = client.getAsync("t", KEY, view);
+      assertThat(Wire.txId(n3.take().getGet().getOptions().getAfter())).isEqualTo(new TxId(1, 5));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOST", "NOT_FOUND"})
+  void aWriteThatARestoreLostFailsOneReadAndNoMore(ErrorCode code) throws Exception {
     var outcome = client.writeAsync(put());
     n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
-    var lost = TidemarkException.about(ErrorCode.LOST, outcome.get().id(), "lost");
+    var lost = TidemarkException.about(code, outcome.get().id(), "lost");
     var read = client.getAsync("t", KEY, View.COMMITTED);
     n3.refuse(n3.take(), lost);
-    assertThat(failure(read)).isEqualTo(ErrorCode.LOST);
+    assertThat(failure(read)).isEqualTo(code);
 
     var _ = client.getAsync("t", KEY, View.COMMITTED);
     assertThat(Wire.txId(n3.take().getGet().getOptions().getAfter())).isEqualTo(TxId.ZERO);

@@ -138,6 +138,12 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     }
   }
 
+  /** The client then asks for the status of each Pending write, and is told why there is none. */
+  @Override
+  public void cannotSettle(TidemarkException reason) {
+    end(reason);
+  }
+
   @Override
   public void answeredPending(TxId id) {
     visit.answeredPending(id);
@@ -175,13 +181,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     try {
       operations.check(caller());
     } catch (TidemarkException e) {
-      mailbox()
-          .post(
-              () -> {
-                if (!closed) {
-                  end(e);
-                }
-              });
+      mailbox().post(() -> end(e));
     }
   }
 
@@ -222,15 +222,17 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   }
 
   private void endIfStalled(long sentBefore) {
-    if (!closed && messagesSent == sentBefore) {
+    if (messagesSent == sentBefore) {
       end(new TidemarkException(ErrorCode.UNKNOWN, "the client has stopped taking replies"));
     }
     watchForStall();
   }
 
   private void end(TidemarkException reason) {
-    close();
-    stream.onError(GrpcErrors.exception(Wire.failure(reason)));
+    if (!closed) {
+      close();
+      stream.onError(GrpcErrors.exception(Wire.failure(reason)));
+    }
   }
 
   private void endRest() {

@@ -148,7 +148,8 @@ final class ClientWrite implements Write {
     if (!answered && request.operation() instanceof Operation.Call call) {
       meters.refused(call.procedure(), error.code());
     }
-    Runnable answer = answered ? () -> {} : () -> tally.fail(origin, tag, error);
+    Runnable answer =
+        answered ? () -> origin.cannotSettle(error) : () -> tally.fail(origin, tag, error);
     if (error.code() != ErrorCode.CONFLICT
         || !contention().holdsLoser(request.operation(), later(answer), this::schedule)) {
       release();

@@ -216,9 +216,8 @@ final class Reads {
           requireRoom(origin);
           try (Snapshot snapshot = choice.open().get();
               var access = Access.to(snapshot, origin.caller(), sources)) {
-            T answer = body.apply(access, snapshot);
             origin.requireOwnWrites(snapshot.version(), options);
-            return answer;
+            return body.apply(access, snapshot);
           } catch (TidemarkException e) {
             throw vouched(e);
           }

@@ -36,7 +36,13 @@ final class WriteRequests {
               new Operation.Call(
                   write.getCall().getProcedure(), Wire.bytes(write.getCall().getArguments()));
           case COMMIT -> commit(write.getCommit());
-          case CANCEL -> new Operation.Cancel();
+          case CANCEL -> {
+            if (!write.getCancel()) {
+              throw TidemarkException.badRequest(
+                  "cancel is false, which also displaces a call or a commit; leave it out");
+            }
+            yield new Operation.Cancel();
+          }
           case BODY_NOT_SET ->
               throw TidemarkException.badRequest("a write needs a call or a commit");
         };

@@ -1,5 +1,6 @@
 package io.tidemark.server.front.request;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
@@ -38,6 +39,9 @@ public abstract class Origin {
 
   /** Tells the final status of a write that was answered as Pending, where there is a way to. */
   public void settled(TxReply status) {}
+
+  /** A write that was answered as Pending will get no final status from here. */
+  public void cannotSettle(TidemarkException reason) {}
 
   /** Learns the ID of a write that is not answered yet. Any thread may call this. */
   public void issued(TxId id) {}

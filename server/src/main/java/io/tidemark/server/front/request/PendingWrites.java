@@ -55,7 +55,6 @@ final class PendingWrites {
           continue;
         }
         if (heard) {
-
           // At once, or two connections might both be told.
           notice.version().ifPresent(own::noticeGiven);
         }

@@ -289,8 +289,9 @@ class MembersApartIT {
     }
     assertThatThrownBy(
             () -> {
-              while (session.read().getRepliesCount()
-                  == 0) { // It sends nothing, and may be told of the leader before it is ended.
+              // It sends nothing, and may be told of the leader before it is ended.
+              while (true) {
+                assertThat(session.read().getRepliesList()).isEmpty();
               }
             })
         .hasMessageContaining("revoked");

@@ -3,8 +3,12 @@ package io.tidemark.system.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.tidemark.api.Role;
 import io.tidemark.system.front.Https.Answer;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.WriteRequest;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -53,6 +57,18 @@ class RequestsIT {
     assertThat(put("late").ok().text("declined")).isEqualTo("true");
     assertThat(follower.get("/v1/request/late").ok().text("cancelled")).isEqualTo("true");
     assertThat(leader.get("/v1/kv/requests/asker/late").code()).isEqualTo(404);
+  }
+
+  @Test
+  void aWriteThatSaysNotToCancelCancelsNothing() throws Exception {
+    var write =
+        WriteRequest.newBuilder().setRequestId(ByteString.copyFromUtf8("kept")).setCancel(false);
+    Reply reply =
+        rig.grpc(rig.follower(), rig.member("asker"))
+            .ask(Request.newBuilder().setWrite(write).build());
+
+    assertThat(reply.getFailure().getCode()).isEqualTo("BAD_REQUEST");
+    assertThat(put("kept").ok().text("declined")).isEqualTo("false");
   }
 
   @Test
