@@ -81,12 +81,21 @@ def require(reply: Json) -> Json:
     return reply
 
 
-def parse(line: str) -> tuple[str, Json]:
+def unrepeated(fields: list[tuple[str, Any]]) -> Json:
+    """Python would keep the last of two amounts, and the node would never see the other."""
+    if len(dict(fields)) < len(fields):
+        raise ValueError("it has a field twice")
+    return dict(fields)
+
+
+def parse(line: str, account: str) -> tuple[str, Json]:
     """Only ASCII is the same in a header, where an ID pays, and in a URL, where it cancels."""
-    transfer = json.loads(line)
+    transfer = json.loads(line, object_pairs_hook=unrepeated)
     request_id = transfer.pop("id", None) if isinstance(transfer, dict) else None
     if not isinstance(request_id, str) or not re.fullmatch(r"[!-~]([ -~]*[!-~])?", request_id):
         raise ValueError('its "id" must be a string of printable ASCII, with no space at an end')
+    if transfer.setdefault("from", account) != account:
+        raise ValueError(f'its "from" is not {account}')
     return request_id, transfer
 
 
@@ -124,10 +133,9 @@ def main() -> None:
         if not line.strip():
             continue
         try:
-            request_id, transfer = parse(line)
+            request_id, transfer = parse(line, arguments.account)
         except ValueError as error:
             sys.exit(f"line {number} was not sent: {error}")
-        transfer["from"] = arguments.account
         outcome = gateway.pay(request_id, transfer)
         sent[request_id] = 0 if outcome["declined"] else transfer["amount"]
         txids.add(outcome["txid"])

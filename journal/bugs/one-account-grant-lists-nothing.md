@@ -17,7 +17,7 @@ They asked the table's rule, which knows only whole banks.
 ## The fix
 
 For such a grantee they leave out the other accounts' rows. A cursor would show where those lie, so it names only a row
-that the grantee saw, or else holds the time at which it began.
+that the grantee may see.
 
 ## The test
 

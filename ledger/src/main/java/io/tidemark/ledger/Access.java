@@ -91,6 +91,14 @@ final class Access {
     return account -> granted(Level.READ, caller, Keys.bankOf(account), account, tx);
   }
 
+  /** The sequence number of the caller's grant on this one account; the greatest if it has none. */
+  static long grantedAt(Transaction tx, String account) {
+    Bytes key = grantKey(Keys.bankOf(account), tx.caller().name(), account);
+    return tx.get(Tables.GRANTS, key) == null
+        ? Long.MAX_VALUE
+        : tx.scan(Tables.GRANTS, KeyRange.only(key), 1).get(0).version().seqno();
+  }
+
   static boolean readsKey(Principal caller, Bytes key, Reader reader) {
     return readsBank(caller, Keys.segment(key, 0), reader);
   }

@@ -29,6 +29,11 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
 
   private static final long SEQNO_LIMIT = 1L << 48;
 
+  /** Starts a cursor that holds a time before its place. No key has it after the owner. */
+  private static final byte WAITING = (byte) 0xFE;
+
+  private static final int WAITING_BYTES = 1 + Long.BYTES;
+
   /**
    * Some of the records.
    *
@@ -60,28 +65,79 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     return last.isEmpty() ? from : after(last.get(0));
   }
 
+  /** Whether the cursor is that of a page of only some records, which has met none so far. */
+  static boolean isWaiting(@Nullable Bytes cursor) {
+    return cursor != null && cursor.length() >= WAITING_BYTES && cursor.byteAt(0) == WAITING;
+  }
+
   /**
    * A page of only some records. Its cursor does not show where the others lie, unless a whole
-   * {@link Sieve} of them had to be passed: until it has met a record, the cursor holds the time.
+   * {@link Sieve} of them had to be passed. So until it has met a record, the cursor holds the time
+   * and the place after the last visible record before that.
+   *
+   * @param visibleAtOnce whether a row has been visible since it was written. One that follows the
+   *     cursor is then new whatever its date. Any other may be old, and only its date tells
    */
-  Page<T> page(@Nullable Bytes cursor, @Nullable Long sinceMs, Predicate<T> visible) {
-    Predicate<Row> shown = row -> visible.test(decoder.apply(row));
-    Bytes start =
-        cursor != null
-            ? cursor
-            : Origin.firstKeyAt(Bytes.EMPTY, Objects.requireNonNullElse(sinceMs, 0L));
-    long since = start.length() == Origin.KEY_TIME_BYTES ? Origin.timeOf(start) : -1;
-    Bytes from = since < 0 ? resume(start, shown) : since == 0 ? owner : firstKeySince(since);
+  Page<T> page(
+      @Nullable Bytes cursor,
+      @Nullable Long sinceMs,
+      Predicate<Row> visible,
+      Predicate<Row> visibleAtOnce) {
+    if (cursor == null && sinceMs != null && sinceMs > 0) {
+      return sifted(
+          firstKeySince(sinceMs),
+          visible,
+          passed -> passed != null ? cursorAt(passed) : waiting(sinceMs, afterLast(visible)));
+    }
+    Bytes start = Objects.requireNonNullElse(cursor, Bytes.EMPTY);
+    if (!isWaiting(start)) {
+      return sifted(
+          resume(start, visible), visible, passed -> passed == null ? start : cursorAt(passed));
+    }
+    long since = start.slice(1, WAITING_BYTES).asLong();
+    return sifted(
+        resume(start.slice(WAITING_BYTES, start.length()), visible),
+        visible.and(row -> atMs(row) >= since || visibleAtOnce.test(row)),
+        passed -> passed == null ? start : waiting(since, passed));
+  }
+
+  /**
+   * @param ifEmpty the cursor of an empty page, from the key at which the search gave up, if it did
+   */
+  private Page<T> sifted(
+      Bytes from, Predicate<Row> shown, Function<@Nullable Bytes, Bytes> ifEmpty) {
     Sieve sieve =
         Sieve.of(
             last -> scan(last == null ? from : last.key().successor(), Queries.PAGE_ROWS), shown);
     List<T> records = Queries.page(sieve.rows(), decoder);
     Row stoppedAt = sieve.stoppedAt();
     Bytes next =
-        !records.isEmpty()
-            ? cursorAt(after(sieve.rows().get(records.size() - 1)))
-            : stoppedAt == null ? start : cursorAt(stoppedAt.key().successor());
+        records.isEmpty()
+            ? ifEmpty.apply(stoppedAt == null ? null : stoppedAt.key().successor())
+            : cursorAt(after(sieve.rows().get(records.size() - 1)));
     return new Page<>(records, next, stoppedAt != null || records.size() < sieve.rows().size());
+  }
+
+  /** A key that no visible row follows. */
+  private Bytes afterLast(Predicate<Row> visible) {
+    KeyRange kept = RecordKey.after(owner, reader.retired().through().seqno());
+    Sieve sieve =
+        Sieve.of(
+            last ->
+                reader.scan(
+                    table,
+                    last == null ? kept : new KeyRange(kept.from(), last.key()),
+                    Order.REVERSE,
+                    Queries.PAGE_ROWS),
+            visible);
+    Row stoppedAt = sieve.stoppedAt();
+    return !sieve.rows().isEmpty()
+        ? after(sieve.rows().get(0))
+        : stoppedAt == null ? kept.from() : stoppedAt.key();
+  }
+
+  private Bytes waiting(long sinceMs, Bytes from) {
+    return Bytes.wrap(new byte[] {WAITING}).concat(Bytes.ofLong(sinceMs)).concat(cursorAt(from));
   }
 
   private Bytes resume(Bytes cursor, Predicate<Row> shown) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Origin(
     long atMs, String sender, @Nullable String requestId, @Nullable Bytes requestIdBase64) {
-  static final int KEY_TIME_BYTES = 6;
+  private static final int KEY_TIME_BYTES = 6;
 
   /** Starts the value of a record. The sender is left out if it is the key's first bank. */
   static Encoder encode(Transaction tx, String bank) {
@@ -59,8 +59,7 @@ public record Origin(
     return Bytes.wrap(key.putChar((char) (time >>> Integer.SIZE)).putInt((int) time).array());
   }
 
-  /** The time in a {@link #firstKeyAt} without an owner. */
-  static long timeOf(Bytes suffix) {
+  private static long timeOf(Bytes suffix) {
     ByteBuffer time = ByteBuffer.wrap(suffix.array());
     return ((long) time.getChar() << Integer.SIZE) | Integer.toUnsignedLong(time.getInt());
   }

@@ -12,6 +12,7 @@ import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The procedures that only read, which show the ledger's compact records as JSON. */
@@ -176,15 +179,29 @@ public final class Queries {
         row -> Payment.decode(row.key(), row.value(), follow ? row.version() : null);
     var listing = new Listing<>(tx, Tables.PAYMENTS, prefix, decoder);
     Listing.Page<Payment> page;
-    if (reads(tx, Tables.PAYMENTS.readRule(), prefix)) {
+    boolean whole = reads(tx, Tables.PAYMENTS.readRule(), prefix);
+    if (whole && !Listing.isWaiting(query.cursor())) {
       page = listing.page(query.cursor(), query.sinceMs());
     } else {
-      var granted = Access.grantedAccounts(tx, prefix, query.payer(), query.payee());
+      Predicate<String> granted =
+          whole
+              ? account -> true
+              : Access.grantedAccounts(tx, prefix, query.payer(), query.payee());
+      Function<Row, Stream<String>> accounts =
+          decoder.andThen(paid -> Stream.of(paid.from(), paid.to()));
+      Map<String, Long> grants = new HashMap<>();
+      ToLongFunction<String> grantedAt =
+          account -> grants.computeIfAbsent(account, name -> Access.grantedAt(tx, name));
       page =
           listing.page(
               query.cursor(),
               query.sinceMs(),
-              paid -> granted.test(paid.from()) || granted.test(paid.to()));
+              row -> accounts.apply(row).anyMatch(granted),
+              row ->
+                  accounts
+                      .apply(row)
+                      .mapToLong(grantedAt)
+                      .anyMatch(at -> at <= row.version().seqno()));
     }
     return follow
         ? new Payments(page.records(), page.next(), page.more())

@@ -114,6 +114,37 @@ class AccessTest extends LedgerFixture {
     assertThat(listed.more()).isFalse();
   }
 
+  @Test
+  void theEmptyPageOfOneAccountsGranteeIsFollowedByAllThatCommitsLater() {
+    store.call(A, Ledger.GRANT, new Grant("c", Level.READ, "a/1"));
+    transfer(A, "a/1", "b/1", 1);
+    long ahead = store.now.toEpochMilli() + 60_000;
+    Queries.Payments none = payments(new Queries.Between("a", "b", ahead, null, true));
+    var rest = new Queries.Between("a", "b", null, none.next(), true);
+    assertThat(payments(rest)).isEqualTo(none);
+
+    transfer(A, "a/1", "b/1", 2);
+    assertThat(payments(rest).payments()).extracting(Payment::amount).containsExactly(2L);
+  }
+
+  @Test
+  void aWiderGrantDoesNotReplayWhatWasPaidBeforeAnEmptyPage() {
+    store.call(ADMIN, Ledger.FUND, new Fund("a/2", 1000, "EUR", null));
+    store.call(A, Ledger.GRANT, new Grant("c", Level.READ, "a/1"));
+    transfer(A, "a/1", "b/1", 1);
+    transfer(A, "a/2", "b/1", 2);
+    store.now = store.now.plusSeconds(1);
+    var none = payments(new Queries.Between("a", "b", store.now.toEpochMilli(), null, true));
+    var rest = new Queries.Between("a", "b", null, none.next(), true);
+    transfer(A, "a/2", "b/1", 3);
+
+    for (Grant wider :
+        List.of(new Grant("c", Level.READ, "a/2"), new Grant("c", Level.READ, null))) {
+      store.call(A, Ledger.GRANT, wider);
+      assertThat(payments(rest).payments()).extracting(Payment::amount).containsExactly(3L);
+    }
+  }
+
   private Queries.Payments payments(Queries.Between query) {
     return (Queries.Payments) store.call(C, Ledger.PAYMENTS, query);
   }

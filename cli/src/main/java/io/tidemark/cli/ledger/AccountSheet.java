@@ -42,17 +42,33 @@ final class AccountSheet {
 
   private static final Pattern STARTS_WITH_DIGIT = Pattern.compile("\\d");
 
-  /** What has the shape of one amount, though a sign or too many decimals make it a bad one. */
-  private static final Pattern BAD_AMOUNT =
-      Pattern.compile("\\D*\\d[\\d.,]*(,\\d{3}\\.\\d.*|,\\d+\\h*(?i:[-−)\\p{Sc}]|[cd]r\\.?))");
+  /** Digits with a comma that separates thousands, or one that starts the cents. */
+  private static final String GROUPED = "\\D*[1-9]\\d{0,2}(,\\d{2,3})*,\\d{3}";
 
-  private static final Pattern DEBIT = Pattern.compile("(?i)(dr|db|dbit|debit|soll)\\.?");
+  private static final String DECIMAL = "\\D*\\d[\\d.\\h'’]*(?<!\\.\\d{1,2}),\\d{1,2}";
 
-  /** These mean a debit only under a heading that {@link #SIGN_COLUMN} finds. */
-  private static final Pattern SHORT_DEBIT = Pattern.compile("(?i)[ds−-]");
+  private static final Pattern SPLIT_NUMBER = Pattern.compile(GROUPED + "|" + DECIMAL);
 
+  /** The same with decimals, a sign or a currency after it, whether or not those are good. */
+  private static final Pattern SPLIT_AMOUNT =
+      Pattern.compile(
+          GROUPED
+              + "\\.\\d.*|(%s)(\\h*([^\\p{L}\\d\\h]|(\\p{L}{1,3}|(?i:debit|credit|soll|haben))\\b)){1,4}"
+                  .formatted(SPLIT_NUMBER));
+
+  private static final Pattern DEBIT =
+      Pattern.compile("(?iu)\\(?(dr|db|dbit|d[eé]bit|soll)\\.?\\)?");
+
+  /** Under such a heading, all is a debit that {@link #NO_DEBIT} does not match. */
   private static final Pattern SIGN_COLUMN =
-      Pattern.compile("dr\\W?cr|cr\\W?dr|^(d\\W?c|c\\W?d|s\\W?h)$|debit|\\bsign\\b|\\bside\\b");
+      Pattern.compile(
+          "cdt.?dbt|(?<!direct.)d[eé]bit(?!.card)"
+              + "|(?<!\\p{L})(dr\\P{L}*cr|cr\\P{L}*dr|d\\P{L}?c|c\\P{L}?d|s\\P{L}?h|soll|sign|side)(?!\\p{L})");
+
+  /** A mark of a credit, or an amount, as in a column of the debits that led to the balance. */
+  private static final Pattern NO_DEBIT =
+      Pattern.compile(
+          "(?iu)|\\+|\\(?(c|cr|crdt|cr[eé]dit|h|haben|false|no)\\.?\\)?|[^-−(]*\\d[^-−)]*");
 
   private static final Pattern TOTAL =
       Pattern.compile(
@@ -82,13 +98,16 @@ final class AccountSheet {
       return bank.isEmpty() || name.startsWith(bank + '/') ? name : bank + '/' + name;
     }
 
-    /** Whether a line, taken alone, has an account's name, a currency and a balance. */
+    /** Whether a line, taken alone, has an account's name, and a currency or a balance. */
     boolean looksLikeAccount(String text) throws IOException {
       CSVFormat lenient = format.builder().setLenientEof(true).setTrailingData(true).get();
       for (CSVRecord row : CSVParser.parse(text, lenient)) {
         String[] name = accountName(row).split("/", -1);
         if (name.length == 2 && Names.isValid(name[0]) && Names.isValid(name[1])) {
-          return cell(row, "currency").matches("[A-Za-z]{3}") && !cell(row, "balance").isEmpty();
+          String currency = cell(row, "currency");
+          String balance = cell(row, "balance");
+          return currency.matches(balance.isEmpty() ? "[A-Z]{3}" : "[A-Za-z]{3}")
+              || balance.matches("\\W*\\d\\P{L}*");
         }
       }
       return false;
@@ -249,7 +268,10 @@ final class AccountSheet {
         i < row.size() && STARTS_WITH_DIGIT.matcher(row.get(i)).lookingAt();
         i++) {
       joined += "," + trim(row.get(i));
-      if (amounts.couldBeAmount(joined, currency) || BAD_AMOUNT.matcher(joined).matches()) {
+      // The options say how to read a number beside another column's, but details are text.
+      if (amounts.couldBeAmount(joined, currency)
+          || SPLIT_AMOUNT.matcher(joined).matches()
+          || (i == header.columns().indexOf("details") && SPLIT_NUMBER.matcher(joined).matches())) {
         throw new IllegalArgumentException(
             ("the balance and the cell after it could be the one amount %s; if so put it in quotes,"
                     + " and if not write %s with its decimals")
@@ -265,7 +287,7 @@ final class AccountSheet {
       if (isIgnored(column)) {
         String cell = trim(row.get(i));
         if (DEBIT.matcher(cell).matches()
-            || (SHORT_DEBIT.matcher(cell).matches() && SIGN_COLUMN.matcher(column).find())) {
+            || (SIGN_COLUMN.matcher(column).find() && !NO_DEBIT.matcher(cell).matches())) {
           throw new IllegalArgumentException(
               ("the column \"%s\" marks the balance as a debit, and an account cannot open"
                       + " overdrawn; remove the column if it means something else")

@@ -145,6 +145,7 @@ class AccountSheetTest {
     for (String text :
         List.of(
             "account,currency,balance,details\na/1,EUR,5,\"\na/2,EUR,6,\"\n",
+            "account,currency,balance,details\na/1,EUR,5,\"\na/2,,6,\"\n",
             "account,details,currency,balance\na/1,\",EUR,5\na/2,\",EUR,6\n")) {
       assertThat(read(text, UTF_8).get(2L)).asString().contains("quotation mark");
     }
@@ -161,6 +162,43 @@ class AccountSheetTest {
   }
 
   @Test
+  void aSplitAmountIsFoundByItsShapeWhateverTheOptionsSay() throws IOException {
+    String row = "account,currency,balance,details\na/1,EUR,";
+    for (Amounts amounts : List.of(new Amounts('.', false), new Amounts(null, true))) {
+      for (String amount : List.of("1,250.-", "1,250 USD", "1 250,00 Dr", "1.250,00", "12,50")) {
+        assertThat(read(row + amount, UTF_8, amounts).get(2L))
+            .asString()
+            .contains("could be the one amount");
+      }
+      for (String two : List.of("5,12 High St", "5,12.03.2030", "5.00,12", "5,2030")) {
+        assertThat(read(row + two, UTF_8, amounts).get(2L)).isInstanceOf(Open.NewAccount.class);
+      }
+    }
+  }
+
+  @Test
+  void underAHeadingForTheSignOnlyAKnownCreditIsOpened() throws IOException {
+    for (String column :
+        List.of(
+            "D/C Mark;D;C",
+            "Soll/Haben;S;H",
+            "CdtDbtInd;D;CRDT",
+            "balance_sign;-;+",
+            "sign;-1;1",
+            "Dr/Cr;(Dr);(Cr)",
+            "Debit/Credit;Débit;Crédit",
+            "debit;true;12,50")) {
+      Map<Long, Object> rows =
+          read(
+              "account;currency;balance;%s\na/1;EUR;100,00;%s\na/2;EUR;100,00;%s"
+                  .formatted((Object[]) column.split(";", -1)),
+              UTF_8);
+      assertThat(rows.get(2L)).as(column).asString().contains("as a debit");
+      assertThat(rows.get(3L)).as(column).isInstanceOf(Open.NewAccount.class);
+    }
+  }
+
+  @Test
   void penceAreNotReadAsPounds() throws IOException {
     assertThat(read("account,currency,balance\na/1,GBp,500\na/2,GBP,500 GBp", UTF_8).values())
         .hasSize(2)
@@ -168,9 +206,13 @@ class AccountSheetTest {
   }
 
   private Map<Long, Object> read(String text, Charset charset) throws IOException {
+    return read(text, charset, new Amounts(null, false));
+  }
+
+  private Map<Long, Object> read(String text, Charset charset, Amounts amounts) throws IOException {
     Path file = Files.writeString(folder.resolve("accounts.csv"), text, charset);
     Map<Long, Object> rows = new TreeMap<>();
-    new AccountSheet(file, UTF_8, new Amounts(null, false))
+    new AccountSheet(file, UTF_8, amounts)
         .read(
             new AccountSheet.Visitor() {
               @Override

@@ -11,7 +11,7 @@ import io.tidemark.store.txn.StoredTransaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How an operator asks for a version, or drops a table. The log so records who did, and when. */
+/** How an admin asks for a version, or drops a table. The log so records who did, and when. */
 public final class Activation implements Application {
   public static final String PROCEDURE = "sys.activate";
 
@@ -54,26 +54,25 @@ public final class Activation implements Application {
   }
 
   private static @Nullable Object drop(Transaction tx, OfTable of) {
-    requireOperator(tx, "drop a table");
+    requireAdmin(tx, "drop a table");
     TableDrop.begin(of.table(), (StoredTransaction) tx);
     return null;
   }
 
   private static Dropping dropping(Transaction tx, OfTable of) {
-    requireOperator(tx, "follow a table's drop");
+    requireAdmin(tx, "follow a table's drop");
     TableDrop drop = TableDrop.of(of.table(), tx);
     return new Dropping(drop != null, drop == null ? 0 : drop.deleted());
   }
 
-  private static void requireOperator(Transaction tx, String action) {
-    Role role = tx.caller().role();
-    if (role != Role.OPERATOR && role != Role.ADMIN) {
-      throw TidemarkException.forbidden("only an operator or admin may " + action);
+  private static void requireAdmin(Transaction tx, String action) {
+    if (tx.caller().role() != Role.ADMIN) {
+      throw TidemarkException.forbidden("only an admin may " + action);
     }
   }
 
   private static @Nullable Object activate(Transaction tx, Wanted wanted) {
-    requireOperator(tx, "activate a version");
+    requireAdmin(tx, "activate a version");
     String version = wanted.version();
     if (version == null || !version.matches("[0-9a-f]{64}")) {
       throw TidemarkException.badRequest("a version is a hash of 64 hexadecimal digits");

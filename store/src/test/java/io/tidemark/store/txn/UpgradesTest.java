@@ -240,7 +240,7 @@ class UpgradesTest {
   }
 
   @Test
-  void aVersionBecomesActiveWhenAllListItOrAnOperatorAsks() {
+  void aVersionBecomesActiveWhenAllListItOrAnAdminAsks() {
     list(v1, v1);
     list(v1, same);
     assertThat(ranBy(put(1, 1))).isEqualTo(v1);
@@ -250,7 +250,7 @@ class UpgradesTest {
     Operation back = Leader.call(Activation.PROCEDURE, new Activation.Wanted(v1));
     assertThat(code(leader.execute(Request.of(new Principal("bank", Role.MEMBER), back))))
         .isEqualTo(ErrorCode.FORBIDDEN);
-    leader.execute(Request.of(new Principal("ops", Role.OPERATOR), back));
+    leader.execute(back);
     settle();
     assertThat(ranBy(put(1, 1))).isEqualTo(v1);
 
@@ -437,6 +437,20 @@ class UpgradesTest {
         Cursor entries = head.cursor(Span.of(IndexSpace.named("rows/" + build)))) {
       assertThat(head.scan(ROWS, KeyRange.ALL, 9)).isEmpty();
       assertThat(entries.next()).isFalse();
+    }
+  }
+
+  @Test
+  void anOperatorNeitherDropsATableNorChoosesTheCode() {
+    list(v1);
+    put(1, 1).applied();
+    list(Deployment.NONE);
+    for (Operation call :
+        List.of(
+            Leader.call(Activation.DROP, new Activation.OfTable("rows")),
+            Leader.call(Activation.PROCEDURE, new Activation.Wanted(v1)))) {
+      assertThat(code(leader.execute(Request.of(new Principal("ops", Role.OPERATOR), call))))
+          .isEqualTo(ErrorCode.FORBIDDEN);
     }
   }
 

@@ -407,11 +407,18 @@ class OperatorDayIT {
       assertThat(gateway.finish().succeeded())
           .containsPattern("inv-50 \\S+ insufficient_funds")
           .contains("reconciled 52 entries; closing balance {'EUR': 0}");
-      try (Shell.Job again = new Shell(folder).start(command)) {
-        try (var payments = new PrintWriter(again.process().outputWriter(), true)) {
-          payments.println("{\"id\": \"inv-\\u20ac\", \"to\": \"supplier/1\", \"amount\": 2}");
+      for (String fields :
+          List.of(
+              "\"id\": \"inv-\\u20ac\"",
+              "\"id\": \"other\", \"from\": \"gateway/2\"",
+              "\"id\": \"twice\", \"amount\": 1")) {
+        try (Shell.Job again = new Shell(folder).start(command)) {
+          try (var payments = new PrintWriter(again.process().outputWriter(), true)) {
+            payments.printf(
+                "{%s, \"to\": \"supplier/1\", \"amount\": 2, \"currency\": \"EUR\"}%n", fields);
+          }
+          again.awaitOutput("line 1 was not sent");
         }
-        again.awaitOutput("line 1 was not sent");
       }
     } finally {
       cluster.start(List.of(leader));
