@@ -22,12 +22,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -123,14 +125,29 @@ public final class ClusterFolder {
     if (Files.exists(clusterFile())) {
       return configsOf(Inventory.read(clusterFile()).names());
     }
-    Path newest =
-        MoreFiles.listFiles(root).stream()
-            .map(folder -> configFile(folder.getFileName().toString()))
-            .filter(Files::exists)
-            .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
-            .orElseThrow(() -> new IOException(root + " holds no node's folder"));
-    return configsOf(
-        ConfigFile.read(newest).members().stream().map(NodeConfig.Member::name).toList());
+    Map<String, Set<String>> listed = new TreeMap<>();
+    for (Path folder : MoreFiles.listFiles(root)) {
+      String node = folder.getFileName().toString();
+      if (Files.exists(configFile(node))) {
+        listed.put(
+            node,
+            ConfigFile.readAsWritten(configFile(node)).members().stream()
+                .map(NodeConfig.Member::name)
+                .collect(Collectors.toCollection(LinkedHashSet::new)));
+      }
+    }
+    // A former member's folder may be left, with a list that the others no longer have.
+    List<Set<String>> agreed =
+        listed.values().stream()
+            .filter(members -> members.stream().allMatch(node -> members.equals(listed.get(node))))
+            .distinct()
+            .toList();
+    if (agreed.size() != 1) {
+      throw new IOException(
+          "%s has no %s, and its nodes' files do not agree on the members: %s"
+              .formatted(root, Inventory.NAME, listed));
+    }
+    return configsOf(List.copyOf(agreed.getFirst()));
   }
 
   private List<NodeConfig> configsOf(List<String> nodes) {

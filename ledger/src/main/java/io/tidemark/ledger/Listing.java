@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
   private static final byte WAITING = (byte) 0xFE;
 
   private static final int WAITING_BYTES = 1 + Long.BYTES;
+  private static final int CHECK_BYTES = 2;
 
   /**
    * Some of the records.
@@ -113,8 +115,8 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     Row stoppedAt = sieve.stoppedAt();
     Bytes next =
         records.isEmpty()
-            ? ifEmpty.apply(stoppedAt == null ? null : stoppedAt.key().successor())
-            : cursorAt(after(sieve.rows().get(records.size() - 1)));
+            ? ifEmpty.apply(stoppedAt == null ? null : afterHidden(stoppedAt))
+            : cursorAt(afterHidden(sieve.rows().get(records.size() - 1)));
     return new Page<>(records, next, stoppedAt != null || records.size() < sieve.rows().size());
   }
 
@@ -132,8 +134,23 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
             visible);
     Row stoppedAt = sieve.stoppedAt();
     return !sieve.rows().isEmpty()
-        ? after(sieve.rows().get(0))
-        : stoppedAt == null ? kept.from() : stoppedAt.key();
+        ? afterHidden(sieve.rows().get(0))
+        : stoppedAt == null ? kept.from() : afterHidden(stoppedAt);
+  }
+
+  /**
+   * The place after a row that the reader may not see, or not for good. The check lets it return
+   * there, though it may not try cursors of its own making to learn where such rows lie.
+   */
+  private static Bytes afterHidden(Row row) {
+    return after(row).concat(check(row));
+  }
+
+  /** Too short to give away what the row holds. */
+  private static Bytes check(Row row) {
+    var crc = new CRC32C();
+    crc.update(row.value().array());
+    return Bytes.ofLong(crc.getValue()).slice(Long.BYTES - CHECK_BYTES, Long.BYTES);
   }
 
   private Bytes waiting(long sinceMs, Bytes from) {
@@ -142,11 +159,17 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
 
   private Bytes resume(Bytes cursor, Predicate<Row> shown) {
     Bytes from = owner.concat(cursor);
-    if (cursor.length() == RecordKey.STAMP_BYTES + Long.BYTES
-        && cursor.byteAt(0) == RecordKey.MARK) {
-      Bytes key = from.slice(0, from.length() - Long.BYTES);
-      long term = from.slice(key.length(), from.length()).asLong();
-      requireSeen(reader, table, key, new TxId(term, RecordKey.seqno(key)), shown);
+    int checkAt = RecordKey.STAMP_BYTES + Long.BYTES;
+    if (cursor.length() >= checkAt && cursor.byteAt(0) == RecordKey.MARK) {
+      Bytes key = owner.concat(cursor.slice(0, RecordKey.STAMP_BYTES));
+      long term = cursor.slice(RecordKey.STAMP_BYTES, checkAt).asLong();
+      Bytes given = cursor.slice(checkAt, cursor.length());
+      requireSeen(
+          reader,
+          table,
+          key,
+          new TxId(term, RecordKey.seqno(key)),
+          shown.or(row -> check(row).equals(given)));
     }
     return from;
   }

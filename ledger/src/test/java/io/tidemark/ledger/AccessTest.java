@@ -9,6 +9,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.ledger.Grant.Level;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -143,6 +144,26 @@ class AccessTest extends LedgerFixture {
       store.call(A, Ledger.GRANT, wider);
       assertThat(payments(rest).payments()).extracting(Payment::amount).containsExactly(3L);
     }
+  }
+
+  @Test
+  void aCursorAmongOtherAccountsPaymentsDoesNotOutliveThem() {
+    store.call(ADMIN, Ledger.FUND, new Fund("a/2", 11_000, "EUR", null));
+    store.call(A, Ledger.GRANT, new Grant("c", Level.READ, "a/1"));
+    var pay = new Batch.Call(Ledger.TRANSFER, new Transfer("a/2", "b/1", 1, "EUR", null));
+    for (int i = 0; i < 11; i++) {
+      store.call(A, Ledger.BATCH, new Batch(Collections.nCopies(1000, pay)));
+    }
+    Queries.Payments passed = payments(new Queries.Between("a", "b", null, null, true));
+    assertThat(passed.more()).isTrue();
+    var rest = new Queries.Between("a", "b", null, passed.next(), true);
+    assertThat(payments(rest).more()).isFalse();
+    Bytes guessed = passed.next().slice(0, passed.next().length() - 2);
+    assertRefused(
+        ErrorCode.UNAVAILABLE, C, Ledger.PAYMENTS, new Queries.Between("a", "b", null, guessed));
+
+    store.moveToTerm(2);
+    assertRefused(ErrorCode.UNAVAILABLE, C, Ledger.PAYMENTS, rest);
   }
 
   private Queries.Payments payments(Queries.Between query) {

@@ -1,0 +1,54 @@
+package io.tidemark.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.admin.Inventory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A successor of a folder that has no inventory, as a stopped demo leaves it. */
+class InitCommandTest {
+  @TempDir Path folder;
+  private Path old;
+  private Path successor;
+
+  @BeforeEach
+  void removeAMemberAndTheInventory() throws IOException {
+    old = folder.resolve("old");
+    successor = folder.resolve("new");
+    assertThat(init("--dir", old.toString(), "a=a.invalid,b.invalid,c.invalid")).isZero();
+    Files.copy(old.resolve("a-1/node.toml"), folder.resolve("before.toml"));
+    var files = new MemberFiles(Inventory.read(old), old);
+    files.drop("a-3");
+    files.write();
+    Files.delete(old.resolve(Inventory.NAME));
+  }
+
+  @Test
+  void aFormerMembersFileDoesNotCountThoughItIsTheNewest() throws IOException {
+    Files.setLastModifiedTime(
+        old.resolve("a-3/node.toml"), FileTime.from(Instant.now().plusSeconds(3600)));
+
+    assertThat(init("--dir", successor.toString(), "--from", old.toString())).isZero();
+    assertThat(Inventory.read(successor).names()).containsExactly("a-1", "a-2");
+  }
+
+  @Test
+  void membersAreNotGuessedFromFilesThatDisagree() throws IOException {
+    Files.write(old.resolve("a-1/node.toml"), Files.readAllBytes(folder.resolve("before.toml")));
+
+    assertThat(init("--dir", successor.toString(), "--from", old.toString())).isNotZero();
+    assertThat(successor).doesNotExist();
+  }
+
+  private static int init(String... arguments) {
+    return new CommandLine(new InitCommand()).execute(arguments);
+  }
+}
