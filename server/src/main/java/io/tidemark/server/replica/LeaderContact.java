@@ -27,6 +27,14 @@ final class LeaderContact {
   private long unansweredSinceNanos = NEVER;
   private long inTouchNanos = -NEVER;
 
+  /** The last term whose leader handed over, and until when its answers are waited for. */
+  private long handedOverTerm;
+
+  private long handedOverUntilNanos = -NEVER;
+
+  /** The end of the last lease that this node had in the standing's term. */
+  private long leaseEndNanos = -NEVER;
+
   LeaderContact(Standing standing) {
     this.standing = standing;
   }
@@ -37,8 +45,9 @@ final class LeaderContact {
    * @return whether there is a new term to propose in
    */
   boolean update(Standing latest, boolean keepsUp, long now) {
-    standing = latest;
     nowNanos = now;
+    noticeHandOver(latest);
+    standing = latest;
     if (latest.serving() && keepsUp) {
       inTouchNanos = Math.max(inTouchNanos, Math.min(latest.leaseEndNanos(), now));
     }
@@ -53,6 +62,23 @@ final class LeaderContact {
     serial = 0;
     stopWaiting();
     return true;
+  }
+
+  /** Only a leader's own consent ends its term before its lease. */
+  private void noticeHandOver(Standing latest) {
+    if (latest.term() > standing.term()) {
+      if (nowNanos < leaseEndNanos) {
+        handedOverTerm = standing.term();
+        handedOverUntilNanos = nowNanos + PATIENCE_NANOS;
+      }
+      leaseEndNanos = -NEVER;
+    }
+    leaseEndNanos = Math.max(leaseEndNanos, latest.leaseEndNanos());
+  }
+
+  /** Whether an earlier term's leader has just handed over, and so will answer what it was sent. */
+  boolean mayStillAnswer(long earlierTerm) {
+    return earlierTerm <= handedOverTerm && nowNanos < handedOverUntilNanos;
   }
 
   Standing standing() {

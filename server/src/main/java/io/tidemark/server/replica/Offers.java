@@ -243,11 +243,13 @@ final class Offers {
    * Deals with what earlier leaders left unanswered, once a later term has a commit and so the
    * earlier ones' logs are settled. A write is offered again only if the committed log can prove it
    * absent: either its term ended before it was sent, or it has a request ID, whose record in the
-   * log stops a second offer.
+   * log stops a second offer. A leader that handed over is first given time to answer.
    */
   void recover() {
     Standing standing = contact.standing();
-    for (Offer offer : removeOldest(each -> each.term < standing.committed().term())) {
+    Predicate<Offer> isOrphan =
+        each -> each.term < standing.committed().term() && !contact.mayStillAnswer(each.term);
+    for (Offer offer : removeOldest(isOrphan)) {
       boolean absent =
           offer.afterSeqno > 0
               && standing.finalStatus(new TxId(offer.term, offer.afterSeqno + 1))

@@ -34,6 +34,28 @@ class HandOverTest {
     assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatHearsOfTheNewLeaderFirstWaitsForTheOldOnesAnswers(boolean answersAreLate) {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    Machine next = s.allBut(old).getFirst();
+    Machine third = s.allBut(old).getLast();
+    Network.Link slow = answersAreLate ? s.network.link(old, third) : s.network.link(third, old);
+    var attempts = new ArrayList<Attempt>();
+
+    slow.hold();
+    writeEverywhere(s, attempts, 5);
+    var _ = old.running().reception().transferLeadership(next.name());
+    long term = third.running().standing().term();
+    s.await("the new term", () -> third.running().standing().committed().term() > term);
+    s.run(ofMillis(500));
+    slow.heal();
+    s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
+
+    assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
+  }
+
   private static void writeEverywhere(Scenario s, List<Attempt> attempts, int rounds) {
     for (int round = 0; round < rounds; round++) {
       for (Machine at : s.cluster.machines()) {
