@@ -30,6 +30,16 @@ A node that no longer leads returns those calls within one tick of its proposer.
 
 While no leader is known, a proposer looks through its backlog every 5 ms.
 
+## When the old leader's answers came late
+
+A model testing 0.2.0 under load still saw about one write in 1,000 end `UNKNOWN`. On three real nodes with one link of
+40 ms, 25 hand-overs left 47 of 26,860 so; with even links, none. A proposer gave up on the old term as soon as the new
+one had a commit, though the old leader's answers were on their way.
+
+A term that ends before its lease was handed over, so the proposer now waits up to 1.5 s for that leader's answers. After
+a crash it does not wait. `HandOverTest.aNodeThatHearsOfTheNewLeaderFirstWaitsForTheOldOnesAnswers` was seen to fail
+without this. The cost: if the answers are lost, those writes wait 1.5 s longer.
+
 ## Tries and guesses
 
 My first guess was that the answer was simply still on its way, so I had proposers wait a round trip before giving up on

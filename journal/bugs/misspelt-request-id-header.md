@@ -16,7 +16,8 @@ Unknown headers are ignored.
 
 ## Fix
 
-0.2.0 had mended it. `RequestIdHeader` refuses near misses.
+0.2.0 had mended it. `RequestIdHeader` refuses near misses. But it looked only for `dempot`, and a model testing 0.2.0
+paid twice with `Idempontency-Key` and five like it. Now any name within three letters of the right one is refused too.
 
 ## How it was checked
 
@@ -24,7 +25,7 @@ On real nodes the request got 400.
 
 ## Test
 
-`HttpsIT`, among its bad requests.
+`HttpsIT`, among its bad requests, and `RequestIdHeaderTest`, which was seen to fail without the second fix.
 
 ## Cost
 

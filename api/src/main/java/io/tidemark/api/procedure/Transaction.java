@@ -25,7 +25,8 @@ public interface Transaction extends Reader {
 
   /**
    * Whether {@link #now} has reached the deadline. A "no" is checked like a read: if the deadline
-   * passes before the transaction gets its ID, it runs again.
+   * passes before the transaction gets its ID, it runs again. While the nodes' clocks leave the
+   * answer in doubt, the call is refused as {@code UNAVAILABLE}.
    */
   default boolean hasPassed(Instant deadline) {
     return !now().isBefore(deadline);

@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that wait at a proposer, and the rules for which may start next. Identities take
- * turns, and three things are shared by one rule, that nobody may hold more than is still free: the
- * leader's credit among identities, and the executors among identities and among procedures. A
- * write that may not start stays where it is, in order, and costs nothing.
+ * turns, and four things are shared by one rule, that nobody may hold more than is still free: the
+ * leader's credit and the room for results among identities, and the executors among identities and
+ * among procedures. A write that may not start stays where it is, in order, and costs nothing.
  */
 final class Backlog {
   /** What may be proposed in a new term before its leader has granted anything. */
   private static final long FIRST_CREDIT = 1 << 20;
+
+  /** What results may take while they wait for their final status. Credit no longer counts them. */
+  private static final long RESULT_BYTES = 32 << 20;
 
   /** An identity starts no further call of a procedure while this many of them are slow. */
   private static final int MOST_SLOW_RUNS = 2;
@@ -48,6 +51,7 @@ final class Backlog {
   private final BiPredicate<Share, Submission> mayLeave = this::mayLeave;
   private long credit;
   private long chargedBytes;
+  private long resultBytes;
   private int underWay;
   private long nowNanos;
   private @Nullable Share lastStarter;
@@ -155,6 +159,13 @@ final class Backlog {
     write.chargedBytes = bytes;
   }
 
+  /** Makes the write hold a result of this size until it ends. */
+  void holdResult(Submission write, long bytes) {
+    resultBytes += bytes - write.resultBytes;
+    write.share.resultBytes += bytes - write.resultBytes;
+    write.resultBytes = bytes;
+  }
+
   /**
    * Learns from a new transaction how long a commit takes now. The sequencer, the log and the links
    * serve in order of arrival, so a flood that queued there would delay everybody.
@@ -179,6 +190,7 @@ final class Backlog {
   /** Frees what a write that has started still holds. */
   void end(Submission write) {
     answered(write);
+    holdResult(write, 0);
     if (write.underWay) {
       write.underWay = false;
       write.share.underWay--;
@@ -238,6 +250,8 @@ final class Backlog {
         && share.chargedBytes < credit - chargedBytes
         && share.raceWindow.admits(share.unanswered)
         && share.results.hasRoom()
+        && share.resultBytes <= Math.max(0, RESULT_BYTES - resultBytes)
+        && !next.write.isBackedUp()
         && !isFlooding(share);
   }
 

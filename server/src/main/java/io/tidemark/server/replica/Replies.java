@@ -45,6 +45,7 @@ final class Replies {
       }
       case Outcome.Applied applied -> {
         backlog.answered(write);
+        backlog.holdResult(write, applied.result().body().length());
         write.write.issued(applied.id());
         add(new Waiter(write, applied, term, applied.id().seqno() <= committedSeqno));
       }

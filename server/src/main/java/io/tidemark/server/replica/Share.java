@@ -26,6 +26,9 @@ public final class Share {
   /** The credit that its writes hold. */
   long chargedBytes;
 
+  /** The size of its results that wait for their final status. */
+  long resultBytes;
+
   /** What its last run came to, which is charged for the next until that is known. */
   long lastRunBytes;
 

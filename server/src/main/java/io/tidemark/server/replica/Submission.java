@@ -39,6 +39,9 @@ final class Submission {
   /** What its result is expected to take, until the answer, if only the leader runs it. */
   long awaitedBytes;
 
+  /** The size of its result, from the leader's answer until its own last one. */
+  long resultBytes;
+
   /** When its run began. */
   long startedNanos;
 

@@ -44,6 +44,11 @@ public interface Write {
     return false;
   }
 
+  /** Whether its identity has left so many replies untaken that the write must wait. */
+  default boolean isBackedUp() {
+    return false;
+  }
+
   /** The write has left its identity's queue, which so has room for another. */
   default void started() {}
 

@@ -3,6 +3,7 @@ package io.tidemark.server.time;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -49,6 +50,7 @@ public final class MajorityClock implements InstantSource {
   private volatile Reading agreed;
   private volatile boolean supported;
   private volatile boolean hasAgreed;
+  private volatile Duration doubt = ChronoUnit.FOREVER.getDuration();
   private boolean everClear;
 
   /** Takes the machine's own wall clock, and a monotonic one that counts suspended time. */
@@ -88,6 +90,7 @@ public final class MajorityClock implements InstantSource {
       agreed = new Reading(millis, now);
       hasAgreed = true;
       everClear = true;
+      doubt = Duration.ZERO;
     }
   }
 
@@ -122,12 +125,18 @@ public final class MajorityClock implements InstantSource {
         new Reading(everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : reached, now);
     hasAgreed = true;
     everClear |= highest - reached <= AGREEMENT_MILLIS;
+    doubt = Duration.ofMillis(everClear ? 0 : highest - reached);
     supported = highest - reached <= DISAGREEMENT_MILLIS;
   }
 
   /** The time, if a majority's recent reports support it. */
   public OptionalLong supportedMillis() {
     return supported ? OptionalLong.of(millis()) : OptionalLong.empty();
+  }
+
+  /** How far the time may be off: not at all once a majority's clocks have agreed. */
+  public Duration doubt() {
+    return doubt;
   }
 
   /** How far this machine's wall clock is ahead of the majority's; negative if it is behind. */

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class OffersTest {
   private static final TxId HEAD = new TxId(1, 1);
 
-  private record Call(Request request) implements Write {
+  private record Call(Request request, boolean isBackedUp) implements Write {
     @Override
     public void settled(Outcome.Applied outcome, TxStatus status) {}
 
@@ -52,28 +52,38 @@ class OffersTest {
   }
 
   private void queue(String bank, int calls) {
+    queue(bank, calls, false);
+  }
+
+  private void queue(String bank, int calls, boolean backedUp) {
     var share = new Share();
     var request =
         Request.of(new Principal(bank, Role.MEMBER), new Operation.Call("list", Bytes.EMPTY));
     for (int i = 0; i < calls; i++) {
-      backlog.add(new Submission(new Call(request), share, Submission.ANY_TERM, 0));
+      backlog.add(new Submission(new Call(request, backedUp), share, Submission.ANY_TERM, 0));
     }
   }
 
   /** Proposes all that may start, and returns how many that was. */
   private int propose() {
+    int proposed = 0;
     for (Submission next = backlog.start(0); next != null; next = backlog.start(0)) {
+      proposed++;
       backlog.ran(next, 0);
       offers.add(next, runner);
     }
     offers.sendOpen();
-    return sent.getLast().count();
+    return proposed;
   }
 
   private void answerWith(int resultBytes) {
+    answerWith(resultBytes, HEAD);
+  }
+
+  private void answerWith(int resultBytes, TxId id) {
     Proposal last = sent.getLast();
     var outcome =
-        new Outcome.Applied(HEAD, new Result.Returned(Bytes.utf8("1".repeat(resultBytes))), false);
+        new Outcome.Applied(id, new Result.Returned(Bytes.utf8("1".repeat(resultBytes))), false);
     List<Sequenced.Answer> answers =
         IntStream.range(0, last.count())
             .<Sequenced.Answer>mapToObj(i -> new Sequenced.Decided(last.number(), i, outcome))
@@ -89,6 +99,28 @@ class OffersTest {
     assertThat(propose()).isEqualTo(16);
 
     queue("south", 1);
+    assertThat(propose()).isEqualTo(1);
+  }
+
+  @Test
+  void resultsThatWaitForTheirCommitAreBounded() {
+    queue("north", 4000);
+    long calls = 0;
+    for (int more = propose(); more > 0; more = propose()) {
+      calls += more;
+      answerWith(Limits.RESULT_BYTES, new TxId(1, 2));
+    }
+    assertThat(calls * Limits.RESULT_BYTES).isBetween(8L << 20, 32L << 20);
+
+    queue("south", 1);
+    assertThat(propose()).isEqualTo(1);
+  }
+
+  @Test
+  void aBankThatTakesNoRepliesStartsNoWrite() {
+    queue("north", 10, true);
+    queue("south", 1);
+
     assertThat(propose()).isEqualTo(1);
   }
 

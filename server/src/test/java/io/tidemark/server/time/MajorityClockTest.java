@@ -77,6 +77,20 @@ class MajorityClockTest {
   }
 
   @Test
+  void aBareMajorityThatStartsAtOddsDoubtsTheTimeUntilAnotherClockDecides() {
+    assertThat(clock.doubt()).isGreaterThan(Duration.ofDays(36_500));
+
+    clock.hear("b", trueMillis - DAY, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.doubt()).isEqualTo(Duration.ofDays(1));
+
+    clock.hear("c", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.doubt()).isZero();
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+  }
+
+  @Test
   void anAnswerThatWasHeldUpDoesNotSetTheTimeBack() {
     long stamp = clock.stamp();
     long answered = trueMillis;

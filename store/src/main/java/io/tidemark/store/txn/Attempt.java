@@ -3,6 +3,7 @@ package io.tidemark.store.txn;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class Attempt<T> {
 
   /** The time of its latest run. */
   long millis;
+
+  /** How far that may be off. It never shrinks, as the time is never set back. */
+  final Duration clockDoubt;
 
   /**
    * Drawn when it is parked or reaches the front of its line. The lower ticket has right of way.
@@ -55,6 +59,7 @@ final class Attempt<T> {
     this.request = request;
     this.token = token;
     this.millis = millis;
+    this.clockDoubt = preparer.wallClockDoubt();
   }
 
   /** Makes its next run no earlier than this. */

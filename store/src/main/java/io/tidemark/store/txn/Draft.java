@@ -145,7 +145,14 @@ final class Draft implements StoredTransaction {
 
   @Override
   public boolean hasPassed(Instant deadline) {
-    if (!Instant.ofEpochMilli(nowMillis).isBefore(deadline)) {
+    Instant now = Instant.ofEpochMilli(nowMillis);
+    if (now.until(deadline).abs().compareTo(attempt.clockDoubt) < 0) {
+      throw failed(
+          TidemarkException.unavailable(
+              "too few of the nodes' wall clocks agree to tell whether %s has passed"
+                  .formatted(deadline)));
+    }
+    if (!now.isBefore(deadline)) {
       return true;
     }
     if (deadline.isBefore(Instant.ofEpochMilli(expiryMillis))) {

@@ -182,6 +182,10 @@ public final class Preparer {
     return options.wallClock().millis();
   }
 
+  Duration wallClockDoubt() {
+    return options.wallClockDoubt().get();
+  }
+
   private <T> Prepared<T> adopt(Attempt<T> attempt, Snapshot head, @Nullable Shipment shipment) {
     // One term has one log, so an earlier version of the head's term is in the head's history.
     if (shipment == null

@@ -3,11 +3,14 @@ package io.tidemark.store.txn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.txn.Leader.Reply;
 import io.tidemark.store.window.WindowLimits;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,25 @@ class DeadlinesTest {
         .isEqualTo("true");
 
     assertThat(finish(leader.prepare(lateAfter(300)))).isEqualTo("true");
+  }
+
+  @Test
+  void aDeadlineBetweenClocksThatDisagreeIsNotJudged() {
+    var options =
+        TransactionOptions.DEFAULT
+            .withClocks(() -> Instant.ofEpochMilli(start), () -> 0)
+            .withWallClockDoubt(() -> Duration.ofMinutes(5));
+    var inDoubt = new Preparer(leader.catalogs, options);
+    try (Snapshot head = leader.store.snapshot()) {
+      Request near = lateAfter(299_000);
+      Request far = lateAfter(301_000);
+
+      assertThat(leader.submit(inDoubt.prepare(head, near, new Reply(near))).outcome)
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class,
+              refused -> assertThat(refused.error().code()).isEqualTo(ErrorCode.UNAVAILABLE));
+      assertThat(finish(inDoubt.prepare(head, far, new Reply(far)))).isEqualTo("false");
+    }
   }
 
   @Test
