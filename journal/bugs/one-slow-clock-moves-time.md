@@ -31,6 +31,16 @@ has just started takes the time that a peer has kept.
 
 One more field in the answer about a clock.
 
+## When a bare majority starts afresh
+
+Then nobody has kept a time, and they went by the slower clock. Another model testing 0.2.0 restarted two nodes of three
+together, and captured a hold 9 s after its expiry. Nothing says which clock is right, so `hasPassed` now refuses, as
+`UNAVAILABLE`, a deadline that is no further away than the clocks are apart. It refuses every deadline before a
+majority's clocks have been heard. `DeadlinesTest.aDeadlineBetweenClocksThatDisagreeIsNotJudged` was seen to fail
+without this, and `MajorityClockTest` checks the doubt.
+
+The time of the log's last entry would be a floor, but says nothing of a hold that expired while the nodes were down.
+
 ## What is left
 
-If a bare majority all start afresh with clocks that disagree, nothing says which is right, and they go by the slower.
+In that state transactions are still dated by the slower clock. Refusing `now()` too would stop every payment.

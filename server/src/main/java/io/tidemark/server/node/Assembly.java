@@ -104,7 +104,8 @@ final class Assembly implements AutoCloseable {
       var options =
           TransactionOptions.DEFAULT
               .withRequestRetention(config.budget().requestRetention())
-              .withClocks(clock, System::nanoTime);
+              .withClocks(clock, System::nanoTime)
+              .withWallClockDoubt(clock::doubt);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       archive =
           own(

@@ -81,6 +81,11 @@ final class ClientWrite implements Write {
   }
 
   @Override
+  public boolean isBackedUp() {
+    return !origin.caller().account().bufferBytes().isWithinShare();
+  }
+
+  @Override
   public void started() {
     origin.writeStarted();
   }
@@ -92,26 +97,30 @@ final class ClientWrite implements Write {
 
   @Override
   public void pending(Outcome.Applied outcome) {
-    origin
-        .mailbox()
-        .post(
-            () -> {
-              answered = true;
-              if (!aheadOfReads) {
-                origin.answeredPending(outcome.id());
-              }
-              reply(outcome, Status.STATUS_PENDING);
-            });
+    post(
+        outcome,
+        () -> {
+          answered = true;
+          if (!aheadOfReads) {
+            origin.answeredPending(outcome.id());
+          }
+          reply(outcome, Status.STATUS_PENDING);
+        });
   }
 
   @Override
   public void settled(Outcome.Applied outcome, TxStatus status) {
-    origin.mailbox().post(() -> finish(outcome, Wire.status(status)));
+    post(outcome, () -> finish(outcome, Wire.status(status)));
   }
 
   @Override
   public void refused(TidemarkException reason) {
     origin.mailbox().post(() -> finish(reason));
+  }
+
+  /** A large result counts as an untaken reply already while it waits for the loop. */
+  private void post(Outcome.Applied outcome, Runnable answer) {
+    origin.mailbox().postReply(origin.caller(), outcome.result().body().length(), answer);
   }
 
   private void finish(Outcome.Applied outcome, Status status) {

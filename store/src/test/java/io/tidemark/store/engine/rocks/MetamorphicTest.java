@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
@@ -108,6 +110,7 @@ class MetamorphicTest {
           tuned = new Store(rig.engine, limits);
         }
         assertSameAnswers(tuned, reference, reference.head(), operations);
+        assertSameRequests(tuned, reference);
         if (!versions.isEmpty()) {
           assertSameAnswers(
               tuned, reference, versions.get(operations.nextInt(versions.size())), operations);
@@ -145,8 +148,34 @@ class MetamorphicTest {
         }
       }
     }
+    requestKeys(reference.head().seqno() + 1).forEach(key -> writer.insert(key, new byte[1]));
     writer.endTransaction();
     return writer.seal();
+  }
+
+  /** A dated ID, an undated one and one of release 0.1.0, none of which rise with the number. */
+  private static List<byte[]> requestKeys(long seqno) {
+    String caller = "bank-" + seqno % 3;
+    long number = seqno * 389 % 1009;
+    Bytes undated = Bytes.utf8("id-" + number);
+    return List.of(
+        RequestKeys.of(caller, RequestId.pack(RequestId.uuid7(number, 0, 0))),
+        RequestKeys.of(caller, RequestId.pack(undated)),
+        RequestKeys.frozen(caller, undated));
+  }
+
+  /** An ID that is wrongly found absent would pay twice. */
+  private static void assertSameRequests(Store tuned, Store reference) {
+    try (Snapshot actual = tuned.snapshot();
+        Snapshot expected = reference.snapshot()) {
+      for (long seqno = 1; seqno < reference.head().seqno() + 10; seqno++) {
+        for (byte[] key : requestKeys(seqno)) {
+          assertThat(actual.read(new StoredKey(key)) != null)
+              .as("a request ID of transaction %d", seqno)
+              .isEqualTo(expected.read(new StoredKey(key)) != null);
+        }
+      }
+    }
   }
 
   private static void assertSameAnswers(
