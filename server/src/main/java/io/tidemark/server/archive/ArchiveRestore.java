@@ -189,6 +189,8 @@ public final class ArchiveRestore {
                     progress.accept(
                         "Fetched %,d of %,d bytes of the state at %s"
                             .formatted(done.addAndGet(bytes), copy.bytes(), at)));
+            progress.accept("Checking the state at " + at);
+            engine.verify(scratch);
             var _ = engine.replaceWith(scratch);
             return;
           }

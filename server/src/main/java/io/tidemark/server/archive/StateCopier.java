@@ -127,7 +127,7 @@ public final class StateCopier {
   private StateCopy upload() throws IOException {
     Trees.delete(scratch);
     try {
-      TxId position = engine.checkpoint(scratch);
+      TxId position = engine.verifiedCheckpoint(scratch);
       Set<String> present = ConcurrentHashMap.newKeySet();
       present.addAll(archive.listAll(StateCopy.pieceFolder(archive, node)));
       List<StateCopy.File> files = new ArrayList<>();

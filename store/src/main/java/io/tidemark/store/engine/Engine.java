@@ -63,6 +63,16 @@ public interface Engine extends AutoCloseable {
   TxId checkpoint(Path folder);
 
   /**
+   * The same, for a copy that nobody else checks. It throws {@code DAMAGED} unless all is sound.
+   */
+  default TxId verifiedCheckpoint(Path folder) {
+    return checkpoint(folder);
+  }
+
+  /** Reads a checkpoint through, and throws {@code DAMAGED} unless it matches any checksums. */
+  default void verify(Path checkpoint) {}
+
+  /**
    * Becomes the checkpoint in {@code folder}, which is consumed, and returns its position. A crash
    * leaves the old state or the new one. Views that were open fail with {@code UNAVAILABLE}, and
    * pinned versions can be opened again.

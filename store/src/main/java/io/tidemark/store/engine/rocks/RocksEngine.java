@@ -217,6 +217,30 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public TxId verifiedCheckpoint(Path target) {
+    Database source = state.database();
+    Optional<EngineException> known = source.damage();
+    if (known.isPresent()) {
+      throw new EngineException(EngineException.Kind.DAMAGED, "the state is damaged", known.get());
+    }
+    TxId position = checkpoint(target);
+    try {
+      verify(target);
+      return position;
+    } catch (EngineException e) {
+      if (e.kind() == EngineException.Kind.DAMAGED) {
+        source.noteDamage(e);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void verify(Path checkpoint) {
+    var _ = positionOf(checkpoint);
+  }
+
+  @Override
   public synchronized TxId replaceWith(Path checkpoint) {
     requireOpen();
     // Refuses what cannot be opened while the present state is still whole.

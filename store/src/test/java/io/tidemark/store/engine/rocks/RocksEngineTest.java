@@ -286,6 +286,16 @@ class RocksEngineTest {
   }
 
   @Test
+  void aFolderThatIsRemovedMeanwhileIsDamageAndNotAFullDisk() throws IOException {
+    Path folder = rig.folder.resolveSibling("removed");
+    Batch batch = rig.prepare(writer -> writer.write(Rig.key(BALANCES, "a"), new byte[1]));
+    try (RocksEngine engine = RocksEngine.open(folder, Rig.SMALLEST)) {
+      MoreFiles.deleteRecursively(folder);
+      assertFails(EngineException.Kind.DAMAGED, () -> engine.apply(List.of(batch)));
+    }
+  }
+
+  @Test
   void anUnknownFormatIsRefused() {
     rig.engine.close();
     try (Database database = new Database(rig.folder.resolve("db"), 32 << 20)) {

@@ -93,8 +93,13 @@ public final class StateFolder {
     }
   }
 
+  /** Throws {@code DAMAGED} if the folder is gone, which would otherwise pass for a full disk. */
   public long freeBytes() {
-    return root.toFile().getUsableSpace();
+    long bytes = root.toFile().getUsableSpace();
+    if (bytes == 0 && Files.notExists(root)) {
+      throw new EngineException(EngineException.Kind.DAMAGED, root + " is gone", null);
+    }
+    return bytes;
   }
 
   /** RocksDB would take a database that has lost this one file for a new one. */
