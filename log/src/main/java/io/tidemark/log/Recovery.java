@@ -20,6 +20,7 @@ final class Recovery {
   final SegmentChain chain = new SegmentChain();
   final List<String> spares = new ArrayList<>();
   final List<String> damage = new ArrayList<>();
+  final NewestMark mark;
   Vote vote = Vote.NONE;
   long highestNumber;
 
@@ -39,6 +40,8 @@ final class Recovery {
       VoteFile.read(disk)
           .ifPresentOrElse(stored -> vote = stored, () -> noteLoss("the vote file is damaged"));
     }
+    mark = new NewestMark(disk, names);
+    highestNumber = mark.number();
     readHeaders(names);
     List<Segment> segments = chain.segments();
     for (Segment segment : segments) {
@@ -69,6 +72,7 @@ final class Recovery {
 
   private void readHeaders(List<String> names) {
     List<String> unreadable = new ArrayList<>();
+    long newestPresent = 0;
     for (String name : names) {
       Matcher numbered = NUMBERED.matcher(name);
       if (!numbered.matches()) {
@@ -77,12 +81,17 @@ final class Recovery {
       long number = Long.parseLong(numbered.group(1));
       highestNumber = Math.max(highestNumber, number);
       if (name.endsWith(Segment.SUFFIX)) {
+        newestPresent = Math.max(newestPresent, number);
         Segment.open(disk, number).ifPresentOrElse(chain::add, () -> unreadable.add(name));
       } else {
         spares.add(name);
       }
     }
     // Only now, so that a folder with a segment of an unknown version is left as it was.
+    if (newestPresent < mark.number()) {
+      noteLoss(
+          "log segment %s is missing".formatted(Segment.fileName(mark.number(), Segment.SUFFIX)));
+    }
     for (String name : unreadable) {
       noteLoss("log segment %s has a damaged header".formatted(name));
       disk.delete(name);

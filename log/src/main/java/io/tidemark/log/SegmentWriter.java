@@ -31,6 +31,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private final SegmentChain chain;
   private final Queue<String> spares;
   private final Trimmer trimmer;
+  private final NewestMark mark;
   private final ByteBuffer buffer;
 
   private final Queue<Change> submitted = new ConcurrentLinkedQueue<>();
@@ -50,6 +51,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     this.chain = recovered.chain;
     this.spares = new ConcurrentLinkedQueue<>(recovered.spares);
     this.trimmer = new Trimmer(disk, options, chain, spares);
+    this.mark = recovered.mark;
     this.nextNumber = recovered.highestNumber + 1;
     this.synced = new Synced(0, recovered.end(), recovered.vote, 0);
     this.buffer =
@@ -124,6 +126,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
         appender == null || appender.size() >= options.segmentBytes() || appender.isSpent()
             ? startSegment(before.end(), false)
             : appender;
+    mark.moveTo(nextNumber - 1);
     List<Change.Append> run = new ArrayList<>();
     long size = target.size();
     long limit = Math.min(options.segmentBytes(), size + BUFFER_BYTES * 3 / 4);

@@ -122,7 +122,8 @@ class DamageTest {
     var before = SegmentedLog.open(disk, TINY, random, 0);
     before.log().saveVote(new Vote(1, "a", true));
     List<Entry> written = Entries.fill(before, 1, 30, random);
-    String victim = disk.list().get(random.nextInt(disk.list().size()));
+    List<String> files = disk.list().stream().filter(name -> disk.open(name).size() > 0).toList();
+    String victim = files.get(random.nextInt(files.size()));
     disk.makeUnreadable(victim, random.nextLong(disk.open(victim).size()));
 
     var after = SegmentedLog.open(disk, TINY, random, 0);
@@ -180,6 +181,24 @@ class DamageTest {
     after.continueFrom(engine.id(), Optional::empty);
     assertThat(after.log().positionAt(flushed)).contains(engine);
     assertThat(after.log().vote()).isEqualTo(new Vote(2, null, false));
+  }
+
+  @Property(tries = 200)
+  void aMissingNewestSegmentIsReportedOnce(@ForAll long seed) {
+    var random = new Random(seed);
+    var disk = new SimulatedDisk(random);
+    var before = SegmentedLog.open(disk, TINY, random, 0);
+    before.log().saveVote(new Vote(1, "a", true));
+    Entries.fill(before, 1, random.nextInt(1, 30), random);
+    disk.crash();
+    disk.delete(disk.list().stream().filter(name -> name.endsWith(".seg")).toList().getLast());
+
+    var after = SegmentedLog.open(disk, TINY, random, 0);
+    assertThat(after.damage()).singleElement().asString().contains("is missing");
+    assertThat(after.isIntact()).isFalse();
+
+    after.writer().step();
+    assertThat(SegmentedLog.open(disk, TINY, random, 0).damage()).isEmpty();
   }
 
   @Example

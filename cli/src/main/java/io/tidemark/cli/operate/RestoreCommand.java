@@ -121,7 +121,7 @@ public final class RestoreCommand implements Callable<Integer> {
         archivedTerm = later.highestTerm();
       } catch (IOException e) {
         throw new IOException(
-            "cannot read the revocations in the archive: %s. If it is lost, give init another"
+            "cannot read the revocations in the archive: %s. For a bucket that is lost, give init another"
                 .formatted(e.getMessage()),
             e);
       }

@@ -41,10 +41,7 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
 
   /** Contacts nothing yet. Close its {@link #store} afterwards. */
   public static Archive open(URI url, Path keyFile, NodeConfig node) throws IOException {
-    return on(ObjectStore.open(url), keyFile, node);
-  }
-
-  static Archive on(ObjectStore store, Path keyFile, NodeConfig node) throws IOException {
+    ObjectStore store = ObjectStore.open(url, node.cluster());
     return new Archive(store, ArchiveKey.read(keyFile), node.cluster(), node.incarnation());
   }
 

@@ -108,7 +108,8 @@ final class FolderStore implements ObjectStore {
   private void requireLandmark() throws IOException {
     if (!Files.isDirectory(landmark)) {
       throw new IOException(
-          "the folder %s is not there; mount it, or make it if it is lost".formatted(landmark));
+          "the folder %s is not there; mount it, or make it if it is new or lost"
+              .formatted(landmark));
     }
   }
 }

@@ -97,8 +97,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     this.settings = settings;
     this.log = log;
     this.clock = clock;
-    archive =
-        Archive.on(ObjectStore.open(settings.url(), config.cluster()), settings.key(), config);
+    archive = Archive.open(settings.url(), settings.key(), config);
     health = new ArchiveHealth(settings.delay());
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());

@@ -295,6 +295,7 @@ public final class EmbeddedStore implements AutoCloseable {
       synchronized (writerLock) {
         store.commit(store.head());
       }
+      isCommitInDoubt = true;
       return makeDurable();
     }
   }
@@ -354,7 +355,6 @@ public final class EmbeddedStore implements AutoCloseable {
 
   @CanIgnoreReturnValue
   private TxId makeDurable() {
-    isCommitInDoubt = true;
     boolean more = true;
     while (more) {
       more = store.drain();

@@ -9,6 +9,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Checkpoints;
 import io.tidemark.store.engine.rocks.db.Failures;
 import io.tidemark.store.engine.rocks.db.StateFolder;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -71,7 +72,11 @@ final class StoreFolder implements AutoCloseable {
     record.putLong(position.term()).putLong(position.seqno()).putInt(checksum(record.array()));
     Path draft = root.resolve(COMMITTED + ".new");
     try {
-      StateFolder.sync(Files.write(draft, record.array()));
+      // Not through a channel, which would fail on a thread that has been interrupted.
+      try (var out = new FileOutputStream(draft.toFile())) {
+        out.write(record.array());
+        out.getFD().sync();
+      }
       Files.move(draft, root.resolve(COMMITTED), StandardCopyOption.ATOMIC_MOVE);
       recorded = position;
     } catch (IOException e) {

@@ -87,6 +87,34 @@ class StoreFolderTest {
         .isInstanceOf(EngineException.class);
   }
 
+  @Test
+  void anInterruptedThreadCanRollBackCommitAndClose() {
+    Bytes undone = Bytes.utf8("undone");
+    try (EmbeddedStore store = EmbeddedStore.open(folder, NOTES)) {
+      store.put(NOTES, KEY, undone);
+      Thread.currentThread().interrupt();
+      store.rollback();
+      store.put(NOTES, undone, KEY);
+      store.commit();
+      store.delete(NOTES, undone);
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+    assertHasTheRow();
+  }
+
+  @Test
+  void aRollbackThatCouldNotWriteKeepsNoLaterOneFromUndoing() throws IOException {
+    try (EmbeddedStore store = EmbeddedStore.open(folder, NOTES)) {
+      Path obstacle = Files.createDirectory(folder.resolve("tidemark.committed.new"));
+      assertThatThrownBy(store::rollback).isInstanceOf(EngineException.class);
+      Files.delete(obstacle);
+      store.delete(NOTES, KEY);
+      store.rollback();
+    }
+    assertHasTheRow();
+  }
+
   private void assertHasTheRow() {
     try (EmbeddedStore store = EmbeddedStore.open(folder, NOTES)) {
       assertThat(store.get(NOTES, KEY)).isEqualTo(KEY);

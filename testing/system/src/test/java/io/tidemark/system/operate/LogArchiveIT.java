@@ -163,6 +163,11 @@ class LogArchiveIT {
     // Its objects would be mixed up with those of the incarnation that has run meanwhile.
     assertThat(shell.run("tidemark restore old.backup standby/east-1/node.toml").output())
         .contains("whose history it would fork");
+
+    Files.move(archive, folder.resolve("unmounted"));
+    Files.createDirectory(archive);
+    assertThat(shell.run("tidemark restore old.backup standby/east-1/node.toml").output())
+        .contains("cannot read the revocations", "mount it, or make it");
   }
 
   private LocalCluster startOld(URI archive) throws IOException {
