@@ -30,6 +30,7 @@ tests:
       - {series: 'tidemark_failures_survivable{instance="a"}', values: 0x11}
       - {series: 'tidemark_disk_free_bytes{instance="a"}', values: 1000000x11}
       - {series: 'tidemark_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x11}
+      - {series: 'tidemark_client_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x11}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 11m
@@ -37,6 +38,7 @@ tests:
           - {labels: '{alertname="TidemarkNoMargin"}', value: 1}
           - {labels: '{alertname="TidemarkDiskFilling"}', value: 1}
           - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="TidemarkClientCertificateExpiring"}', value: 1}
 
   - name: a failing archive is named, and pages once the disk will not last
     interval: 1m

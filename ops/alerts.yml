@@ -98,3 +98,10 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} runs out within 30 days."
           runbook: docs/runbooks.md#expiring-certificate
+
+      - alert: TidemarkClientCertificateExpiring
+        expr: min by (job) (tidemark_client_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of a client or an administrator runs out within 30 days."
+          runbook: docs/runbooks.md#expiring-certificate

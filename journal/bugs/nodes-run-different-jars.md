@@ -26,7 +26,7 @@ running the tests.
 
 ## Test
 
-`UpgradesTest.aVersionBecomesActiveWhenAllListItOrAnOperatorAsks`, `ApplicationUpgradeTest`,
+`UpgradesTest.aVersionBecomesActiveWhenAllListItOrAnAdminAsks`, `ApplicationUpgradeTest`,
 `JarLibraryTest.aVersionIsItsJarsHashAndOutlastsTheListedFile`.
 
 ## Cost

@@ -39,3 +39,7 @@ While the records cross T twice, the search may find either crossing, and more p
 read from the archive ends at the first. Cycles are exact.
 `StatementsTest.theEdgeOfASpanStaysWhereItWasThoughTheClocksGoBack` shows it, as a known issue. A cure needs an index of
 the latest time so far.
+
+No search without one can do it. Any single record may be the first that is dated after T, with earlier dates on both
+sides of it, so a search that skips a record can miss the edge. Reading all of them takes as long as the record is old.
+A payment cannot keep the index, as it would have to read it, and payments in flight would then conflict.

@@ -158,12 +158,14 @@ class AccessTest extends LedgerFixture {
     assertThat(passed.more()).isTrue();
     var rest = new Queries.Between("a", "b", null, passed.next(), true);
     assertThat(payments(rest).more()).isFalse();
-    Bytes guessed = passed.next().slice(0, passed.next().length() - 2);
-    assertRefused(
-        ErrorCode.UNAVAILABLE, C, Ledger.PAYMENTS, new Queries.Between("a", "b", null, guessed));
 
     store.moveToTerm(2);
     assertRefused(ErrorCode.UNAVAILABLE, C, Ledger.PAYMENTS, rest);
+
+    store.moveToTerm(1);
+    Bytes guessed = passed.next().slice(0, passed.next().length() - 2);
+    assertRefused(
+        ErrorCode.UNAVAILABLE, C, Ledger.PAYMENTS, new Queries.Between("a", "b", null, guessed));
   }
 
   private Queries.Payments payments(Queries.Between query) {

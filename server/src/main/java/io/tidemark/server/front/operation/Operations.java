@@ -76,6 +76,7 @@ public final class Operations {
     if (System.currentTimeMillis() > caller.expiryMillis()) {
       throw TidemarkException.forbidden("the certificate of " + principal.name() + " has expired");
     }
+    tally.countCaller(caller);
   }
 
   /**

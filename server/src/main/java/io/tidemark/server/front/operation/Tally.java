@@ -4,8 +4,10 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.metrics.ClientExpiries;
 import io.tidemark.server.metrics.IdentityCounts;
 import io.tidemark.wire.v1.Request.OperationCase;
 import java.util.EnumMap;
@@ -19,8 +21,10 @@ public final class Tally {
   private final Map<ErrorCode, Counter> failures = new EnumMap<>(ErrorCode.class);
   private final Counter admitted;
   private final IdentityCounts identities = new IdentityCounts();
+  private final ClientExpiries expiries;
 
   public Tally(MeterRegistry registry) {
+    expiries = new ClientExpiries(registry);
     for (OperationCase operation : OperationCase.values()) {
       String name = operation.name().toLowerCase(Locale.ROOT);
       requests.put(
@@ -46,6 +50,10 @@ public final class Tally {
 
   void countRequest(OperationCase operation) {
     Objects.requireNonNull(requests.get(operation)).increment();
+  }
+
+  void countCaller(Caller caller) {
+    expiries.saw(caller.principal(), caller.expiryMillis());
   }
 
   void countAdmitted() {

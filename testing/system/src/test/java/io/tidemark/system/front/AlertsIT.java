@@ -2,8 +2,11 @@ package io.tidemark.system.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -34,5 +37,18 @@ class AlertsIT {
     assertThat(find("(?m)^## (.+)$", runbooks))
         .map(heading -> heading.toLowerCase(Locale.ROOT).replace(' ', '-'))
         .containsAll(links);
+  }
+
+  @Test
+  void aClientsCertificateIsWarnedOfUntilItHasUsedALongerOne(Rig rig) throws Exception {
+    String node = rig.leader();
+    double month = (double) Instant.now().plus(Duration.ofDays(30)).getEpochSecond();
+    String metric = "tidemark_client_certificate_expiry_timestamp_seconds";
+
+    rig.https(node, rig.issue("expiring", Role.MEMBER, Duration.ofDays(1))).get("/v1/status").ok();
+    assertThat(rig.metric(node, metric)).isLessThan(month);
+
+    rig.https(node, rig.member("expiring")).get("/v1/status").ok();
+    assertThat(rig.metric(node, metric)).isGreaterThan(month);
   }
 }

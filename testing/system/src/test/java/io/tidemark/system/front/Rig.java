@@ -5,6 +5,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import java.io.IOException;
 import java.net.Socket;
@@ -12,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -72,7 +74,11 @@ final class Rig implements AutoCloseable {
   }
 
   Credential issue(String name, Role role) throws IOException {
-    return cluster.file().authority().issue(new Principal(name, role));
+    return issue(name, role, CertificateAuthority.DEFAULT_VALIDITY);
+  }
+
+  Credential issue(String name, Role role, Duration validity) throws IOException {
+    return cluster.file().authority().issue(new Principal(name, role), List.of(), validity);
   }
 
   Https https(String node, Credential credential) {
