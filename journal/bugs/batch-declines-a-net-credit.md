@@ -1,6 +1,6 @@
-# A batch that leaves an account beyond its credit better off is declined, if any of its calls debits it
+# A batch that left an account beyond its credit better off was declined, if any of its calls debited it
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## Who found it
 
@@ -8,18 +8,22 @@ A model testing the clients and the ledger at 9bd4e92.
 
 ## How it showed
 
-An account at -500, its credit cut to 0, is paid 100 and pays 10: `insufficient_funds`. The same legs settle as a
+An account at -500, its credit cut to 0, was paid 100 and paid 10: `insufficient_funds`. The same legs settled as a
 netting.
 
 ## The cause
 
-Each debit sets the bound of zero, whatever the sign of the sum.
+Each debit set the bound of zero, whatever the sign of the sum.
 
 ## The fix
 
-None was tried. A batch would have to collect its calls' adds, and set the bounds at its end. The decline moves no
-money.
+A batch sums its transfers and nettings by account, and bounds only those whose sum is a debit.
 
 ## The test
 
-`LedgerOnTheStoreTest.anAccountBeyondItsCreditNeedsFundsOnlyForTheSumOfABatch`, as a known issue.
+`LedgerOnTheStoreTest.anAccountBeyondItsCreditNeedsFundsOnlyForTheSumOfABatch`. It failed without the fix.
+
+## Failed tries and wrong guesses
+
+Summing every change would have let such an account release a hold and spend it. A batch with a `limit` keeps the bound
+on each debit, since the limit records the lowest balance that an audit accepts.

@@ -56,21 +56,30 @@ public record Batch(List<Call> calls) {
 
   void run(Transaction tx, List<Procedure<?>> allowed) {
     List<Fund> defunded = new ArrayList<>();
+    var debits = new NetDebits();
+    // A limit records how far beyond it the account is, and no later debit may take it further.
+    boolean setsCredit = calls.stream().anyMatch(call -> call.procedure().equals(Ledger.LIMIT));
+    Settlement.Funds funds = setsCredit ? Settlement::addAvailable : debits;
     for (int i = 0; i < calls.size(); i++) {
       try {
         Procedure<?> procedure = find(allowed, calls.get(i).procedure());
         Bytes arguments = Json.write(calls.get(i).arguments());
-        if (procedure.name().equals(Ledger.DEFUND)) {
-          Fund fund = Json.read(arguments, Fund.class);
-          Settlement.takeOut(tx, fund);
-          defunded.add(fund);
-        } else {
-          run(tx, procedure, arguments);
+        switch (procedure.name()) {
+          case Ledger.TRANSFER ->
+              Settlement.transfer(tx, Json.read(arguments, Transfer.class), funds);
+          case Ledger.NET -> Settlement.net(tx, Json.read(arguments, Netting.class), funds);
+          case Ledger.DEFUND -> {
+            Fund fund = Json.read(arguments, Fund.class);
+            Settlement.takeOut(tx, fund);
+            defunded.add(fund);
+          }
+          default -> run(tx, procedure, arguments);
         }
       } catch (TidemarkException refusal) {
         throw new TidemarkException(refusal.code(), "calls." + i + ": " + refusal.getMessage());
       }
     }
+    debits.requireCovered(tx);
     defunded.forEach(fund -> Settlement.requireOwnMoney(tx, fund));
   }
 

@@ -17,22 +17,35 @@ import org.jspecify.annotations.Nullable;
  * both accounts are bounds on its adds, so it cannot lose a race, however hot the accounts.
  */
 final class Settlement {
-  private static final Bound COVERED = atLeast(0);
+  static final Bound COVERED = atLeast(0);
 
   /** An account whose credit was cut may be below zero, and can be paid all the same. */
-  private static final Bound EXISTS = Bound.NONE.mustExist(Declines.NO_SUCH_ACCOUNT);
+  static final Bound EXISTS = Bound.NONE.mustExist(Declines.NO_SUCH_ACCOUNT);
+
+  /** How a payment changes an account's available funds. */
+  interface Funds {
+    void add(Transaction tx, String account, String currency, long delta);
+  }
 
   private Settlement() {}
 
   static void transfer(Transaction tx, Transfer transfer) {
+    transfer(tx, transfer, Settlement::addAvailable);
+  }
+
+  static void transfer(Transaction tx, Transfer transfer, Funds funds) {
     Access.requireSpend(tx, transfer.from());
-    addAvailable(tx, transfer.from(), transfer.currency(), -transfer.amount());
-    pay(tx, transfer, null);
+    funds.add(tx, transfer.from(), transfer.currency(), -transfer.amount());
+    pay(tx, transfer, null, funds);
   }
 
   /** Completes a payment whose amount has already left the payer's available or held funds. */
   static void pay(Transaction tx, Transfer paid, @Nullable String hold) {
-    addAvailable(tx, paid.to(), paid.currency(), paid.amount());
+    pay(tx, paid, hold, Settlement::addAvailable);
+  }
+
+  private static void pay(Transaction tx, Transfer paid, @Nullable String hold, Funds funds) {
+    funds.add(tx, paid.to(), paid.currency(), paid.amount());
     String payer = Keys.bankOf(paid.from());
     String payee = Keys.bankOf(paid.to());
     Banks.requireMayPay(tx, payer);
@@ -113,9 +126,13 @@ final class Settlement {
   }
 
   static void net(Transaction tx, Netting netting) {
+    net(tx, netting, Settlement::addAvailable);
+  }
+
+  static void net(Transaction tx, Netting netting, Funds funds) {
     Map<String, Long> sums = sums(tx, netting);
     sums.forEach((account, sum) -> requireMayTakePart(tx, account, sum));
-    sums.forEach((account, sum) -> addAvailable(tx, account, netting.currency(), sum));
+    sums.forEach((account, sum) -> funds.add(tx, account, netting.currency(), sum));
     String sender = tx.caller().name();
     Map<String, List<Netting.Leg>> shares = new LinkedHashMap<>();
     shares.put(sender, new ArrayList<>());

@@ -109,8 +109,6 @@ class LedgerOnTheStoreTest {
   }
 
   @Test
-  @KnownIssue(
-      "a batch that debits an account beyond its credit is declined though its sum is a credit")
   void anAccountBeyondItsCreditNeedsFundsOnlyForTheSumOfABatch() {
     asAdmin(batch(new Batch.Call(Ledger.LIMIT, new Limit("east/2", 500))));
     answer(Ledger.BATCH, batch(pay("east/2", "east/1", 500)));
@@ -118,6 +116,10 @@ class LedgerOnTheStoreTest {
     assertThat(
             answer(Ledger.BATCH, batch(pay("east/1", "east/2", 100), pay("east/2", "east/1", 10))))
         .isEmpty();
+    assertThat(
+            answer(Ledger.BATCH, batch(pay("east/1", "east/2", 10), pay("east/2", "east/1", 11))))
+        .contains("insufficient_funds");
+    assertThat(balance("east/2")).isEqualTo(-410);
   }
 
   @Test
