@@ -118,6 +118,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Numbers"
         - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/FirstAttempt"
       responses: *written
 
   /v1/tx/{txid}:

@@ -16,6 +16,7 @@ import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.TxRequest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +108,12 @@ public final class TidemarkClient implements AutoCloseable {
   @CanIgnoreReturnValue
   public Outcome cancel(String requestId) {
     return write(Write.cancellation(requestId));
+  }
+
+  /** The same. An undated ID needs this on a cluster where release 0.1.0 has forgotten some. */
+  @CanIgnoreReturnValue
+  public Outcome cancel(String requestId, Instant firstAttempt) {
+    return write(Write.cancellation(requestId).withFirstAttempt(firstAttempt));
   }
 
   /**

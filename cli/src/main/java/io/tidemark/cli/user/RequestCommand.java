@@ -7,6 +7,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.Outcome;
 import java.io.IOException;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +25,13 @@ public final class RequestCommand extends ClientCommand {
   @Option(names = "--cancel", description = "If it has not run, make sure that it never will.")
   boolean cancel;
 
+  @Option(
+      names = "--first-attempt",
+      paramLabel = "TIME",
+      description =
+          "When it was first sent. --cancel asks for this if 0.1.0 may have forgotten it.")
+  Instant firstAttempt = Instant.EPOCH;
+
   private record Answer(
       TxId txid,
       TxStatus status,
@@ -34,7 +42,9 @@ public final class RequestCommand extends ClientCommand {
   @Override
   protected Exit run() throws IOException {
     Outcome outcome =
-        cancel ? client().cancel(id) : client().lookUp(id).orElseThrow(RequestCommand::notYet);
+        cancel
+            ? client().cancel(id, firstAttempt)
+            : client().lookUp(id).orElseThrow(RequestCommand::notYet);
     String result = Text.json(outcome.json());
     String detail = result == null ? "" : " " + Text.printable(result);
     print(

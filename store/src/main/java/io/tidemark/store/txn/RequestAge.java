@@ -40,6 +40,10 @@ record RequestAge(Duration retention) {
       throw TidemarkException.badRequest(
           "the first attempt is dated in the future; check the client's clock");
     }
+    if (cancels) {
+      requireAfterFrozenFloor(firstMillis, snapshot);
+      return;
+    }
     long oldestMillis = Math.max(nowMillis - retention.toMillis(), frozenFloor(snapshot));
     if (firstMillis != 0 && firstMillis <= oldestMillis) {
       throw tooOld(ErrorCode.REQUEST_EXPIRED, "the first attempt", firstMillis, oldestMillis);
@@ -54,6 +58,18 @@ record RequestAge(Duration retention) {
       requireKept(dateMillis, nowMillis, snapshot, ErrorCode.TOO_OLD);
     } else {
       requireNotForgotten(caller, snapshot, ErrorCode.TOO_OLD);
+      requireAfterFrozenFloor(0, snapshot);
+    }
+  }
+
+  /** Only its first attempt, which is zero if not stated, can show that an ID was not forgotten. */
+  private static void requireAfterFrozenFloor(long firstMillis, Snapshot snapshot) {
+    long floorMillis = frozenFloor(snapshot);
+    if (floorMillis > 0 && firstMillis <= floorMillis) {
+      throw new TidemarkException(
+          ErrorCode.TOO_OLD,
+          "the request has not run since %s, and release 0.1.0 forgot earlier ones. If it was first sent later, state that time to cancel it"
+              .formatted(Instant.ofEpochMilli(floorMillis)));
     }
   }
 

@@ -16,6 +16,7 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RequestKeys;
@@ -32,6 +33,7 @@ import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -191,6 +193,40 @@ class ResendsTest {
             .isEqualTo(ErrorCode.REQUEST_EXPIRED);
       }
       assertThat(store.execute(new Request(ANN, KEY, floor + DAY, nothing)).duplicate()).isFalse();
+    }
+  }
+
+  @Test
+  void whatTheFirstReleaseMayHaveForgottenIsNeitherCalledAbsentNorCancelled(@TempDir Path folder) {
+    long floor = System.currentTimeMillis() - 9 * DAY;
+    try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
+      engine.raiseRequestFloor(floor);
+    }
+    var cancel = new Operation.Cancel();
+    try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT);
+        Snapshot head = store.snapshot()) {
+      assertThat(
+              List.<ThrowingCallable>of(
+                  () -> leader.preparer.lookUp(head, ANN, KEY),
+                  () -> store.execute(new Request(ANN, KEY, 0, cancel)),
+                  () -> store.execute(new Request(ANN, KEY, floor, cancel))))
+          .map(call -> catchThrowableOfType(TidemarkException.class, call).code())
+          .containsOnly(ErrorCode.TOO_OLD);
+      assertThat(store.execute(new Request(ANN, KEY, floor + DAY, cancel)).result())
+          .isEqualTo(Result.CANCELLED);
+    }
+  }
+
+  @Test
+  @KnownIssue("A resend of an ID that 0.1.0 forgot runs again unless it states its first attempt")
+  void whatTheFirstReleaseForgotIsRefusedWithoutAStatedTimeToo(@TempDir Path folder) {
+    try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
+      engine.raiseRequestFloor(System.currentTimeMillis() - 2 * DAY);
+    }
+    var resend = new Request(ANN, KEY, 0, new Operation.Inline(_ -> {}));
+    try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
+      assertThat(catchThrowableOfType(TidemarkException.class, () -> store.execute(resend)))
+          .isNotNull();
     }
   }
 

@@ -86,7 +86,10 @@ final class Routes {
           request.setLookUp(LookUpRequest.newBuilder().setRequestId(target.key()));
       case "POST /v1/request" ->
           request.setWrite(
-              WriteRequest.newBuilder().setRequestId(target.keyBefore("/cancel")).setCancel(true));
+              WriteRequest.newBuilder()
+                  .setRequestId(target.keyBefore("/cancel"))
+                  .setFirstAttemptMs(firstAttemptMs())
+                  .setCancel(true));
       case "GET /v1/kv" ->
           request.setGet(GetRequest.newBuilder().addKeys(keyName()).setOptions(readOptions()));
       case "POST /v1/get" -> request.setGet(multiGet());
@@ -136,8 +139,11 @@ final class Routes {
     return WriteRequest.newBuilder()
         .setWait(target.choice("wait", WAITS, Wait.WAIT_COMMITTED))
         .setRequestId(ByteString.copyFrom(headers.get("idempotency-key", ""), ISO_8859_1))
-        .setFirstAttemptMs(
-            number("Tidemark-First-Attempt-Ms", headers.get("tidemark-first-attempt-ms", "0")));
+        .setFirstAttemptMs(firstAttemptMs());
+  }
+
+  private long firstAttemptMs() {
+    return number("Tidemark-First-Attempt-Ms", headers.get("tidemark-first-attempt-ms", "0"));
   }
 
   private WriteRequest.Builder change(Mutation.Builder mutation) {
