@@ -114,6 +114,11 @@ public final class Json {
     return read(json, READERS.get(type));
   }
 
+  /** Like {@link #read}, and refuses NaN and the infinities, which would slip through checks. */
+  public static <T> T readArguments(Bytes json, Class<T> type) {
+    return read(json, READERS.get(type).withAttribute(StrictBinding.ONLY_FINITE, true));
+  }
+
   /**
    * Like {@link #read}, for a row that another version of the application may have stored. A field
    * that the type lacks is skipped, and a missing number is zero.

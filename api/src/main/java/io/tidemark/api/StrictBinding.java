@@ -19,15 +19,26 @@ import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.StdKeyDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.ArrayType;
+import com.fasterxml.jackson.databind.type.MapType;
 import java.io.IOException;
+import java.lang.reflect.Array;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the guesses that no setting of Jackson's turns off. */
 final class StrictBinding extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1L;
+
+  /** The attribute of a reader that refuses NaN and the infinities. */
+  static final String ONLY_FINITE = "only finite";
+
+  private static final String BYTE_RANGE = "expected a whole number from -128 to 127";
+  private static final Set<Class<?>> FRACTIONS =
+      Set.of(double.class, Double.class, double[].class, float.class, Float.class, float[].class);
 
   private StrictBinding() {}
 
@@ -44,9 +55,27 @@ final class StrictBinding extends BeanDeserializerModifier {
     if (type == byte.class || type == Byte.class) {
       return new SignedByte(usual);
     }
+    if (FRACTIONS.contains(type)) {
+      return new Finite(usual);
+    }
     return usual instanceof BeanDeserializerBase fields && !primitivesOf(fields).isEmpty()
         ? new WholeObject(usual)
         : usual;
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyArrayDeserializer(
+      DeserializationConfig config,
+      ArrayType type,
+      BeanDescription bean,
+      JsonDeserializer<?> usual) {
+    return FRACTIONS.contains(type.getRawClass()) ? new Finite(usual) : usual;
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyMapDeserializer(
+      DeserializationConfig config, MapType type, BeanDescription bean, JsonDeserializer<?> usual) {
+    return type.getKeyType().hasRawClass(String.class) ? usual : new KeyedMap(usual);
   }
 
   @Override
@@ -107,16 +136,74 @@ final class StrictBinding extends BeanDeserializerModifier {
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
       if (parser.hasToken(JsonToken.VALUE_NUMBER_INT) && parser.getIntValue() > Byte.MAX_VALUE) {
-        throw JsonMappingException.from(parser, "expected a whole number from -128 to 127");
+        throw JsonMappingException.from(parser, BYTE_RANGE);
       }
       return super.deserialize(parser, context);
     }
   }
 
-  /** Names that differ, such as 1 and 01, can be one key of a map. */
-  private static final class DistinctKeys extends KeyDeserializer {
+  /** Jackson takes the text "NaN" for a number, and one that is too large for infinity. */
+  private static final class Finite extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1L;
+
+    Finite(JsonDeserializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> usual) {
+      return new Finite(usual);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      Object value = super.deserialize(parser, context);
+      if (context.getAttribute(ONLY_FINITE) != null && !isFinite(value)) {
+        throw JsonMappingException.from(parser, "expected a finite number");
+      }
+      return value;
+    }
+
+    private static boolean isFinite(@Nullable Object value) {
+      return value instanceof Number number
+          ? Double.isFinite(number.doubleValue())
+          : value == null
+              || IntStream.range(0, Array.getLength(value))
+                  .allMatch(i -> Double.isFinite(Array.getDouble(value, i)));
+    }
+  }
+
+  /** A map whose keys are not text. While it is read, the context has its keys so far. */
+  private static final class KeyedMap extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1L;
+
     private record Seen(Set<Object> keys) {}
 
+    KeyedMap(JsonDeserializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> usual) {
+      return new KeyedMap(usual);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      Object outer = context.getAttribute(Seen.class);
+      context.setAttribute(Seen.class, new Seen(new HashSet<>()));
+      try {
+        return super.deserialize(parser, context);
+      } finally {
+        context.setAttribute(Seen.class, outer);
+      }
+    }
+  }
+
+  /** Names that differ, such as 1 and 01, can be one key of a map. */
+  private static final class DistinctKeys extends KeyDeserializer {
     private final KeyDeserializer usual;
 
     DistinctKeys(KeyDeserializer usual) {
@@ -126,10 +213,11 @@ final class StrictBinding extends BeanDeserializerModifier {
     @Override
     public Object deserializeKey(String name, DeserializationContext context) throws IOException {
       Object key = usual.deserializeKey(name, context);
-      JsonStreamContext place = context.getParser().getParsingContext();
-      Seen seen = place.getCurrentValue() instanceof Seen soFar ? soFar : new Seen(new HashSet<>());
-      place.setCurrentValue(seen); // The parser drops it at the end of the object.
-      if (!seen.keys().add(key)) {
+      if (key instanceof Byte small && small < 0 && !name.startsWith("-")) {
+        throw JsonMappingException.from(context, BYTE_RANGE);
+      }
+      if (context.getAttribute(KeyedMap.Seen.class) instanceof KeyedMap.Seen seen
+          && !seen.keys().add(key)) {
         throw JsonMappingException.from(context, "the key '" + name + "' repeats an earlier one");
       }
       return key;

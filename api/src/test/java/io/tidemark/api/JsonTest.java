@@ -79,6 +79,39 @@ class JsonTest {
     assertThat(read("[{'by_number':{'1':5}},{'by_number':{'1':7}}]", Optionals[].class)).hasSize(2);
   }
 
+  record Leg(long amount) {}
+
+  record Keyed(
+      Map<Integer, Leg> legs, Map<Integer, Map<Integer, Long>> grid, Map<Byte, Long> few) {}
+
+  @Test
+  void aKeyIsNeitherRepeatedNorWrappedWhateverTheValuesAre() {
+    assertRefused("{'legs':{'1':{'amount':1},'01':{'amount':2}}}", Keyed.class, "'01' repeats");
+    assertRefused("{'grid':{'1':{'2':1},'01':{}}}", Keyed.class, "'01' repeats");
+    assertRefused("{'few':{'200':1}}", Keyed.class, "-128 to 127");
+    assertThat(read("{'grid':{'1':{'1':1,'2':1},'2':{'1':1}}}", Keyed.class).grid()).hasSize(2);
+  }
+
+  static final class Prices {
+    public Double price;
+    public Float rate;
+    public double[] curve;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"price\":\"NaN\"}",
+        "{\"price\":1e999}",
+        "{\"rate\":1e60}",
+        "{\"curve\":[1,\"-Infinity\"]}"
+      })
+  void anArgumentIsAFiniteNumberThoughARowNeedNotBe(String json) {
+    assertThatThrownBy(() -> Json.readArguments(Bytes.utf8(json), Prices.class))
+        .hasMessageContaining("a finite number");
+    assertThat(Json.read(Bytes.utf8(json), Prices.class)).isNotNull();
+  }
+
   static final class Bean {
     public long amount;
     public String note;
