@@ -1,5 +1,7 @@
 package io.tidemark.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Stops a procedure that asks for the version or the stamped key of a row whose writer is just
  * ahead of it in line, and has no ID yet. The store catches this and runs the procedure again once
@@ -12,7 +14,19 @@ public final class VersionNotYetKnown extends Error {
 
   private static final long serialVersionUID = 1;
 
+  private static final ThreadLocal<@Nullable VersionNotYetKnown> RAISED = new ThreadLocal<>();
+
   public VersionNotYetKnown() {
     super("the row's writer has no ID yet", null, false, false);
+    RAISED.set(this);
+  }
+
+  /** For the store, after a run: throws again one that the procedure on this thread has caught. */
+  public static void throwIfRaised() {
+    VersionNotYetKnown raised = RAISED.get();
+    if (raised != null) {
+      RAISED.remove();
+      throw raised;
+    }
   }
 }

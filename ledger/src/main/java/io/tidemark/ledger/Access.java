@@ -85,7 +85,9 @@ final class Access {
     if (caller.role() != Role.MEMBER
         || Stream.of(banks)
             .allMatch(
-                bank -> onAccounts(tx, bank, caller.name(), 1).isEmpty() || tx.isRevoked(bank))) {
+                bank ->
+                    onAccounts(tx.rights(), bank, caller.name(), 1).isEmpty()
+                        || tx.rights().isRevoked(bank))) {
       throw forbidden(tx, "read under " + prefix);
     }
     return account -> granted(Level.READ, caller, Keys.bankOf(account), account, tx);
@@ -137,8 +139,8 @@ final class Access {
     if (caller.role() != Role.MEMBER) {
       return false;
     }
-    Level level = level(reader.get(Tables.GRANTS, grantKey(bank, caller.name(), account)));
-    return level.compareTo(needed) >= 0 && !reader.isRevoked(bank);
+    Level level = level(reader.rights().get(Tables.GRANTS, grantKey(bank, caller.name(), account)));
+    return level.compareTo(needed) >= 0 && !reader.rights().isRevoked(bank);
   }
 
   private static Level level(@Nullable Bytes stored) {

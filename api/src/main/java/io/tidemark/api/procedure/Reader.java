@@ -50,6 +50,14 @@ public interface Reader {
     return Retired.NOTHING;
   }
 
+  /**
+   * Where to look up what the caller may read. For a query that is the newest committed state,
+   * whichever version it reads. For anything else it is this reader.
+   */
+  default Reader rights() {
+    return this;
+  }
+
   /** Whether this identity has been revoked by name, which is for good. As cheap as a setting. */
   default boolean isRevoked(String name) {
     return get(Table.REVOKED, Bytes.utf8("name/" + name)) != null;

@@ -13,6 +13,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
@@ -61,6 +62,7 @@ final class Draft implements StoredTransaction {
   private final long startNanos;
   private final Footprint footprint;
   private final Thread thread = Thread.currentThread();
+  private Reader rights = this;
   private @Nullable Catalog catalog;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
@@ -97,6 +99,15 @@ final class Draft implements StoredTransaction {
     this.startNanos = options.nanoClock().getAsLong();
     this.footprint = new Footprint(snapshot, reads, forecast, this::step);
     this.requestId = request.requestId();
+  }
+
+  void findRightsIn(Reader state) {
+    rights = state;
+  }
+
+  @Override
+  public Reader rights() {
+    return rights;
   }
 
   Footprint footprint() {

@@ -1,6 +1,5 @@
 package io.tidemark.store.txn;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -12,6 +11,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Reader;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.ByteWriter;
@@ -154,11 +154,16 @@ public final class Preparer {
     };
   }
 
-  /** Runs a procedure that only reads, at any version, and throws if it is refused. */
-  public Result query(Snapshot snapshot, Principal caller, Operation.Call call) {
+  /**
+   * Runs a procedure that only reads, at any version, and throws if it is refused.
+   *
+   * @param rights what it gets from {@link Reader#rights}
+   */
+  public Result query(Snapshot snapshot, Reader rights, Principal caller, Operation.Call call) {
     Request request = Request.of(caller, call);
     var attempt = new Attempt<>(this, request, request, wallMillis());
     Draft draft = new Draft(catalogs, options, attempt, snapshot, newReadTimer(), Forecast.NONE);
+    draft.findRightsIn(rights);
     try {
       Result result =
           resultOf(
@@ -240,8 +245,8 @@ public final class Preparer {
         return new Prepared<>(
             attempt, snapshot, new Ending.Answered(RUN_IT_HERE), List.of(), List.of(), runNanos);
       }
-      if (!forecast.isEmpty() && Throwables.getRootCause(e) instanceof VersionNotYetKnown early) {
-        throw early;
+      if (!forecast.isEmpty()) {
+        VersionNotYetKnown.throwIfRaised();
       }
       ending = new Ending.Failed(failures.refusal(attempt.request, draft.footprint(), e), record);
       if (forecast.isEmpty()) {
@@ -249,6 +254,9 @@ public final class Preparer {
       }
       // It may have failed on a forecast that never comes true, so its reads must still hold.
       draft.footprint().accesses().forEach(Access::dropWrites);
+    }
+    if (!forecast.isEmpty()) {
+      VersionNotYetKnown.throwIfRaised();
     }
     Footprint footprint = draft.footprint();
     footprint.shrink();
@@ -319,7 +327,7 @@ public final class Preparer {
           "procedure " + procedure.name() + " is not a query; call it");
     }
     draft.begin(procedure, json, kind);
-    return procedure.body().run(draft, Json.read(json, procedure.arguments()));
+    return procedure.body().run(draft, Json.readArguments(json, procedure.arguments()));
   }
 
   private static Result resultOf(@Nullable Object returned, int limit) {

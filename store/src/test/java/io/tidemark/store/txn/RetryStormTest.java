@@ -212,6 +212,27 @@ class RetryStormTest {
   }
 
   @Test
+  void aCallThatCatchesEverythingNeverActsOnTheStoresOwnSignal() {
+    leader.execute(new Operation.Inline(tx -> tx.put(QUEUE, HOT, OPEN)));
+    List<Reply> calls =
+        race(
+            50,
+            tx -> {
+              Row row = tx.scan(QUEUE, KeyRange.ALL, 1).getFirst();
+              try {
+                tx.put(QUEUE, HOT, Bytes.utf8(row.version().toString()));
+              } catch (Throwable caught) {
+                tx.put(COUNTERS, HOT, Bytes.ofLong(1));
+                tx.put(QUEUE, HOT, OPEN);
+              }
+            });
+    leader.finishReruns();
+
+    assertThat(calls).allMatch(call -> call.outcome instanceof Outcome.Applied);
+    assertThat(leader.get(COUNTERS, HOT)).isNull();
+  }
+
+  @Test
   void aCallThatAsksForARowsVersionGetsTheRealOne() {
     TxId last = leader.execute(new Operation.Inline(tx -> tx.put(QUEUE, HOT, OPEN))).applied().id();
     List<Reply> calls =

@@ -15,6 +15,8 @@ import io.tidemark.server.front.request.Caller;
 import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,9 +91,46 @@ final class Access implements Reader, AutoCloseable {
           "%s may not read %s %s in %s%s".formatted(caller.name(), what, key, where, hint));
     }
     if (!allowsInData(rule, key)) {
-      throw TidemarkException.unavailable(
-          "the rights of %s are being changed; try again".formatted(caller.name()));
+      throw beingChanged();
     }
+  }
+
+  private TidemarkException beingChanged() {
+    return TidemarkException.unavailable(
+        "the rights of %s are being changed; try again".formatted(caller.name()));
+  }
+
+  TxId watermark() {
+    return watermark;
+  }
+
+  /** The rights at the watermark, for a query. Throws if its data is newer, and has others. */
+  Reader agreed() {
+    return new Reader() {
+      @Override
+      public @Nullable Bytes get(Table table, Bytes key) {
+        return inBoth(state -> Optional.ofNullable(state.get(table, key))).orElse(null);
+      }
+
+      @Override
+      public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
+        return inBoth(state -> state.scan(table, range, order, limit));
+      }
+
+      @Override
+      public List<Row> scanIndex(
+          Table table, Index index, KeyRange keys, Order order, @Nullable Row after, int limit) {
+        return inBoth(state -> state.scanIndex(table, index, keys, order, after, limit));
+      }
+    };
+  }
+
+  private <T> T inBoth(Function<Reader, T> read) {
+    T found = read.apply(this);
+    if (uncommitted != null && !found.equals(read.apply(rights(uncommitted)))) {
+      throw beingChanged();
+    }
+    return found;
   }
 
   private boolean allowsInData(ReadRule rule, Bytes key) {
@@ -125,7 +164,7 @@ final class Access implements Reader, AutoCloseable {
    * Opened on demand, because most rules look at the key only. The store's own committed snapshot
    * would not do, as it waits for this node's disk.
    */
-  private Snapshot committed() {
+  Snapshot committed() {
     if (committed == null) {
       committed = sources.store().snapshotAt(watermark);
     }

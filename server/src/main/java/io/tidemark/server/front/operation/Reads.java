@@ -12,6 +12,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.server.front.admission.FairPool;
 import io.tidemark.server.front.request.Caller;
@@ -100,11 +101,11 @@ final class Reads {
         origin,
         request.getOptions(),
         caller.role() == Role.AUDITOR ? DEFAULT_ROWS : 1,
-        (_, snapshot) -> {
-          if (request.getOptions().hasAt() && !caller.readsEverything()) {
-            requireStillAllowed(caller, call);
+        (access, snapshot) -> {
+          if (!caller.readsEverything()) {
+            requireAllowedAtWatermark(access, snapshot, caller, call);
           }
-          Result result = sources.preparer().query(snapshot, caller, call);
+          Result result = sources.preparer().query(snapshot, access.agreed(), caller, call);
           return QueryReply.newBuilder()
               .setResult(Wire.bytes(result.json()))
               .setDeclined(result instanceof Result.Declined)
@@ -114,14 +115,21 @@ final class Reads {
   }
 
   /**
-   * A query checks rights at the version that it reads, and the caller may have lost them since.
+   * For a query that looks its caller's rights up among its data, and not in {@link Reader#rights}.
+   * At an earlier version the caller may have lost them since, and at a later one they may be
+   * undone.
    */
-  private void requireStillAllowed(Principal caller, Operation.Call call) {
-    try (Snapshot committed = sources.store().committedSnapshot()) {
-      var _ = sources.preparer().query(committed, caller, call);
+  private void requireAllowedAtWatermark(
+      Access access, Snapshot data, Principal caller, Operation.Call call) {
+    long ahead = data.version().seqno() - access.watermark().seqno();
+    if (ahead == 0) {
+      return;
+    }
+    try {
+      var _ = sources.preparer().query(access.committed(), access, caller, call);
     } catch (TidemarkException e) {
-      // Like a decline, rows that have been retired since say nothing about the caller's rights.
-      if (e.code() != ErrorCode.TOO_OLD) {
+      // Rows that have been retired since, or that are not there yet, say nothing about rights.
+      if (ahead < 0 ? e.code() != ErrorCode.TOO_OLD : e.code() == ErrorCode.FORBIDDEN) {
         throw e;
       }
     }

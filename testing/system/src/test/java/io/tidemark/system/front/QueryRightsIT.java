@@ -1,0 +1,71 @@
+package io.tidemark.system.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A query goes by the newest committed grants, whichever version it reads. */
+@ExtendWith(Rig.Shared.class)
+@Timeout(180)
+class QueryRightsIT {
+  private static final String GRANT = "/v1/call/ledger.grant";
+
+  @Test
+  void anEarlierVersionIsNotShownUnderAGrantThatHasBeenNarrowed(Rig rig) throws Exception {
+    String node = rig.leader();
+    open(rig, "narrow/secret", "narrow/shared", "paid/a");
+    Https owner = rig.https(node, rig.member("narrow"));
+    Https grantee = rig.https(node, rig.member("narrowed"));
+    owner.post(GRANT, json("{'grantee': 'narrowed', 'level': 'read'}")).ok();
+    String payment = "{'from': 'narrow/secret', 'to': 'paid/a', 'amount': 1, 'currency': 'EUR'}";
+    String paid = owner.post("/v1/call/ledger.transfer", json(payment)).ok().text("txid");
+    String target = "/v1/query/ledger.payments?at=" + paid;
+    String pair = json("{'payer': 'narrow', 'payee': 'paid'}");
+    assertThat(grantee.post(target, pair).ok().body()).contains("secret");
+
+    owner.post(GRANT, json("{'grantee': 'narrowed', 'level': 'none'}")).ok();
+    owner
+        .post(GRANT, json("{'grantee': 'narrowed', 'level': 'read', 'account': 'narrow/shared'}"))
+        .ok();
+
+    assertThat(grantee.post(target, pair).ok().body()).doesNotContain("secret");
+  }
+
+  @Test
+  void aGrantThatIsOnlyPendingOpensNothing(Rig rig) throws Exception {
+    String old = rig.leader();
+    open(rig, "undone/a");
+    Https owner = rig.https(old, rig.member("undone"));
+    Https grantee = rig.https(old, rig.member("hopeful"));
+    String target = "/v1/query/ledger.account";
+    String account = json("{'account': 'undone/a'}");
+    owner.post(GRANT, json("{'grantee': 'another', 'level': 'read'}")).ok();
+    assertThat(grantee.post(target, account).code()).isEqualTo(403);
+
+    rig.cluster.network().partition(List.of(old));
+    try {
+      owner.post(GRANT + "?wait=pending", json("{'grantee': 'hopeful', 'level': 'read'}")).ok();
+
+      assertThat(grantee.post(target, account).code()).isIn(403, 503);
+    } finally {
+      rig.cluster.network().heal();
+      rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+    }
+  }
+
+  private static void open(Rig rig, String... accounts) throws Exception {
+    Https admin = rig.https(rig.leader(), rig.admin());
+    for (String account : accounts) {
+      String one =
+          "{'accounts': [{'account': '%s', 'currency': 'EUR', 'balance': 9}]}".formatted(account);
+      admin.post("/v1/call/ledger.open", json(one)).ok();
+    }
+  }
+
+  private static String json(String quotedSingly) {
+    return quotedSingly.replace('\'', '"');
+  }
+}
