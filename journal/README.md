@@ -4,6 +4,9 @@ Each page records one decision: the problem, the options and their measurements,
 on the way. Its figures are those of the commit that it names; [performance](../docs/performance.md)
 has the present ones.
 
+[Bugs](bugs/README.md) has a page for each bug: who found it, its cause, its fix and its test. [The testers' lists](testers.md) have what
+independent testers are given.
+
 | Page | Decision |
 | --- | --- |
 | [Status and visibility](status-and-visibility.md) | Only a leader under its lease says Pending, and only a node with a lease shows uncommitted writes |

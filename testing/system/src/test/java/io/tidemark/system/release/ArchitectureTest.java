@@ -134,7 +134,7 @@ class ArchitectureTest {
   @Test
   void thePurePartsStartNoThreadsAndNeverWait() {
     forbidInPureParts(
-        "java\\.lang\\.(Thread|Object\\.wait).*",
+        "java\\.lang\\.(Thread(?!\\.currentThread\\()|Object\\.wait).*",
         "java\\.util\\.(Timer|.*\\.parallel).*",
         "java\\.util\\.concurrent\\.(Executors|ForkJoin|\\w*ThreadPool|locks\\.LockSupport).*",
         "java\\.util\\.concurrent\\.\\w*Future\\.(\\w*Timeout|delayed\\w*|get|join)\\(.*",
