@@ -7,6 +7,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.txn.Leader.Reply;
 import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
@@ -93,6 +94,27 @@ class LostRacesTest {
 
     leader.finishReruns();
     assertThat(loser.applied().id()).isGreaterThan(rival.applied().id());
+  }
+
+  @Test
+  @KnownIssue("A procedure that takes over 250 ms is refused while its keys keep changing")
+  void aSlowTransactionFinishesOnAKeyThatKeepsChanging() {
+    Reply slow =
+        loseARace(
+            tx -> {
+              increment(tx);
+              leader.nanos += Reservations.LAPSE_NANOS + 1;
+            });
+    for (int tries = 0; tries < 10 && !leader.reruns.isEmpty(); tries++) {
+      Rerun<Reply> rerun = leader.reruns.removeFirst();
+      rerun.run();
+      add(HOT);
+      leader.sequencer.flush(leader.nanos);
+      leader.sequencer.resume(rerun);
+      leader.sequencer.flush(leader.nanos);
+    }
+
+    assertThat(slow.outcome).isInstanceOf(Outcome.Applied.class);
   }
 
   @Test
