@@ -42,7 +42,8 @@ Only limiting a run's age to 2 s needs no new method, but still captures a hold 
 times to rise along the log would make nearly every shipped run lose, as clocks differ by more than the gap between
 transactions.
 
-## What is left
+## At a change of leader
 
-A new leader starts from its own clock, which may be up to a second behind the last one's. So within that second of a
-change of leader, a capture can still follow `hold_expired`.
+At first a new leader started from its own clock, which may be up to a second behind the last one's, so a capture could
+still follow `hold_expired`. Now every node notes the latest time among the transactions that it applies, and a new
+sequencer starts from that. `DeadlinesTest.norDoesTheNextLeadersClock` was seen to fail without this.

@@ -46,6 +46,7 @@ public final class BatchReader {
   private long seqno;
   private long lastSeqno;
   private long wallMillis;
+  private long latestMillis;
   private Next next = Next.NOTHING;
   private boolean hasEnvelope;
   private int appended;
@@ -93,6 +94,7 @@ public final class BatchReader {
     seqno = lastSeqno;
     next = Next.NOTHING;
     wallMillis = 0;
+    latestMillis = 0;
     if (in.remaining() > 0) {
       int version = in.getByte();
       isFirstVersion = version == BatchFormat.FIRST_VERSION;
@@ -133,6 +135,7 @@ public final class BatchReader {
         !isFirstVersion && first != BatchFormat.END && (first & BatchFormat.KIND_MASK) == 0;
     if (hasEnvelope) {
       envelope.read(in.getByte(), in, wallMillis);
+      latestMillis = Math.max(latestMillis, envelope.millis());
     }
     next = hasEnvelope && envelope.hasRequestId() ? Next.REQUEST_ROW : Next.WRITE;
     return true;
@@ -166,6 +169,11 @@ public final class BatchReader {
   /** The wall-clock time at which the batch began, or zero for an empty payload. */
   public long wallMillis() {
     return wallMillis;
+  }
+
+  /** The latest time that one of the batch's transactions so far saw, or zero. */
+  public long latestMillis() {
+    return latestMillis;
   }
 
   /** The transaction that the reader is in. */

@@ -87,4 +87,8 @@ final class EnvelopeReader {
   private String name(int code) {
     return new String(payload, names.offset(code), names.length(code), US_ASCII);
   }
+
+  long millis() {
+    return millis;
+  }
 }

@@ -93,6 +93,7 @@ public final class Sequencer<T> {
     this.batch = new OpenBatch(store, term);
     this.prefetcher = new Prefetcher(window);
     this.reservations = new Reservations<>(store, prepared -> hold(prepared, crowded()));
+    time.sequenced(window.latestMillis());
   }
 
   /** Takes the next transaction. Its outcome comes at a later {@link #flush}, or sooner. */
@@ -351,7 +352,9 @@ public final class Sequencer<T> {
 
   private Outcome issue(Prepared<T> prepared, List<Access> writes, Ending.Ran ran, Result result) {
     TxId id = batch.add(writes, ran.record(), result, prepared.attempt.millis);
-    time.sequenced(ran.record().envelope().millis());
+    long millis = ran.record().envelope().millis();
+    time.sequenced(millis);
+    window.noteTime(millis);
     return new Outcome.Applied(id, result, false);
   }
 

@@ -2,8 +2,8 @@ package io.tidemark.store.txn;
 
 /**
  * The time by which a sequencer judges whether a run is too late: its node's wall clock, or the
- * time of a transaction that it has sequenced if that is later. So once one transaction has found a
- * deadline passed, none after it finds otherwise, though they ran on nodes whose clocks differ.
+ * time of a transaction in its log if that is later. So once one transaction has found a deadline
+ * passed, none after it finds otherwise, though they ran on nodes whose clocks differ.
  */
 final class SequencerTime {
   /** How far a run's time may be from the leader's. */

@@ -19,6 +19,9 @@ public final class Window {
   /** Drained generations that are kept, so that a run that took a while can still be validated. */
   private static final int SPARED_GENERATIONS = 4;
 
+  /** No run is this old when it gets its ID, so an earlier time means that clocks were set back. */
+  private static final long SET_BACK_MILLIS = 60_000;
+
   /** Is shown writes, for as long as it returns true. */
   @FunctionalInterface
   public interface Visitor {
@@ -36,6 +39,7 @@ public final class Window {
   private Lineage lineage = new Lineage();
   private Settings settings;
   private long writtenSeqno;
+  private long latestMillis;
   private long heldSeqno = Long.MAX_VALUE;
   private long queueSeqno = Long.MAX_VALUE;
   private volatile WindowView view;
@@ -74,6 +78,20 @@ public final class Window {
               reader.valueLength()));
     }
     linkStaged();
+    if (reader.latestMillis() != 0) {
+      noteTime(reader.latestMillis());
+    }
+  }
+
+  /** Takes the wall-clock time that a written transaction saw. */
+  public void noteTime(long millis) {
+    latestMillis =
+        millis < latestMillis - SET_BACK_MILLIS ? millis : Math.max(latestMillis, millis);
+  }
+
+  /** The latest of those times, or zero. */
+  public long latestMillis() {
+    return latestMillis;
   }
 
   /** Appends one write of the open batch; a null value deletes. */

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a run was told of the time still holds when it gets its ID. */
 class DeadlinesTest {
@@ -78,6 +80,22 @@ class DeadlinesTest {
         .isEqualTo("true");
 
     assertThat(finish(leader.prepare(lateAfter(300)))).isEqualTo("true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesTheNextLeadersClock(boolean sameNode) {
+    assertThat(finish(leader.prepare(leader.ship(followerAt(400), lateAfter(300)))))
+        .isEqualTo("true");
+    Leader next = sameNode ? leader : new Leader(WindowLimits.defaults(), _ -> leader.catalogs);
+    if (!sameNode) {
+      leader.log.forEach(next.store::apply);
+    }
+    next.newTerm(next.store.head());
+
+    Reply reply = next.submit(next.prepare(lateAfter(300)));
+    next.finishReruns();
+    assertThat(reply.applied().result().json().asUtf8()).isEqualTo("true");
   }
 
   @Test
