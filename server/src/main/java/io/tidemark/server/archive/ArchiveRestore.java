@@ -45,7 +45,7 @@ public final class ArchiveRestore {
   /** To a Committed ID of any incarnation. */
   public static ArchiveRestore to(Archive archive, TxId id) throws IOException {
     var log = new ArchivedLog(archive, _ -> {});
-    LogChunk chunk = log.chunkWith(id).orElse(null);
+    LogChunk chunk = chunkWithTermsOf(id, log).orElse(null);
     if (chunk == null) {
       throw new IOException(
           "the archive has no Committed transaction %s; %s"
@@ -60,6 +60,22 @@ public final class ArchiveRestore {
                               + " that this key opens")));
     }
     return new ArchiveRestore(archive, log, chunk.terms(), id.seqno(), Long.MAX_VALUE);
+  }
+
+  /** A copy of the state at the ID needs no entry, so another chunk's term history will do. */
+  private static Optional<LogChunk> chunkWithTermsOf(TxId id, ArchivedLog log) throws IOException {
+    try {
+      return log.chunkWith(id);
+    } catch (DamagedObjectException e) {
+      Archive part = log.of(id.term());
+      if (StateCopy.list(part).stream().noneMatch(copy -> copy.position().equals(id))) {
+        throw e;
+      }
+      return Optional.of(
+          part.lastChunk()
+              .filter(last -> last.terms().termAt(id.seqno()) == id.term())
+              .orElseThrow(() -> e));
+    }
   }
 
   /** To the last transaction dated at or before a time, in the newest incarnation by then. */

@@ -74,6 +74,19 @@ class ArchiveRetentionTest {
     }
   }
 
+  @Test
+  void aCopyRestoresThoughTheChunkThatHoldsItsIdIsDamaged() throws IOException {
+    commitUntilThereAreCopies(4);
+    cluster.commit();
+    cluster.settle();
+    TxId copied = StateCopy.list(archive).getFirst().position();
+    archive.chunksFrom(copied.seqno()).stream()
+        .filter(span -> span.first() <= copied.seqno())
+        .forEach(span -> store.damage(archive.nameOf(span)));
+
+    assertRestores(copied);
+  }
+
   private void copyState() throws IOException {
     cluster.millis += Duration.ofDays(2).toMillis();
     var due = new Archiver.Progress(cluster.committed.position(), true, true, cluster.millis, 0);
