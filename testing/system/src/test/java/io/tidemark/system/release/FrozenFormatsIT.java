@@ -19,6 +19,7 @@ import io.tidemark.client.Feed;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
+import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Tables;
@@ -76,7 +77,7 @@ class FrozenFormatsIT {
     new Shell(folder).ok("tar xzf '%s' -C '%s'".formatted(frozen.resolve(Freezer.DATA), data));
 
     try (var _ = claimWitness(facts.cluster());
-        LocalCluster cluster = Freezer.options(folder).start();
+        LocalCluster cluster = withAnyFrozenArchive(Freezer.options(folder)).start();
         TidemarkClient admin = Freezer.connect(cluster, ADMIN);
         TidemarkClient north = Freezer.connect(cluster, NORTH);
         TidemarkClient revoked = Freezer.connect(cluster, new Principal("mallory", Role.AUDITOR))) {
@@ -193,6 +194,17 @@ class FrozenFormatsIT {
     var authority = CertificateAuthority.create(cluster);
     authority.write(certs.resolve("ca.pem"), certs.resolve("ca.key"));
     authority.issue(ADMIN).write(certs.resolve("admin.pem"), certs.resolve("admin.key"));
+  }
+
+  private ClusterOptions withAnyFrozenArchive(ClusterOptions options) throws IOException {
+    if (!Files.exists(frozen.resolve(Freezer.ARCHIVE))) {
+      return options;
+    }
+    Path archive = Files.createDirectory(folder.resolve("archive"));
+    new Shell(archive).ok("tar xzf '%s'".formatted(frozen.resolve(Freezer.ARCHIVE)));
+    Files.copy(
+        archive.resolve(ArchiveKey.FILE_NAME), folder.resolve("certs/" + ArchiveKey.FILE_NAME));
+    return options.archive(archive.toUri(), null);
   }
 
   private static Bytes value(TidemarkClient client, String table, Bytes key, View view) {
