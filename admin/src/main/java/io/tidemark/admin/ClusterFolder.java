@@ -175,6 +175,11 @@ public final class ClusterFolder {
     Files.write(file, List.of(key), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
   }
 
+  /** Whether {@link #noteRevoked} was given this key. */
+  public boolean hasRevoked(String key) throws IOException {
+    return linesOf(revokedKeys()).contains(key);
+  }
+
   private Path revokedKeys() {
     return root.resolve(CERTS).resolve(REVOKED).resolve("keys");
   }

@@ -2,6 +2,9 @@ package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.server.front.operation.Revocations;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -32,6 +35,17 @@ class MainTest {
                 dir, "--key", dir))
         .isEqualTo(2);
     assertThat(out.toString()).startsWith("{\"error\":\"BAD_REQUEST\"");
+  }
+
+  @Test
+  void aNameThatWasRevokedGetsNoNewCertificate(@TempDir Path folder) throws IOException {
+    String dir = folder.toString();
+    assertThat(run("init", "--dir", dir, "a=a.invalid")).isZero();
+    assertThat(run("cert", "issue", "--dir", dir, "north")).isZero();
+    assertThat(run("cert", "rotate", "--dir", dir, "north")).isZero();
+
+    ClusterFolder.open(folder).noteRevoked(Revocations.NAME_PREFIX + "north");
+    assertThat(run("cert", "rotate", "--dir", dir, "north")).isEqualTo(2);
   }
 
   private int run(String... words) {

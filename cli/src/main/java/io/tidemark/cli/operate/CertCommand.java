@@ -220,6 +220,10 @@ public final class CertCommand {
   }
 
   private void certifyClient(Principal principal, Terms terms, KeyFiles files) throws IOException {
+    if (ClusterFolder.open(folder.path()).hasRevoked(Revocations.NAME_PREFIX + principal.name())) {
+      throw new IllegalArgumentException(
+          principal.name() + " was revoked by name, which is for good; use another name");
+    }
     CertificateAuthority authority = folder.cluster().authority();
     Duration validity = terms.validityOr(CertificateAuthority.DEFAULT_VALIDITY);
     if (terms.request == null) {

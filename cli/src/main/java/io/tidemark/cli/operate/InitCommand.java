@@ -208,6 +208,9 @@ public final class InitCommand implements Callable<Integer> {
         Path given = Path.of(dataPattern.replace("{node}", name));
         config = config.withData(cluster.portable(name, given));
       }
+      if (like != null && !like.witness().startsWith(oldFolder())) {
+        config = config.withWitness(like.witness());
+      }
       configs.add(config);
     }
     cluster.writeAll(

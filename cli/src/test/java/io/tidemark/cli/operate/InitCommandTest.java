@@ -48,6 +48,16 @@ class InitCommandTest {
     assertThat(successor).doesNotExist();
   }
 
+  @Test
+  void aSuccessorOnTheSameMachinesKeepsTheirWitnessFolders() throws IOException {
+    Path file = old.resolve("a-1/node.toml");
+    Files.writeString(
+        file, Files.readString(file).replaceFirst("witness = .*", "witness = \"/run/w\""));
+
+    assertThat(init("--dir", successor.toString(), "--from", old.toString())).isZero();
+    assertThat(successor.resolve("a-1/node.toml")).content().contains("witness = \"/run/w\"");
+  }
+
   private static int init(String... arguments) {
     return new CommandLine(new InitCommand()).execute(arguments);
   }

@@ -217,11 +217,19 @@ public record NodeConfig(
 
   /** This configuration with another data folder. */
   public NodeConfig withData(Path folder) {
+    return withFolders(folder, witness);
+  }
+
+  public NodeConfig withWitness(Path folder) {
+    return withFolders(data, folder);
+  }
+
+  private NodeConfig withFolders(Path newData, Path newWitness) {
     return new NodeConfig(
         cluster,
         name,
-        folder,
-        witness,
+        newData,
+        newWitness,
         listen,
         tls,
         members,
@@ -231,7 +239,6 @@ public record NodeConfig(
         archive);
   }
 
-  /** This configuration with other jars. */
   public NodeConfig withApplications(List<Path> jars) {
     return new NodeConfig(
         cluster, name, data, witness, listen, tls, members, jars, budget, incarnation, archive);

@@ -74,6 +74,16 @@ class ArchiveIT {
         .isDirectoryNotContaining("regex:.*/(junit|archunit|htrace|tidemark-(ycsb|sim))[^/]*");
   }
 
+  @Test
+  void itRefusesToRunIfItWasUnpackedOverAnotherRelease() throws IOException {
+    Path other = Files.createFile(folder.resolve("opt dir/lib/tidemark-cli-0.0.1.jar"));
+    try {
+      assertThat(shell.run(BARE + "tidemark --version").output()).contains("several releases");
+    } finally {
+      Files.delete(other);
+    }
+  }
+
   /** The commands are the manual's, but for the port. */
   @Test
   void itRunsAnApplicationThatItHasNeverSeen() throws IOException {
