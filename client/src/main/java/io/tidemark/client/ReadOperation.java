@@ -9,6 +9,7 @@ import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.View;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadOperation<T> extends Operation<T> {
   private final ReadOptions options;
   private final OwnWrites ownWrites;
-  private final Runnable onOwnWriteUndone;
+  private final BooleanSupplier passesNoticeOn;
   private final Function<ReadOptions, Request.Builder> request;
   private final Function<Reply, T> result;
 
@@ -33,13 +34,13 @@ final class ReadOperation<T> extends Operation<T> {
       int bytes,
       ReadOptions options,
       OwnWrites ownWrites,
-      Runnable onOwnWriteUndone,
+      BooleanSupplier passesNoticeOn,
       Function<ReadOptions, Request.Builder> request,
       Function<Reply, T> result) {
     super(route, bytes);
     this.options = options;
     this.ownWrites = ownWrites;
-    this.onOwnWriteUndone = onOwnWriteUndone;
+    this.passesNoticeOn = passesNoticeOn;
     this.request = request;
     this.result = result;
   }
@@ -89,8 +90,11 @@ final class ReadOperation<T> extends Operation<T> {
     if (notice == null) {
       return error;
     }
-    onOwnWriteUndone.run();
-    return notice;
+    TidemarkException owed = notice;
+    if (!passesNoticeOn.getAsBoolean()) {
+      notice = null;
+    }
+    return owed;
   }
 
   @Override

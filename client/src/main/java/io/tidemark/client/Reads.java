@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -38,27 +39,30 @@ final class Reads {
   private final Dispatcher dispatcher;
   private final Supplier<Route> route;
   private final Supplier<Duration> timeout;
-  private final Runnable onOwnWriteUndone;
+  private final BooleanSupplier passesNoticeOn;
 
   Reads(Dispatcher dispatcher, Supplier<Route> route) {
-    this(dispatcher, route, dispatcher::timeout, () -> {});
+    this(dispatcher, route, dispatcher::timeout, () -> true);
   }
 
-  /** {@code onOwnWriteUndone} runs before a read fails because the client's write is Invalid. */
+  /**
+   * {@code passesNoticeOn} is asked before a read fails because the client's write is lost. If it
+   * says no, the notice is still owed.
+   */
   Reads(
       Dispatcher dispatcher,
       Supplier<Route> route,
       Supplier<Duration> timeout,
-      Runnable onOwnWriteUndone) {
+      BooleanSupplier passesNoticeOn) {
     this.timeout = timeout;
-    this.onOwnWriteUndone = onOwnWriteUndone;
+    this.passesNoticeOn = passesNoticeOn;
     this.dispatcher = dispatcher;
     this.route = route;
   }
 
   /** The same reads, for one call: together they take no longer than what is left. */
   Reads within(Supplier<Duration> left) {
-    return new Reads(dispatcher, route, left, onOwnWriteUndone);
+    return new Reads(dispatcher, route, left, passesNoticeOn);
   }
 
   TxId version(View view) {
@@ -195,7 +199,7 @@ final class Reads {
             bytes,
             view.options(),
             dispatcher.ownWrites(),
-            onOwnWriteUndone,
+            passesNoticeOn,
             request,
             result),
         timeout.get());

@@ -20,9 +20,9 @@ final class Transactor {
   /** Has the request ID of all tries. */
   private final Write identified;
 
-  private boolean inDoubt;
+  private volatile boolean inDoubt;
 
-  /** A read has failed with the one notice that an earlier write is Invalid. The caller gets it. */
+  /** A read has failed with the one notice that an earlier write is Invalid. */
   private volatile boolean ownWriteUndone;
 
   Transactor(Dispatcher dispatcher, Write identified, Consumer<ClientTransaction> body) {
@@ -55,7 +55,7 @@ final class Transactor {
   }
 
   private Outcome attempt(Route route) {
-    var reads = new Reads(dispatcher, () -> route, left, () -> ownWriteUndone = true);
+    var reads = new Reads(dispatcher, () -> route, left, this::takeNotice);
     var tx = new ClientTransaction(dispatcher, reads);
     body.accept(tx);
     var operation =
@@ -71,6 +71,12 @@ final class Transactor {
       inDoubt |= error.code() == ErrorCode.UNKNOWN;
       throw error;
     }
+  }
+
+  /** Whether the caller will get the notice. While a try is in doubt, it gets only UNKNOWN. */
+  private boolean takeNotice() {
+    ownWriteUndone = true;
+    return !inDoubt;
   }
 
   private RuntimeException verdict(RuntimeException error) {

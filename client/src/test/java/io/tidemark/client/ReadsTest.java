@@ -82,6 +82,25 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
+  void aTransactionThatEndsUnknownLeavesTheNoticeForTheNextRead() throws Exception {
+    n1.close();
+    n2.close();
+    var submitted = client.submitAsync(put());
+    n3.answer(n3.take(), "1.5", TxStatus.PENDING);
+    submitted.get();
+    var outcome = CompletableFuture.supplyAsync(() -> client.transact(tx -> tx.get("t", KEY)));
+    n3.reply(n3.take(), absent());
+    n3.refuse(n3.take(), new TidemarkException(ErrorCode.UNKNOWN, "the leader is gone"));
+    n3.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
+    n3.refuse(n3.take(), new TidemarkException(ErrorCode.CONFLICT, "it has changed"));
+    n3.reply(n3.take(), absent());
+
+    assertThat(failure(outcome)).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(failure(answered(View.CURRENT))).isEqualTo(ErrorCode.ROLLED_BACK);
+    assertThat(answered(View.CURRENT).get().value()).isEmpty();
+  }
+
+  @Test
   void aReadAfterAWriteOfALaterTermDoesNotHideThatAnEarlierOneIsInvalid() throws Exception {
     n2.close();
     var doomed = client.submitAsync(put());

@@ -88,7 +88,7 @@ public final class Front implements AutoCloseable {
     operations =
         new Operations(parts.config(), parts.sources(), feedTicker, forwarder, statuses, tally);
     forwardedTo.complete(operations);
-    sessions = new Sessions(parts.config(), replica, operations);
+    sessions = new Sessions(parts.config(), replica, operations, parts.sources().revocations());
 
     var gate = new Gate(parts.tls(), admission, operations::check, replica::standing);
     ServerBuilder server = ClientPort.builder(listen.client(), parts.tls(), loops);

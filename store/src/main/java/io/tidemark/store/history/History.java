@@ -35,6 +35,16 @@ public final class History {
     return engine.oldest();
   }
 
+  /** Whether a committed version can be read. One that is kept for a pin may precede the oldest. */
+  public boolean keeps(TxId version) {
+    try {
+      engine.requireKept(version);
+      return true;
+    } catch (TidemarkException _) {
+      return false;
+    }
+  }
+
   /** Pins a version. A zero lease asks for the default, and a long one is refused. */
   public Pin pin(String owner, TxId version, Duration lease) {
     return ifKept(owner, pins.add(owner, version, lease));

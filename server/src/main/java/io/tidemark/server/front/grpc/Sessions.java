@@ -5,6 +5,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
+import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.front.request.Visit;
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.replica.ReplicaService;
@@ -23,18 +24,29 @@ import java.util.function.Supplier;
 
 /** The open sessions, and what they are all told about the cluster. */
 public final class Sessions {
+  /** About 2 MiB of a greeting. */
+  private static final int MOST_REVOKED_SERIALS = 50_000;
+
   private final Supplier<NodeConfig> config;
   private final ReplicaService replica;
   private final Operations operations;
+  private final Revocations revocations;
   private final Set<Session> open = ConcurrentHashMap.newKeySet();
   private final LoadGauge load = new LoadGauge(Runtime.getRuntime().availableProcessors());
   private List<Replica> members;
+  private Set<String> revoked;
 
-  public Sessions(Supplier<NodeConfig> config, ReplicaService replica, Operations operations) {
+  public Sessions(
+      Supplier<NodeConfig> config,
+      ReplicaService replica,
+      Operations operations,
+      Revocations revocations) {
     this.config = config;
     this.replica = replica;
     this.operations = operations;
+    this.revocations = revocations;
     members = members();
+    revoked = revocations.keys();
   }
 
   /** Tells every session who leads now. Any thread may call this. */
@@ -61,14 +73,17 @@ public final class Sessions {
 
   /**
    * Measures the load, ends the sessions of callers who are shut out, and greets the rest again if
-   * the members have changed. Call it several times a second, from one thread at a time.
+   * the members or the revocations have changed. Call it several times a second, from one thread at
+   * a time.
    */
   public void refresh() {
     load.sample(ProcessUsage.cpuNanos(), System.nanoTime());
     open.forEach(Session::endIfShutOut);
     List<Replica> now = members();
-    if (!now.equals(members)) {
+    Set<String> revokedNow = revocations.keys();
+    if (!now.equals(members) || !revokedNow.equals(revoked)) {
       members = now;
+      revoked = revokedNow;
       open.forEach(session -> session.mailbox().post(session::welcomeAgain));
     }
   }
@@ -100,6 +115,7 @@ public final class Sessions {
         .setNode(config.get().name())
         .setRegion(config.get().self().region())
         .addAllReplicas(members())
+        .addAllRevokedSerials(revokedSerials())
         .setPrincipal(caller.name())
         .setRole(caller.role().name().toLowerCase(Locale.ROOT))
         .build();
@@ -109,6 +125,13 @@ public final class Sessions {
     message
         .setCommitted(Wire.version(replica.standing().committed()))
         .setLeadership(leadership().toBuilder().setLoad(load()));
+  }
+
+  private List<String> revokedSerials() {
+    return revocations.keys().stream()
+        .filter(key -> !key.startsWith(Revocations.NAME_PREFIX))
+        .limit(MOST_REVOKED_SERIALS)
+        .toList();
   }
 
   private List<Replica> members() {

@@ -118,8 +118,11 @@ final class Audits {
     }
     if (revisions.size() == limit || bytes >= Limits.PAGE_BYTES) {
       long seqno = revisions.getLast().version().seqno() - 1;
-      if (seqno >= history.oldest().seqno()) {
-        reply.setNext(Wire.version(new TxId(replica.standing().terms().termAt(seqno), seqno)));
+      if (seqno >= 0) {
+        var next = new TxId(replica.standing().terms().termAt(seqno), seqno);
+        if (history.keeps(next)) {
+          reply.setNext(Wire.version(next));
+        }
       }
     }
     return reply.build();

@@ -63,6 +63,7 @@ class RetentionTest {
       rig.engine.maintain();
 
       assertThat(rig.engine.oldest()).isGreaterThan(pinned);
+      assertThat(history.keeps(pinned)).as("so a page of history leads on to it").isTrue();
       history.renew("auditor", pin.id(), Duration.ZERO);
       assertThat(rig.read(pinned, BALANCES, "a")).isEqualTo("pinned");
       assertThat(rig.read(installed, BALANCES, "a")).isEqualTo("much later");
@@ -70,6 +71,7 @@ class RetentionTest {
       history.release("auditor", pin.id());
       rig.engine.maintain();
       assertTooOld(rig.engine.oldest(), () -> rig.engine.viewAt(pinned));
+      assertThat(history.keeps(pinned)).isFalse();
       assertThat(temp.resolve("behind/pinned")).isEmptyDirectory();
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.known.KnownIssue;
 import io.tidemark.system.front.Https.Answer;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ReadOptions;
@@ -125,6 +126,22 @@ class CutOffIT {
     for (Https each : List.of(asker, namer, pooled, rig.https(old, bank))) {
       assertThat(each.get(path).ok().value()).isEqualTo("before");
     }
+  }
+
+  @Test
+  @KnownIssue("a cut-off node goes on showing a revoked bank the committed data that it had")
+  void aCutOffNodeShowsARevokedBankNothing(Rig rig) throws Exception {
+    String apart = rig.follower();
+    Https admin = rig.https(rig.leader(), rig.admin());
+    Https bank = rig.https(apart, rig.member("struck-off"));
+    String path = "/v1/kv/notices/struck-off/k";
+    bank.put(path, "its own").ok();
+
+    rig.cluster.network().partition(List.of(apart));
+    admin.post("/v1/revoke?name=struck-off", "").ok();
+    await().atMost(PATIENCE).until(() -> rig.probe(apart, "/readyz").code() != 200);
+
+    assertThat(bank.get(path + "?view=committed").code()).isNotEqualTo(200);
   }
 
   @Test

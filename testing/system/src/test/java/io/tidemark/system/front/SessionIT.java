@@ -144,6 +144,19 @@ class SessionIT {
   }
 
   @Test
+  void aSessionIsWelcomedAgainWhenACertificateIsRevoked() throws Exception {
+    var session = rig.grpc(rig.follower(), rig.admin()).session();
+    session.read();
+
+    rig.https(rig.leader(), rig.admin()).post("/v1/revoke?serial=5e551014", "").ok();
+    ServerMessage message = session.read();
+    while (!message.getWelcome().getRevokedSerialsList().contains("5e551014")) {
+      message = session.read();
+    }
+    assertThat(message.getWelcome().getReplicasCount()).isEqualTo(3);
+  }
+
+  @Test
   void aWrongClusterIdEndsTheSessionBeforeAnyRequestRuns() throws Exception {
     Grpc grpc = rig.grpc(rig.leader(), rig.admin());
     var session = grpc.session();

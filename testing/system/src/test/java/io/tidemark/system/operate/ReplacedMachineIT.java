@@ -1,10 +1,13 @@
 package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.NodeConfig;
@@ -75,8 +78,26 @@ class ReplacedMachineIT {
           PATIENCE,
           () -> nodes.status("a-1").filter(s -> s.getFailuresSurvivable() == 1).isPresent());
     }
+    assertThatClientsLeaveTheOldMachine(before);
     kill("old/a-2");
     shell.eventually("tidemark put --dir new notes k second", "Committed");
+  }
+
+  private void assertThatClientsLeaveTheOldMachine(Inventory before) {
+    Path certs = folder.resolve("old/certs");
+    var builder =
+        TidemarkClient.builder()
+            .identity(
+                certs.resolve("ca.pem"), certs.resolve("admin.pem"), certs.resolve("admin.key"));
+    List.of("a-1", "a-3").forEach(node -> builder.node(node, before.node(node).url().toString()));
+    try (TidemarkClient client = builder.build()) {
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(client.admin().statusAsync("a-3", Duration.ofSeconds(1))::get)
+                      .hasMessageContaining("the node's certificate is revoked"));
+    }
   }
 
   private void start(String... machines) throws IOException {
