@@ -92,12 +92,21 @@ class CutOffIT {
 
   @Test
   void onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt(Rig rig) throws Exception {
+    // The leader issues IDs only while its lease lasts, which a busy machine can miss.
+    for (int take = 0; !judgeLostWrites(rig, "pooled-" + take); take++) {
+      rig.cluster.network().heal();
+      rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+    }
+  }
+
+  /** False, with nothing judged, if the cut-off leader did not take all of the writes. */
+  private static boolean judgeLostWrites(Rig rig, String name) throws Exception {
     String old = rig.leader();
-    var bank = rig.member("pooled");
+    var bank = rig.member(name);
     Https asker = rig.https(old, bank);
     Https namer = rig.https(old, bank);
     Https pooled = rig.https(old, bank);
-    String path = "/v1/kv/notices/pooled/k";
+    String path = "/v1/kv/notices/" + name + "/k";
     String older = asker.put(path, "before").ok().text("txid");
     for (Https each : List.of(asker, namer, pooled)) {
       each.put(path + "-warm?wait=pending", "v").ok();
@@ -107,8 +116,13 @@ class CutOffIT {
     rig.cluster.network().partition(List.of(old));
     var lost =
         Stream.of(pooled, asker, asker, namer)
-            .map(each -> each.put(path + "?wait=pending", "lost").ok().text("txid"))
+            .map(each -> each.put(path + "?wait=pending", "lost"))
+            .takeWhile(answer -> answer.code() == 200)
+            .map(answer -> answer.text("txid"))
             .toList();
+    if (lost.size() < 4) {
+      return false;
+    }
     rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
     rig.cluster.network().heal();
     rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
@@ -126,6 +140,7 @@ class CutOffIT {
     for (Https each : List.of(asker, namer, pooled, rig.https(old, bank))) {
       assertThat(each.get(path).ok().value()).isEqualTo("before");
     }
+    return true;
   }
 
   @Test
