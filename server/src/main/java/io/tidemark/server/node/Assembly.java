@@ -66,6 +66,7 @@ final class Assembly implements AutoCloseable {
   private final ReplicaService replica;
   private final Repair repair;
   private final KeptRevocations keptRevocations;
+  private final KeptPins keptPins;
   private volatile NodeConfig config;
   private volatile Membership members;
 
@@ -82,6 +83,7 @@ final class Assembly implements AutoCloseable {
     this.storage = own(storage);
     history = new History(storage.engine());
     try {
+      keptPins = new KeptPins(storage.folder().path(), history);
       var store = new Store(storage.engine(), WindowLimits.defaults());
       var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       var procedureMeters = new ProcedureMeters(meters);
@@ -168,6 +170,7 @@ final class Assembly implements AutoCloseable {
   /** Prepares for a repair or gets on with one, and says when and how to open the storage again. */
   Optional<Opening> stepRepair() {
     keptRevocations.save();
+    keptPins.save();
     return repair.step(replica, !config.peers().isEmpty());
   }
 

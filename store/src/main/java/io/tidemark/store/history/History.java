@@ -7,7 +7,9 @@ import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * One node's past. Make one per engine. Callers pass only versions that they know to be committed;
@@ -43,6 +45,18 @@ public final class History {
     } catch (TidemarkException _) {
       return false;
     }
+  }
+
+  /** The live pins that callers have asked for. */
+  public Set<OwnedPin> callersPins() {
+    return pins.all().stream()
+        .filter(pin -> !pin.owner().startsWith(WORK_FOR))
+        .collect(Collectors.toSet());
+  }
+
+  /** Takes up a pin of an earlier start, for the longest lease, as nobody can renew it at once. */
+  public void resume(OwnedPin pin) {
+    pins.resume(pin);
   }
 
   /** Pins a version. A zero lease asks for the default, and a long one is refused. */

@@ -25,7 +25,7 @@ final class Pins {
   private final LongSupplier nanoClock;
   private final Map<Long, Held> held = new HashMap<>();
 
-  /** Random, so that an ID from another node or an earlier start names nothing. */
+  /** Random, so that an ID from another node names nothing. */
   private final SecureRandom ids = new SecureRandom();
 
   Pins(PinLimits limits, LongSupplier nanoClock) {
@@ -82,6 +82,17 @@ final class Pins {
 
   synchronized void removeAll(String owner, TxId version) {
     held.values().removeIf(pin -> pin.owner.equals(owner) && pin.version.equals(version));
+  }
+
+  synchronized void resume(OwnedPin pin) {
+    var _ = grant(pin.id(), pin.owner(), pin.version(), limits.longestLease());
+  }
+
+  synchronized List<OwnedPin> all() {
+    expire();
+    return held.entrySet().stream()
+        .map(pin -> new OwnedPin(pin.getKey(), pin.getValue().owner, pin.getValue().version))
+        .toList();
   }
 
   /** The pinned versions, oldest first. */

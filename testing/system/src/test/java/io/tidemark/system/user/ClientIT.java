@@ -1,5 +1,6 @@
 package io.tidemark.system.user;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -37,9 +38,12 @@ import io.tidemark.ledger.Payment;
 import io.tidemark.ledger.Tables;
 import io.tidemark.ledger.Transfer;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.PinReply;
+import io.tidemark.wire.v1.PinRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -220,6 +224,27 @@ class ClientIT {
       assertThat(snapshot.get("pinned", KEY).orElseThrow().value().asUtf8()).isEqualTo("then");
     }
     assertThat(nodesWithPins()).isEmpty();
+  }
+
+  @Test
+  void aPinOutlastsARestartOfItsNode() throws Exception {
+    String node = cluster.network().others(List.of(cluster.nodes().awaitLeader())).getFirst();
+    var lasting = PinRequest.newBuilder().setLeaseMs(600_000).build();
+    PinReply pin = cluster.nodes().stub(node, PATIENCE).pin(lasting);
+    Path file = Path.of(cluster.file().node(node).data(), "pins");
+    await()
+        .atMost(PATIENCE)
+        .ignoreException(NoSuchFileException.class)
+        .until(() -> Files.readString(file, ISO_8859_1).contains(Long.toString(pin.getPinId())));
+
+    cluster.process(node).kill();
+    cluster.start(List.of(node));
+    cluster.nodes().awaitHealthy(cluster.file().names());
+
+    var held = PinRequest.newBuilder().setPinId(pin.getPinId());
+    assertThat(cluster.nodes().stub(node, PATIENCE).pin(held.build()).getAt())
+        .isEqualTo(pin.getAt());
+    var _ = cluster.nodes().stub(node, PATIENCE).pin(held.setRelease(true).build());
   }
 
   private static List<String> nodesWithPins() {
