@@ -71,6 +71,8 @@ class ReplacedMachineIT {
     shell.ok("sed -i -E '/^witness/s/\"$/-new\"/' new/a-3/node.toml");
     start("old/a-1", "new/a-3");
     shell.eventually("tidemark transfer-leader --dir new a-1", "a-1 leads");
+    // The count of failures that the cluster survives needs a link between any two members.
+    shell.ok("cp new/a-2/node.toml old/a-2/");
     Inventory after = Inventory.read(folder.resolve("new"));
     try (var nodes = new Nodes(() -> after)) {
       Await.until(
