@@ -23,4 +23,7 @@ The identity's notice goes to its first current read without `after`, which may 
 that wrote is told as well. Reads with `after` are spared the identity's notice: the manual has always told pools to pass it,
 and such a program may take any `ROLLED_BACK` to be about the ID that it named. The lab's own probe did.
 
+**A look-up counts.** A client that has been told "your payment is Committed" must find it in its next read, whichever call told
+it. A node's look-up is linearizable, so its later reads have the write. The Java client, which may read elsewhere, notes the ID.
+
 Not chosen: telling every connection of the identity, which fails as many reads as a pool has connections.

@@ -16,6 +16,6 @@ proxy that spreads requests over nodes is outside the promise, which is for one 
 
 **Test.** `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`, seen to fail. The outside check used to forbid
 `ROLLED_BACK` for another connection's write. It now allows one such notice, on the node that took the write, and its own tests
-plant a second one and one from another node.
+plant a second one, one from another node, and one for a write that was never Pending.
 
 **Cost.** After a rollback, one read of another program with the same identity may fail with `ROLLED_BACK`, and must be repeated.
