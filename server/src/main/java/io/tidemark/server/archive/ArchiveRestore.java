@@ -85,8 +85,11 @@ public final class ArchiveRestore {
       Optional<Archive.Span> last = incarnation <= millis ? part.lastSpan() : Optional.empty();
       if (last.isPresent()) {
         LogChunk chunk = lastChunk(part, last.get(), millis);
-        var log = new ArchivedLog(archive, _ -> {});
-        return new ArchiveRestore(archive, log, chunk.terms(), chunk.end().seqno(), millis);
+        // The number is the time of init, perhaps long before. The mark's term is the restore's.
+        if (chunk.terms().incarnation().term() <= millis) {
+          var log = new ArchivedLog(archive, _ -> {});
+          return new ArchiveRestore(archive, log, chunk.terms(), chunk.end().seqno(), millis);
+        }
       }
     }
     throw new IOException("the archive has nothing of cluster " + archive.cluster() + " by then");

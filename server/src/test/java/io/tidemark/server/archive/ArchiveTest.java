@@ -156,6 +156,29 @@ class ArchiveTest {
   }
 
   @Test
+  void aTimeBeforeAStandbyWasRestoredIsOneOfTheClusterThatItFollowed() throws IOException {
+    ArchivedCluster old = withChunks(founded(null), 2);
+    long madeAt = old.millis;
+    TxId early = old.committed.position();
+    old.millis += 60_000;
+    withChunks(old, 2);
+
+    var engine = new MemoryEngine();
+    TermHistory terms = restore(ArchiveRestore.to(archive, early), engine);
+    long restoredAt = old.millis + 60_000;
+    LogPosition start = Restoration.resume(engine, terms, restoredAt, Map.of());
+    var standby = new ArchivedCluster(archive.in(madeAt), engine, start, null, random, scratch);
+    standby.millis = restoredAt;
+    withChunks(standby, 2);
+
+    for (ArchivedCluster cluster : List.of(old, standby)) {
+      var restored = new MemoryEngine();
+      restore(ArchiveRestore.to(archive, cluster.millis), restored);
+      assertThat(restored.position()).isEqualTo(cluster.committed.position());
+    }
+  }
+
+  @Test
   void aTimeThatTheClocksPassedTwiceIsRefusedRatherThanDroppingWhatLiesBetween()
       throws IOException {
     ArchivedCluster cluster = withChunks(founded(null), 2);
