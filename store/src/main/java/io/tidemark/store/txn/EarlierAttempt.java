@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
+import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.window.StoredKey;
 import java.util.function.Function;
@@ -36,9 +37,15 @@ record EarlierAttempt(Versioned stored, Function<StoredKey, @Nullable Versioned>
     return new RequestRow(stored.bytes());
   }
 
-  /** Its outcome as a duplicate's, or a refusal with this code if its result has been retired. */
-  Outcome outcome(ErrorCode ifRetired) {
+  /** Its outcome as a duplicate's, or a refusal with this code if the state lacks its result. */
+  Outcome outcome(ErrorCode ifNoResult) {
     RequestRow row = row();
+    if (row.verdict() == Verdict.READ) {
+      String message =
+          "this request ran as %s and changed nothing. Its result was too long to keep; resend it to read again"
+              .formatted(id());
+      return new Outcome.Refused(TidemarkException.about(ifNoResult, id(), message));
+    }
     Bytes body = row.body();
     byte[] bodyKey = row.bodyKey();
     if (bodyKey != null) {
@@ -47,7 +54,7 @@ record EarlierAttempt(Versioned stored, Function<StoredKey, @Nullable Versioned>
         String message =
             "this request ran as %s, and its result is only in the archive now; follow the feed from just before that ID"
                 .formatted(id());
-        return new Outcome.Refused(TidemarkException.about(ifRetired, id(), message));
+        return new Outcome.Refused(TidemarkException.about(ifNoResult, id(), message));
       }
       body = apart.bytes();
     }

@@ -134,7 +134,8 @@ class ResendsTest {
     assertThat(leader.submit(readsToo).applied().result()).isEqualTo(first.result());
     assertThat(send("r", 60_000).applied().result()).isEqualTo(first.result());
     assertThat(leader.log).allMatch(batch -> batch.payload().length < 100);
-    assertThat(lookUp(ANN, "r")).isEqualTo(new Outcome.Applied(first.id(), Result.NONE, true));
+    assertThat(lookUpError("r")).isEqualTo(ErrorCode.TOO_OLD);
+    assertThat(((Outcome.Refused) cancel("r").outcome).error().version()).contains(first.id());
     writes = true;
     assertThat(code(leader.submit(wouldWrite))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
     assertThat(code(send("r", 60_000))).isEqualTo(ErrorCode.REQUEST_EXPIRED);

@@ -1,10 +1,11 @@
 package io.tidemark.server.front.http;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.google.protobuf.ByteString;
-import io.tidemark.api.Json;
-import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,20 @@ import java.util.Map;
 
 /** Quotes the numbers in a procedure's result, since JavaScript rounds those above 2^53. */
 final class NumbersAsStrings {
+  /** A result has been accepted as it is, so none of the limits on a request's JSON apply. */
+  private static final JsonFactory ANY_RESULT =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNestingDepth(Integer.MAX_VALUE)
+                  .build())
+          .streamWriteConstraints(
+              StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
+          .build();
+
   private NumbersAsStrings() {}
 
   /** Only a request whose reply has a result takes the parameter. */
@@ -37,8 +52,9 @@ final class NumbersAsStrings {
 
   private static ByteString quote(ByteString json) {
     ByteString.Output quoted = ByteString.newOutput();
-    try (JsonParser in = Json.parser(Wire.bytes(json));
-        JsonGenerator out = Json.MAPPER.createGenerator(quoted)) {
+    // A copy, as one factory's parsers share a table of all the field names that they have met.
+    try (JsonParser in = ANY_RESULT.copy().createParser(json.toByteArray());
+        JsonGenerator out = ANY_RESULT.createGenerator(quoted)) {
       while (in.nextToken() != null) {
         if (in.currentToken().isNumeric()) {
           out.writeString(in.getText());
