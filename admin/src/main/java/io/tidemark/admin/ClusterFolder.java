@@ -170,29 +170,37 @@ public final class ClusterFolder {
 
   /** Notes the key of a revocation that the cluster has committed, which a backup may lack. */
   public void noteRevoked(String key) throws IOException {
-    Path file = revokedKeys();
+    Path file = revokedKeys(root);
     Files.createDirectories(file.resolveSibling(""));
     Files.write(file, List.of(key), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
   }
 
   /** Whether {@link #noteRevoked} was given this key. */
   public boolean hasRevoked(String key) throws IOException {
-    return linesOf(revokedKeys()).contains(key);
+    return linesOf(revokedKeys(root)).contains(key);
   }
 
-  private Path revokedKeys() {
+  private static Path revokedKeys(Path root) {
     return root.resolve(CERTS).resolve(REVOKED).resolve("keys");
   }
 
   /** Leaves all that this folder knows to be revoked beside a node's configuration. */
   public void listRevokedFor(String node) throws IOException {
-    var keys = new TreeSet<>(linesOf(revokedKeys()));
-    try (var files = Files.newDirectoryStream(root.resolve(CERTS).resolve(REVOKED), "*.pem")) {
-      for (Path file : files) {
-        keys.add(Identity.read(file).serial());
+    Files.write(configFile(node).resolveSibling(REVOKED), revokedIn(root));
+  }
+
+  /** The keys of all that a cluster's folder knows to be revoked. It needs no authority's key. */
+  public static Set<String> revokedIn(Path folder) throws IOException {
+    var keys = new TreeSet<>(linesOf(revokedKeys(folder)));
+    Path copies = folder.resolve(CERTS).resolve(REVOKED);
+    if (Files.isDirectory(copies)) {
+      try (var files = Files.newDirectoryStream(copies, "*.pem")) {
+        for (Path file : files) {
+          keys.add(Identity.read(file).serial());
+        }
       }
     }
-    Files.write(configFile(node).resolveSibling(REVOKED), keys);
+    return keys;
   }
 
   /** What {@link #listRevokedFor} wrote, if anything. */
@@ -326,7 +334,7 @@ public final class ClusterFolder {
             .map(c -> c.withData(ConfigFile.resolve(configFile(c.name()), c.data())))
             .map(config -> entry(config, Map.of()))
             .toList();
-    describe(entries, roundTrips)
+    describe(configs.getFirst().incarnation(), entries, roundTrips)
         .withPaths(
             path -> path.startsWith(root + "/") ? root.relativize(Path.of(path)).toString() : path)
         .write(clusterFile());
@@ -408,12 +416,13 @@ public final class ClusterFolder {
   }
 
   /** The content of this folder's {@code cluster.json}, with absolute paths. */
-  public Inventory describe(List<Inventory.Node> nodes, RoundTrips roundTrips) {
+  public Inventory describe(long incarnation, List<Inventory.Node> nodes, RoundTrips roundTrips) {
     Path certs = root.resolve(CERTS);
     return new Inventory(
         new Inventory.Fields(
             Inventory.FORMAT,
             authority.cluster(),
+            incarnation == 0 ? null : incarnation,
             certs.resolve("ca.pem").toString(),
             certs.resolve("ca.key").toString(),
             new Inventory.KeyFiles(

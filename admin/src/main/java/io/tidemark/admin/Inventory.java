@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code cluster.json}: all that a tool needs to reach a cluster. Paths in the file
@@ -43,10 +45,15 @@ public class Inventory {
     }
   }
 
-  /** The file's fields, by the names that it gives them. */
+  /**
+   * The file's fields, by the names that it gives them.
+   *
+   * @param incarnation that of the nodes' configurations; null unless the cluster was restored
+   */
   public record Fields(
       int format,
       String cluster,
+      @Nullable Long incarnation,
       String ca,
       String caKey,
       KeyFiles admin,
@@ -66,6 +73,11 @@ public class Inventory {
   /** The cluster's ID. */
   public String cluster() {
     return fields.cluster();
+  }
+
+  /** Tells a restored cluster from those before it, which share its ID. The first has 0. */
+  public long incarnation() {
+    return Objects.requireNonNullElse(fields.incarnation(), 0L);
   }
 
   /** The path of the authority's certificate. */
@@ -119,6 +131,7 @@ public class Inventory {
         new Fields(
             FORMAT,
             cluster(),
+            fields.incarnation(),
             change.apply(ca()),
             change.apply(caKey()),
             new KeyFiles(change.apply(admin().cert()), change.apply(admin().key())),

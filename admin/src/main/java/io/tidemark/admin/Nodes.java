@@ -85,10 +85,11 @@ public final class Nodes implements AutoCloseable {
     return TidemarkGrpc.newBlockingStub(channel).withDeadlineAfter(deadline);
   }
 
-  /** What a node says about itself, unless it is silent. */
+  /** What a node says about itself, unless it is silent or of another incarnation. */
   public Optional<NodeStatus> status(String node) {
     try {
-      return Optional.of(stub(node, STATUS_DEADLINE).getStatus(StatusRequest.getDefaultInstance()));
+      return Optional.of(stub(node, STATUS_DEADLINE).getStatus(StatusRequest.getDefaultInstance()))
+          .filter(status -> status.getIncarnation() == cluster.get().incarnation());
     } catch (StatusRuntimeException e) {
       return Optional.empty();
     }
@@ -219,7 +220,16 @@ public final class Nodes implements AutoCloseable {
 
   private void requireNotRefused(String node) {
     try {
-      var _ = stub(node, STATUS_DEADLINE).getStatus(StatusRequest.getDefaultInstance());
+      long theirs =
+          stub(node, STATUS_DEADLINE)
+              .getStatus(StatusRequest.getDefaultInstance())
+              .getIncarnation();
+      if (theirs != cluster.get().incarnation()) {
+        throw new IllegalStateException(
+            theirs < cluster.get().incarnation()
+                ? node + " is left over from before the cluster was restored; stop it"
+                : node + " has been restored since; use the folder that 'init --from' made");
+      }
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() == Status.Code.PERMISSION_DENIED) {
         throw new IllegalStateException(

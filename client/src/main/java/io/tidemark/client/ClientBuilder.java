@@ -28,6 +28,7 @@ public final class ClientBuilder {
   private @Nullable Environment environment;
   private String region = "";
   private String clusterId = "";
+  private long leastIncarnation;
   private Duration timeout = Duration.ofSeconds(30);
   private int maxInFlight = 100_000;
   private boolean confirmOnceReadable;
@@ -90,6 +91,13 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** Refuses nodes left over from before the restore that {@code cluster.json} numbers so. */
+  @CanIgnoreReturnValue
+  public ClientBuilder incarnation(long incarnation) {
+    this.leastIncarnation = incarnation;
+    return this;
+  }
+
   /** How long a call may take, retries included. The default is 30 seconds. */
   @CanIgnoreReturnValue
   public ClientBuilder timeout(Duration timeout) {
@@ -145,6 +153,7 @@ public final class ClientBuilder {
             List.copyOf(seeds),
             region,
             clusterId,
+            leastIncarnation,
             timeout,
             maxInFlight,
             confirmOnceReadable);

@@ -21,6 +21,7 @@ final class Nodes {
 
   private final RevokedNodes revoked = new RevokedNodes();
   private final boolean discovers;
+  private final long leastIncarnation;
   private final BiFunction<String, @Nullable URI, Link> newLink;
 
   /** Replaced and never changed, so a loop over it may cause a change. */
@@ -36,6 +37,7 @@ final class Nodes {
     this.newLink = newLink;
     discovers = !settings.seeds().isEmpty();
     clusterId = settings.clusterId();
+    leastIncarnation = settings.leastIncarnation();
     List<Link> given = new ArrayList<>();
     settings.nodes().forEach((name, url) -> given.add(newLink.apply(name, url)));
     settings.seeds().forEach(url -> given.add(newLink.apply("", url)));
@@ -90,8 +92,11 @@ final class Nodes {
       throw TidemarkException.forbidden(
           "the node belongs to cluster %s, not %s".formatted(welcome.getClusterId(), clusterId));
     }
-    leaveRevoked(greeter, welcome);
     var leftOver = "the node is left over from before the cluster was restored";
+    if (welcome.getIncarnation() < leastIncarnation) {
+      throw TidemarkException.forbidden(leftOver + "; stop it");
+    }
+    leaveRevoked(greeter, welcome);
     if (welcome.getIncarnation() < incarnation) {
       throw TidemarkException.unavailable(leftOver);
     }

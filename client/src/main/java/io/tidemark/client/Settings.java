@@ -11,6 +11,7 @@ record Settings(
     List<URI> seeds,
     String region,
     String clusterId,
+    long leastIncarnation,
     Duration timeout,
     int maxInFlight,
     boolean confirmOnceReadable) {}

@@ -69,12 +69,16 @@ final class Connection {
       return build(builder, direct.ca, direct.cert, direct.key);
     }
     Inventory cluster = folder.cluster();
-    KeyFiles files = identity == null ? cluster.admin() : issued(cluster, identity);
+    KeyFiles files = keyFiles(cluster);
     for (Inventory.Node each : node == null ? cluster.nodes() : List.of(cluster.node(node))) {
       builder.node(each.name(), each.url().toString());
     }
-    builder.clusterId(cluster.cluster());
+    builder.clusterId(cluster.cluster()).incarnation(cluster.incarnation());
     return build(builder, Path.of(cluster.ca()), Path.of(files.cert()), Path.of(files.key()));
+  }
+
+  KeyFiles keyFiles(Inventory cluster) {
+    return identity == null ? cluster.admin() : issued(cluster, identity);
   }
 
   List<String> issuedIdentities() throws IOException {

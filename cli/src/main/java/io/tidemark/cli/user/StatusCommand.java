@@ -2,7 +2,6 @@ package io.tidemark.cli.user;
 
 import io.tidemark.client.Admin;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
@@ -28,21 +27,20 @@ public final class StatusCommand extends ClientCommand {
     ClusterStatus status = ClusterStatus.of(askAll(client(), connection));
     print(status, status::text);
     if (status.writable() && connection.direct == null) {
-      spendPermits(status.term());
+      spendPermits();
     }
     return status.writable() ? Exit.OK : Exit.UNHEALTHY;
   }
 
   /**
    * The administrator's folder keeps a copy of each node's founding permit. Installed again on
-   * wiped machines, they would found an empty cluster in silence. The old cluster may still answer
-   * where a restored one is to start, and its terms are below the new incarnation.
+   * wiped machines, they would found an empty cluster in silence.
    */
-  private void spendPermits(long term) throws IOException {
+  private void spendPermits() throws IOException {
     for (String node : connection.folder.cluster().names()) {
       Path config = connection.folder.path().resolve(node).resolve("node.toml");
       FoundingPermit permit = FoundingPermit.beside(config);
-      if (permit.isUnspent() && term >= ConfigFile.read(config).incarnation()) {
+      if (permit.isUnspent()) {
         permit.spend();
       }
     }

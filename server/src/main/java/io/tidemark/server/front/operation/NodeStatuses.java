@@ -143,6 +143,7 @@ public final class NodeStatuses {
         NodeStatus.newBuilder()
             .setNode(node.name())
             .setClusterId(node.cluster())
+            .setIncarnation(node.incarnation())
             .setRegion(node.self().region())
             .setRole(report.role())
             .setLeader(Objects.requireNonNullElse(standing.leader(), ""))

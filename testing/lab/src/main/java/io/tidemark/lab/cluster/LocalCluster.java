@@ -204,7 +204,7 @@ public final class LocalCluster implements AutoCloseable {
       folder.write(folder.portable(config));
       entries.add(ClusterFolder.entry(config, network.clientUrls(machine)));
     }
-    return new ClusterFile(folder.describe(entries, options.roundTrips));
+    return new ClusterFile(folder.describe(0, entries, options.roundTrips));
   }
 
   private NodeConfig.Member member(Machine from, Machine to) {

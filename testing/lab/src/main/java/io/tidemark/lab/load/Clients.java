@@ -61,6 +61,7 @@ public final class Clients {
         TidemarkClient.builder()
             .identity(authority.certificate(), credential.certificate(), credential.key())
             .clusterId(cluster.cluster())
+            .incarnation(cluster.incarnation())
             .region(region);
     nodes.forEach(node -> builder.node(node.name(), node.urlFrom(region).toString()));
     return builder;

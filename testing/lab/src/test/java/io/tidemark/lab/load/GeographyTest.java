@@ -27,6 +27,7 @@ class GeographyTest {
               new Inventory.Fields(
                   1,
                   "test",
+                  null,
                   "ca",
                   "key",
                   new Inventory.KeyFiles("cert", "key"),

@@ -98,6 +98,14 @@ class OperateIT {
     assertThat(Files.readAllLines(folder.resolve("successor/a-1/revoked")))
         .as("what a restore revokes, however old the backup")
         .contains("name/bank", "abc123");
+    for (String verb : List.of("status", "put notes k late", "cert revoke --name late --force")) {
+      var refused = shell.run("tidemark " + verb + " --dir successor --as boss");
+      assertThat(refused.exitCode()).as(verb).isNotZero();
+      assertThat(refused.output())
+          .as(verb)
+          .contains("left over from before the cluster was restored");
+    }
+    assertThat(folder.resolve("successor/a-1/founding")).isNotEmptyFile();
     shell.ok("tidemark member add --dir c --as boss b-2 b=127.0.0.1:" + (port + 6));
     shell.ok("tidemark replace --dir c --as boss b-2 127.0.0.1:" + (port + 6));
 
