@@ -9,6 +9,7 @@ import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
 import io.tidemark.log.WitnessState;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -195,12 +196,13 @@ public final class Consensus {
    * again, and the next leader marks the gap.
    *
    * @param named empty for all members
+   * @param date now, on the wall clock
    * @return empty if this node is not calling the roll
    * @throws IllegalArgumentException with nothing changed, unless the named ones are those that
    *     answer, are a majority, and have something to go on from
    */
-  public Optional<RecoveryPlan> recover(Set<String> named) {
-    return rollCall().map(rollCall -> rollCall.recover(named, clock.getAsLong()));
+  public Optional<RecoveryPlan> recover(Set<String> named, Instant date) {
+    return rollCall().map(rollCall -> rollCall.recover(named, clock.getAsLong(), date));
   }
 
   /** What {@link #recover} would return or throw. It changes nothing. */

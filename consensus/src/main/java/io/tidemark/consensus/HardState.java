@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * boot, whether that is confirmed, and until when it must not vote.
  */
 final class HardState {
-  /** More terms than the lost members of a recovered cluster can have begun unseen. */
-  static final long RECOVERY_TERM_JUMP = 1000;
-
   private final Settings settings;
   private final Log disk;
   private final Host host;
@@ -260,8 +257,10 @@ final class HardState {
     return recovery != null && recovery.givenUp().contains(node);
   }
 
-  /** Ends a roll call that found no term above {@code highest}. */
-  void adoptRollCall(long highest) {
-    enter(Math.max(highest, term()) + (isRecovering() ? RECOVERY_TERM_JUMP : 0));
+  /** Ends a roll call, in the highest term that it found or, to recover, far above. */
+  void adoptRollCall(Roll roll) {
+    long highest = Math.max(roll.highestTerm(), term());
+    enter(
+        recovery == null ? highest : recovery.termAfter(highest, roll.best().from().incarnation()));
   }
 }

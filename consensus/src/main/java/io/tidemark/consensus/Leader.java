@@ -5,6 +5,7 @@ import io.tidemark.consensus.Host.LogRead;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.log.Entry;
 import io.tidemark.log.NodeId;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +63,10 @@ final class Leader implements Role {
 
   /** Committing these settles every ID of an earlier term, even if no more writes arrive. */
   private void appendFirstEntries() {
-    boolean recovered = term - log.last().term() >= HardState.RECOVERY_TERM_JUMP;
+    boolean recovered = term - log.last().term() >= Recovery.TERM_JUMP;
     if (recovered) {
-      log.appendOwn(term, Entry.Kind.RECOVERY, new byte[0]);
+      byte[] known = ByteBuffer.allocate(Long.BYTES).putLong(log.committed().term()).array();
+      log.appendOwn(term, Entry.Kind.RECOVERY, known);
     }
     if (log.members().changedAt() == 0) {
       log.appendOwn(term, Entry.Kind.MEMBERS, log.membership().encode());

@@ -1,17 +1,39 @@
 package io.tidemark.consensus;
 
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.log.NodeId;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's leave for a roll call to go on with these boots, whatever their disks lack, and
  * without these members. It holds only while things stay as the operator found them.
  *
  * @param givenAt a reading of this member's clock
+ * @param date the same moment on the wall clock
  */
-record Recovery(List<Origin> vouched, List<NodeId> givenUp, long givenAt) {
+record Recovery(List<Origin> vouched, List<NodeId> givenUp, long givenAt, Instant date) {
+  /** More terms than the lost members can have begun unseen, unless by a recovery of their own. */
+  static final long TERM_JUMP = 1000;
+
+  private static final long MILLIS_PER_TERM = 10;
+
+  /**
+   * The term to go on in. No disk that is left may know of an earlier recovery, so only the date
+   * can put this one above it. Terms follow that at a tenth of a restore's pace, which is one a
+   * millisecond, and so stay below those of any later restore.
+   *
+   * @param highest the highest term that any answer had
+   * @param incarnation where this history was last restored, if it has entries
+   */
+  long termAfter(long highest, @Nullable TxId incarnation) {
+    long first = incarnation == null ? 0 : incarnation.term();
+    return Math.max(highest + TERM_JUMP, first + (date.toEpochMilli() - first) / MILLIS_PER_TERM);
+  }
+
   /** Whether a member that was given up has answered after all, or another has started anew. */
   boolean isOutdatedBy(Report report) {
     Origin from = report.from();

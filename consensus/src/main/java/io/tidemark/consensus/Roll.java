@@ -168,7 +168,7 @@ final class Roll {
     if (vouched || !mayHaveLostACommit()) {
       return null;
     }
-    return ("an operator: the disks of %s are empty or damaged, so Committed writes may be lost."
+    return ("an operator: the disks of %s are empty or damaged, or are copies, so Committed writes may be lost."
             + " Put them back, restore a backup, or accept the loss with 'tidemark recover'")
         .formatted(lost());
   }

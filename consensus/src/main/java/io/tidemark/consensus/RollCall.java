@@ -8,6 +8,7 @@ import io.tidemark.consensus.message.Message.Hello;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.log.NodeId;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,9 +92,9 @@ final class RollCall implements Role {
   }
 
   /** See {@link Consensus#recover}. */
-  RecoveryPlan recover(Set<String> named, long now) {
+  RecoveryPlan recover(Set<String> named, long now, Instant date) {
     Roll roll = recoverable(named, now);
-    state.setRecovery(new Recovery(roll.boots(), roll.absent(), now));
+    state.setRecovery(new Recovery(roll.boots(), roll.absent(), now, date));
     return planOf(roll);
   }
 
@@ -154,7 +155,7 @@ final class RollCall implements Role {
     obstacle = found;
     List<Origin> boots = roll.boots();
     if (found == null && boots.equals(previousPass)) {
-      state.adoptRollCall(roll.highestTerm());
+      state.adoptRollCall(roll);
       Report best = roll.best();
       copy = new LogCopy(settings, state, log, host, best.from().member(), best.last(), now);
       return;

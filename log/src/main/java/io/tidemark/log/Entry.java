@@ -28,7 +28,10 @@ public final class Entry {
     BOOT,
     /** A {@link Membership}, which holds from the moment that the entry is appended. */
     MEMBERS,
-    /** The first entry of a leader after an operator's {@code recover}. Commits may be missing. */
+    /**
+     * The first entry of a leader after an operator's {@code recover}. Commits may be missing. It
+     * holds the term of the latest commit that the leader knew of.
+     */
     RECOVERY;
 
     private static final Kind[] ALL = values();

@@ -41,11 +41,17 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
         entry.lastId(),
         next,
         entry.kind() == Entry.Kind.RECOVERY
-            ? terms.afterGap(TermHistory.Gap.RECOVERY, entry.term(), entry.firstSeqno())
+            ? terms.afterRecovery(entry.term(), entry.firstSeqno(), committedTermIn(entry))
             : terms.with(entry.term(), entry.firstSeqno()),
         entry.kind() == Entry.Kind.MEMBERS
             ? members.with(entry.lastSeqno(), Membership.decode(ByteBuffer.wrap(entry.payload())))
             : members);
+  }
+
+  /** An entry that names none reaches back over no term. */
+  private long committedTermIn(Entry recovery) {
+    byte[] payload = recovery.payload();
+    return payload.length < Long.BYTES ? id.term() : ByteBuffer.wrap(payload).getLong();
   }
 
   /** Another position of this log: an earlier one, or one with no new term or members between. */

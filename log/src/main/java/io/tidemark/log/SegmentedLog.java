@@ -96,6 +96,18 @@ public final class SegmentedLog implements AutoCloseable {
 
   private void restartAt(LogPosition position) {
     tail.reset(position);
+    writeNow();
+  }
+
+  /** Records that the log may lack what its node once held, before any other thread uses it. */
+  public void distrust() {
+    if (tail.vote().intact()) {
+      tail.saveVote(tail.vote().withIntact(false));
+      writeNow();
+    }
+  }
+
+  private void writeNow() {
     if (writer.step() != LogWriter.Step.SYNCED) {
       throw new DiskFullException("the log");
     }

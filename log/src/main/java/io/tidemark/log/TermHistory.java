@@ -11,10 +11,13 @@ import java.util.StringJoiner;
  * Together with the watermark it gives the final status of an ID of any age. Immutable.
  *
  * <p>A term may begin after a {@link Gap}. An ID that sorts between the last entry before the gap
- * and that term may have been Committed in a history that is gone, so it is lost and not Invalid.
+ * and that term may have been Committed in a history that is gone, so it is lost and not Invalid. A
+ * recovery also reaches back over the terms that were not known to have committed anything: that
+ * such a term follows an ID does not show that the ID was undone.
  */
 public final class TermHistory {
-  public static final TermHistory EMPTY = new TermHistory(new long[0], new long[0], new Gap[0]);
+  public static final TermHistory EMPTY =
+      new TermHistory(new long[0], new long[0], new Gap[0], new int[0]);
 
   /** Why the log may lack commits that were made just before a term. */
   public enum Gap {
@@ -28,6 +31,9 @@ public final class TermHistory {
   /** A gap is stored in the sign bit: of the term for a restore, and else of its first number. */
   private static final long GAP_BIT = Long.MIN_VALUE;
 
+  /** Set in the stored count if each term is stored with its reach. */
+  private static final int HAS_REACHES = Integer.MIN_VALUE;
+
   private static final int BYTES_PER_TERM = 2 * Long.BYTES;
 
   // Both strictly increasing.
@@ -36,7 +42,11 @@ public final class TermHistory {
 
   private final Gap[] gaps;
 
-  private TermHistory(long[] terms, long[] firstSeqnos, Gap[] gaps) {
+  /** Over how many terms before it each term's gap reaches back. */
+  private final int[] reaches;
+
+  private TermHistory(long[] terms, long[] firstSeqnos, Gap[] gaps, int[] reaches) {
+    this.reaches = reaches;
     this.gaps = gaps;
     this.terms = terms;
     this.firstSeqnos = firstSeqnos;
@@ -89,6 +99,13 @@ public final class TermHistory {
     return longer;
   }
 
+  /** The same for a recovery, when the latest known commit was of {@code committedTerm}. */
+  public TermHistory afterRecovery(long term, long firstSeqno, long committedTerm) {
+    TermHistory longer = afterGap(Gap.RECOVERY, term, firstSeqno);
+    longer.reaches[size()] = size() - countAtOrBelow(terms, committedTerm);
+    return longer;
+  }
+
   /** This history without the terms that start after {@code seqno}. */
   public TermHistory truncateAfter(long seqno) {
     int kept = countAtOrBelow(firstSeqnos, seqno);
@@ -98,11 +115,20 @@ public final class TermHistory {
   /** Whether the ID falls into a gap, so that this history cannot say what became of it. */
   public boolean isLost(TxId id) {
     int next = countAtOrBelow(terms, id.term());
-    if (next == terms.length || gaps[next] == Gap.NONE) {
+    if (!mayFollowALoss(next)) {
       return false;
     }
     var lastKept = new TxId(next == 0 ? 0 : terms[next - 1], firstSeqnos[next] - 1);
     return id.compareTo(lastKept) > 0;
+  }
+
+  private boolean mayFollowALoss(int index) {
+    for (int i = index; i < terms.length; i++) {
+      if (gaps[i] != Gap.NONE && i - reaches[i] <= index) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a restore took this sequence number for its mark, which is in no log. */
@@ -119,25 +145,42 @@ public final class TermHistory {
 
   private TermHistory resized(int size) {
     return new TermHistory(
-        Arrays.copyOf(terms, size), Arrays.copyOf(firstSeqnos, size), Arrays.copyOf(gaps, size));
+        Arrays.copyOf(terms, size),
+        Arrays.copyOf(firstSeqnos, size),
+        Arrays.copyOf(gaps, size),
+        Arrays.copyOf(reaches, size));
   }
 
   public int encodedBytes() {
-    return Integer.BYTES + terms.length * BYTES_PER_TERM;
+    return Integer.BYTES + terms.length * bytesPerTerm(hasReaches());
+  }
+
+  private boolean hasReaches() {
+    return Arrays.stream(reaches).anyMatch(reach -> reach > 0);
+  }
+
+  private static int bytesPerTerm(boolean withReach) {
+    return BYTES_PER_TERM + (withReach ? Integer.BYTES : 0);
   }
 
   public void encode(ByteBuffer out) {
-    out.putInt(terms.length);
+    boolean withReaches = hasReaches();
+    out.putInt(terms.length | (withReaches ? HAS_REACHES : 0));
     for (int i = 0; i < terms.length; i++) {
       out.putLong(terms[i] | (gaps[i] == Gap.RESTORE ? GAP_BIT : 0));
       out.putLong(firstSeqnos[i] | (gaps[i] == Gap.RECOVERY ? GAP_BIT : 0));
+      if (withReaches) {
+        out.putInt(reaches[i]);
+      }
     }
   }
 
   /** Reads what {@link #encode} wrote, or throws {@link IllegalArgumentException}. */
   public static TermHistory decode(ByteBuffer in) {
-    int size = in.remaining() < Integer.BYTES ? -1 : in.getInt();
-    if (size < 0 || size > in.remaining() / BYTES_PER_TERM) {
+    int count = in.remaining() < Integer.BYTES ? Integer.MAX_VALUE : in.getInt();
+    boolean withReaches = count < 0;
+    int size = count & ~HAS_REACHES;
+    if (size > in.remaining() / bytesPerTerm(withReaches)) {
       throw new IllegalArgumentException("term history is cut short");
     }
     var history = EMPTY.resized(size);
@@ -147,6 +190,7 @@ public final class TermHistory {
       history.terms[i] = term & ~GAP_BIT;
       history.firstSeqnos[i] = firstSeqno & ~GAP_BIT;
       history.gaps[i] = term < 0 ? Gap.RESTORE : firstSeqno < 0 ? Gap.RECOVERY : Gap.NONE;
+      history.reaches[i] = withReaches ? in.getInt() : 0;
       if (history.terms[i] <= (i == 0 ? 0 : history.terms[i - 1])
           || history.firstSeqnos[i] <= (i == 0 ? 0 : history.firstSeqnos[i - 1])) {
         throw new IllegalArgumentException("term history is out of order at " + i);
@@ -165,7 +209,8 @@ public final class TermHistory {
     return other instanceof TermHistory that
         && Arrays.equals(terms, that.terms)
         && Arrays.equals(firstSeqnos, that.firstSeqnos)
-        && Arrays.equals(gaps, that.gaps);
+        && Arrays.equals(gaps, that.gaps)
+        && Arrays.equals(reaches, that.reaches);
   }
 
   @Override

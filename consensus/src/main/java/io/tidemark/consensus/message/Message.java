@@ -174,7 +174,7 @@ public sealed interface Message {
     INTACT,
     /** The member has never been confirmed on any disk. */
     NEW,
-    /** It was found empty or damaged, and has not caught up since. */
+    /** It was found empty, damaged or copied, and has not caught up since. */
     LOST
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.server.node;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
+import io.tidemark.log.BirthMark;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.SegmentedLog;
@@ -91,6 +92,7 @@ record Storage(
       }
       var storage = new Storage(folder, engine, log, flushed, witness, permit, hasState);
       storage.spendPermitIfConfirmed();
+      storage.distrustACopy();
       return storage;
     } catch (RuntimeException e) {
       if (log != null) {
@@ -108,6 +110,17 @@ record Storage(
           "it ends at %s, and the log begins only after %s".formatted(state, logBase),
           null);
     }
+  }
+
+  /** A copy may be of any age. A witness can tell whether it lacks anything, and is left to. */
+  private void distrustACopy() {
+    var mark = new BirthMark(folder.logPath());
+    if (mark.showsACopy() && witness.read().isEmpty()) {
+      LOG.warn(
+          "The data folder is a copy, and may be old. It counts as lost until it has caught up");
+      log.distrust();
+    }
+    mark.renew();
   }
 
   static Path standInPath(DataFolder folder) {

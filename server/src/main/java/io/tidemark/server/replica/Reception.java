@@ -14,6 +14,7 @@ import io.tidemark.server.replica.ReadIndex.Vouch;
 import io.tidemark.server.replica.Watches.Until;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -168,8 +169,8 @@ public final class Reception implements ReplicaService {
   }
 
   @Override
-  public CompletableFuture<Optional<RecoveryPlan>> recover(Set<String> named) {
-    return completedFuture(named).thenApplyAsync(admin::recover, core);
+  public CompletableFuture<Optional<RecoveryPlan>> recover(Set<String> named, Instant date) {
+    return CompletableFuture.supplyAsync(() -> admin.recover(named, date), core);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.RecoveryPlan;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
@@ -76,8 +77,8 @@ final class ReplicaAdmin {
     return orRefuse(() -> replica.consensus().planRecovery(named));
   }
 
-  Optional<RecoveryPlan> recover(Set<String> named) {
-    return orRefuse(() -> replica.consensus().recover(named));
+  Optional<RecoveryPlan> recover(Set<String> named, Instant date) {
+    return orRefuse(() -> replica.consensus().recover(named, date));
   }
 
   private static Optional<RecoveryPlan> orRefuse(Supplier<Optional<RecoveryPlan>> step) {

@@ -6,6 +6,7 @@ import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.RecoveryPlan;
 import io.tidemark.log.Membership;
 import io.tidemark.store.Snapshot;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -84,7 +85,7 @@ public interface ReplicaService {
   CompletableFuture<Membership> changeMembers(MemberChange change);
 
   /** Lets a roll call go on with the named members only. Empty if this node is not calling one. */
-  CompletableFuture<Optional<RecoveryPlan>> recover(Set<String> named);
+  CompletableFuture<Optional<RecoveryPlan>> recover(Set<String> named, Instant date);
 
   /** What {@link #recover} would answer, once this node has applied the log that it started on. */
   CompletableFuture<Optional<RecoveryPlan>> planRecovery(Set<String> named);

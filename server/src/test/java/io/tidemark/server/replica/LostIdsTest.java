@@ -68,4 +68,21 @@ class LostIdsTest {
     assertThat(TERMS.incarnation()).isEqualTo(new TxId(900, 21));
     assertThat(TERMS.truncateAfter(20).incarnation()).isEqualTo(TxId.ZERO);
   }
+
+  @Test
+  void aRecoveryReachesBackOverTheTermsThatWereNotKnownToHaveCommitted() {
+    TermHistory terms = TERMS.with(2005, 41).with(2006, 42).afterRecovery(4000, 43, 2002);
+    var bytes = ByteBuffer.allocate(terms.encodedBytes());
+    terms.encode(bytes);
+    TermHistory stored = TermHistory.decode(bytes.flip());
+
+    assertThat(stored).isEqualTo(terms);
+    for (String id : List.of("2002.41", "2003.41", "2005.42", "2006.43")) {
+      assertThat(stored.isLost(TxId.parse(id))).as(id).isTrue();
+    }
+    for (String id : List.of("2001.31", "2002.40", "2005.41", "2006.42")) {
+      assertThat(stored.isLost(TxId.parse(id))).as(id).isFalse();
+    }
+    assertThat(stored.truncateAfter(42).isLost(TxId.parse("2002.41"))).isFalse();
+  }
 }

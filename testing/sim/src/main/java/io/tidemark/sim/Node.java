@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** One process: the real replica, with events in place of its threads. */
 final class Node implements Core {
   private static final Catalog CATALOG = Catalog.of(List.of(new Bank()));
-  private static final Instant EPOCH = Instant.parse("2030-01-01T00:00:00Z");
+  static final Instant EPOCH = Instant.parse("2030-01-01T00:00:00Z");
   private static final long REAL_TICK_NANOS = 5 * World.MS;
 
   private final Cluster cluster;

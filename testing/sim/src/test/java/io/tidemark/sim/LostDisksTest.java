@@ -57,7 +57,8 @@ class LostDisksTest {
   }
 
   @Test
-  @KnownIssue("a majority that reboots onto old copies of its disks serves on without its commits")
+  @KnownIssue(
+      "a majority that reboots onto old images of its volumes serves on without its commits")
   void andWhenNoWitnessIsLeftToShowIt() {
     var s = new Scenario(3);
     s.cluster.machines().forEach(Machine::backUp);

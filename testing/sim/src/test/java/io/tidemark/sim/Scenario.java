@@ -114,7 +114,7 @@ final class Scenario {
   /** Asks one node to go on with these machines only. */
   Optional<RecoveryPlan> recover(Machine machine, List<Machine> survivors) {
     Set<String> named = survivors.stream().map(Machine::name).collect(toSet());
-    var done = machine.running().reception().recover(named);
+    var done = machine.running().reception().recover(named, Node.EPOCH.plusNanos(world.now()));
     await("an answer", done::isDone);
     return done.join();
   }

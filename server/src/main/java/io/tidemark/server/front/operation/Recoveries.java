@@ -15,6 +15,7 @@ import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -60,7 +61,7 @@ final class Recoveries {
                 plan.isEmpty()
                     ? checked
                     : askAll(plan.get().peers(), origin, request)
-                        .thenCompose(_ -> sources.replica().recover(named)))
+                        .thenCompose(_ -> sources.replica().recover(named, Instant.now())))
         .thenApply(done -> report(caller, done));
   }
 
@@ -115,7 +116,8 @@ final class Recoveries {
             ? "with the disks as they are"
             : "without " + String.join(", ", plan.givenUp()))
         + (plan.mayLoseCommits()
-            ? ". A majority of disks is gone, empty or damaged, so the last Committed writes may be lost"
+            ? ". A majority of disks is gone, empty, damaged or copied, so the last Committed writes may be lost,"
+                + " and the last Invalid ones may have returned"
             : "");
   }
 }

@@ -111,6 +111,8 @@ class LogArchiveIT {
       }
       for (String node : nodes) {
         shell.ok("cp -a old/%s/data %1$s.snapshot".formatted(node));
+        // Like a snapshot of the volume, it does not show that it is a copy.
+        shell.ok("sh -c 'rm %s.snapshot/log/born-*'".formatted(node));
       }
       cluster.start(nodes);
 

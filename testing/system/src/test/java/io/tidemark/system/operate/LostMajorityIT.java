@@ -55,6 +55,33 @@ class LostMajorityIT {
     }
   }
 
+  @Test
+  void aNodeThatRebootsOntoACopyOfItsFolderDoesNotServeOnAsIfItLackedNothing() throws IOException {
+    var shell = new Shell(folder);
+    List<String> only = List.of("east-1");
+    try (LocalCluster cluster =
+        LocalCluster.options().voters(1).small().folder(folder.resolve("c")).start()) {
+      shell.ok("tidemark put --dir c notes k first");
+      cluster.powerOff("east-1");
+      shell.ok("cp -a c/east-1/data copy");
+      cluster.start(only);
+      shell.eventually(READ, "first");
+      String lost = shell.ok("tidemark put --dir c notes k second").strip().split(" ", -1)[0];
+      cluster.powerOff("east-1");
+      shell.ok("sh -c 'rm -r c/east-1/data && mv copy c/east-1/data'");
+
+      // Nor does it forget that at its next start.
+      for (int start = 0; start < 2; start++) {
+        cluster.powerOff("east-1");
+        cluster.start(only);
+        shell.eventually("tidemark status --dir c", "or are copies");
+      }
+      shell.ok("tidemark recover --dir c --accept-risk east-1");
+      shell.eventually(READ, "first");
+      assertThat(shell.run("tidemark tx --dir c " + lost).output()).contains("LOST");
+    }
+  }
+
   /** Waits until the two nodes that call the roll have heard from all that run. */
   private static void awaitLimit(LocalCluster cluster, Predicate<String> expected) {
     for (String node : List.of("east-1", "central-1")) {

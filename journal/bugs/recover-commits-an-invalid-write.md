@@ -1,0 +1,16 @@
+# `recover` commits a write that had been called Invalid, if only its old leader's disk is left
+
+Kind: wrong answer. State: open.
+
+**Found by** a model testing the core on real nodes at b58e6aa.
+
+**How it shows.** A write is Pending on a alone, and a stops. b and c elect a leader, call the write Invalid, and lose their disks. After `recover`
+from a, it is Committed.
+
+**Why it stays.** Let the write instead reach b, which is elected and commits it. a's disk is the same in both runs, and no other is left. Dropping the tail
+loses a Committed write that the operator rightly vouched for, and keeping it brings an Invalid one back. Confirmed data goes first. It takes the loss of a
+majority of disks.
+
+**What was done.** In that case the answer of `recover`, and the manual, say that the last Invalid writes may return.
+
+**Test.** `LossyRecoverTest.anInvalidWriteStaysGoneThoughTheDiskThatIsLeftHoldsIt`, marked as a known issue.

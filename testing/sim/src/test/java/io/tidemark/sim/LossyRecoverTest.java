@@ -1,0 +1,105 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
+import io.tidemark.server.replica.Standing;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What is said of old IDs once {@code recover} has gone on from one disk of three. */
+class LossyRecoverTest {
+  private final Scenario s = new Scenario(3);
+  private final Machine first = s.leader();
+  private final List<Machine> followers = s.allBut(first);
+
+  @Test
+  void aCommitIsLostAndNotInvalidThoughTheDiskThatIsLeftEndsInALaterTerm() {
+    TxId id = strand();
+    s.cluster.setTap((_, _, message) -> !(message instanceof Message.Append));
+    s.cluster.heal(followers);
+    s.await("an election", () -> !s.cluster.leaders().isEmpty());
+    Machine survivor = s.cluster.leaders().getFirst().machine();
+    s.await("its entry", () -> survivor.running().storage().log().durable().term() > id.term());
+    survivor.kill();
+    loseWhatIsOnItsWay();
+    s.cluster.setTap((_, _, _) -> true);
+    s.cluster.heal(s.allBut(survivor));
+    s.leader();
+    assertThat(s.status(first, id).answer()).isEqualTo(TxStatus.COMMITTED);
+
+    Standing after = recoverFrom(survivor);
+
+    assertThatThrownBy(() -> after.status(id, 0)).hasMessageContaining("was lost");
+  }
+
+  @Test
+  void anIdThatTheDiskKnowsToBeInvalidStaysSo() {
+    TxId id = strand();
+    s.cluster.heal(followers);
+    s.commit(s.leader());
+
+    assertThat(recoverFrom(s.leader()).status(id, 0)).isEqualTo(TxStatus.INVALID);
+  }
+
+  @Test
+  void aSecondRecoveryFromADiskThatMissedTheFirstIssuesNoneOfItsIds() {
+    Machine away = followers.getLast();
+    s.cluster.machines().forEach(Machine::powerOff);
+    s.cluster.heal(s.allBut(away));
+    recover(s.allBut(away));
+    TxId id = s.commit(s.leader());
+    s.run(ofSeconds(30));
+
+    Standing after = recoverFrom(away);
+
+    assertThatThrownBy(() -> after.status(id, 0)).hasMessageContaining("was lost");
+  }
+
+  @Test
+  @KnownIssue("recover commits an Invalid write if the disk that is left had not heard of that")
+  void anInvalidWriteStaysGoneThoughTheDiskThatIsLeftHoldsIt() {
+    TxId id = strand();
+    s.cluster.heal(followers);
+    assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.INVALID);
+
+    assertThat(recoverFrom(first).finalStatus(id)).isNotEqualTo(TxStatus.COMMITTED);
+  }
+
+  /** Leaves a write on the first leader's disk alone, and stops all three. */
+  private TxId strand() {
+    followers.forEach(Machine::kill);
+    TxId id = requireNonNull(s.write(first).id());
+    s.await("its sync", () -> first.running().storage().log().durable().equals(id));
+    first.kill();
+    loseWhatIsOnItsWay();
+    return id;
+  }
+
+  private Standing recoverFrom(Machine survivor) {
+    s.cluster.machines().forEach(s.cluster.contract()::ignore); // It allows no loss.
+    s.allBut(survivor).forEach(Machine::wipe);
+    s.cluster.machines().forEach(Machine::powerOff);
+    loseWhatIsOnItsWay();
+    s.cluster.heal(s.cluster.machines());
+    recover(s.cluster.machines());
+    return s.leader().running().standing();
+  }
+
+  private void recover(List<Machine> named) {
+    for (Machine machine : named) {
+      s.run(ofSeconds(2));
+      s.recover(machine, named);
+    }
+  }
+
+  private void loseWhatIsOnItsWay() {
+    s.run(ofSeconds(1));
+  }
+}
