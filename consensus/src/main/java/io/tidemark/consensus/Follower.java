@@ -113,6 +113,9 @@ final class Follower implements Role {
     leaderCommitted = Math.max(leaderCommitted, heartbeat.committed());
     if (!aligned) {
       aligned = log.alignTo(heartbeat.anchor());
+      if (!aligned && log.hasCommittedBeyond(heartbeat.anchor())) {
+        state.withdraw(); // A leader has every commit, unless an operator gave it up.
+      }
     }
     if (aligned) {
       appendWhatFollows();

@@ -226,6 +226,15 @@ final class HardState {
     host.note("is confirmed by " + how);
   }
 
+  /** Stops counting and serving, for good: this log can never follow the cluster's. */
+  void withdraw() {
+    if (disk.vote().intact()) {
+      disk.saveVote(disk.vote().withIntact(false));
+      host.note("is unconfirmed: it holds commits that a recovery gave up");
+    }
+    confirmed = false;
+  }
+
   /** Backs the leader's lease: no vote for anybody until it has run out. */
   void promise(long now) {
     promisedUntil = now + promiseNanos;
@@ -251,6 +260,11 @@ final class HardState {
 
   boolean isRecovering() {
     return recovery != null;
+  }
+
+  /** The nodes that a recovery goes on with, which must all answer. */
+  List<String> vouchedNames() {
+    return recovery == null ? List.of() : recovery.vouched().stream().map(Origin::member).toList();
   }
 
   boolean isGivenUp(NodeId node) {

@@ -158,10 +158,7 @@ final class ReplicatedLog {
     if (last().term() > anchor.term()) {
       return false;
     }
-    TxId keep = anchorFor(theirs.term()).end();
-    if (keep.term() == theirs.term() && keep.seqno() > theirs.seqno()) {
-      keep = theirs;
-    }
+    TxId keep = mostInCommonWith(theirs);
     if (keep.seqno() < committed.seqno()) {
       // The author is out of date: we have this from a later term, by way of a checkpoint.
       return false;
@@ -171,6 +168,17 @@ final class ReplicatedLog {
       host.truncated(keep);
     }
     return keep.term() == theirs.term();
+  }
+
+  /** Whether the anchor shows its author to lack something that is committed here. */
+  boolean hasCommittedBeyond(Anchor anchor) {
+    return last().term() <= anchor.term()
+        && mostInCommonWith(anchor.end()).seqno() < committed.seqno();
+  }
+
+  private TxId mostInCommonWith(TxId theirs) {
+    TxId end = anchorFor(theirs.term()).end();
+    return end.term() == theirs.term() && end.seqno() > theirs.seqno() ? theirs : end;
   }
 
   private TxId idAt(long seqno) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,14 @@ final class Roll {
   private final List<Membership> lists;
   private final SortedSet<NodeId> required = new TreeSet<>();
 
+  /** Those, and any others that must answer although they count in no majority. */
+  private final SortedSet<NodeId> awaited = new TreeSet<>();
+
   Roll(Report own, Collection<Report> others) {
+    this(own, others, List.of());
+  }
+
+  private Roll(Report own, Collection<Report> others, Collection<NodeId> alsoAwaited) {
     this.own = own;
     answers.put(own.from().node(), own);
     Report furthest = own;
@@ -42,6 +50,43 @@ final class Roll {
     best = furthest;
     lists = best.members();
     lists.forEach(list -> required.addAll(list.votersAndStaging()));
+    awaited.addAll(required);
+    awaited.addAll(alsoAwaited);
+  }
+
+  /** This roll, if the nodes of these names must answer too. */
+  Roll awaiting(Collection<String> names) {
+    var nodes = new TreeSet<>(awaited);
+    for (String name : names) {
+      nodes.add(
+          Stream.of(required, answers.keySet(), lists.getLast().members().keySet())
+              .flatMap(Set::stream)
+              .filter(node -> node.name().equals(name))
+              .findFirst()
+              .orElse(new NodeId(name, 0)));
+    }
+    return new Roll(own, answers.values(), nodes);
+  }
+
+  /**
+   * This roll, unless the caller is its only voter. Its own disk would then be the only evidence
+   * that the cluster has not grown since, so it awaits every other node that it knows of.
+   */
+  Roll withSecondOpinions(Membership configured) {
+    if (!required.equals(Set.of(own.from().node()))) {
+      return this;
+    }
+    return awaiting(
+        Stream.of(configured, lists.getLast())
+            .flatMap(list -> list.members().keySet().stream())
+            .map(NodeId::name)
+            .toList());
+  }
+
+  /** This roll, with the non-voters that have answered: theirs may be the best disk left. */
+  Roll withNonVoters() {
+    return awaiting(
+        answers.keySet().stream().filter(lists.getLast()::contains).map(NodeId::name).toList());
   }
 
   /** The answer with the most advanced log, which is the caller's own if none is ahead of it. */
@@ -55,18 +100,18 @@ final class Roll {
 
   /** The starts that have answered, of those that must. */
   List<Origin> boots() {
-    return required.stream().map(answers::get).filter(Objects::nonNull).map(Report::from).toList();
+    return awaited.stream().map(answers::get).filter(Objects::nonNull).map(Report::from).toList();
   }
 
   /** Those that must answer and have not. */
   List<NodeId> absent() {
-    return required.stream().filter(node -> !answers.containsKey(node)).toList();
+    return awaited.stream().filter(node -> !answers.containsKey(node)).toList();
   }
 
   /** Also those that answered already, in case they are needed for another pass. */
   SortedSet<String> othersToAsk() {
     var names = new TreeSet<String>();
-    required.forEach(node -> names.add(node.name()));
+    awaited.forEach(node -> names.add(node.name()));
     names.add(best.from().member());
     names.remove(own.from().member());
     return names;
@@ -81,8 +126,8 @@ final class Roll {
       return List.of();
     }
     List<NodeId> unaware =
-        boots().stream()
-            .map(Origin::node)
+        required.stream()
+            .filter(answers::containsKey)
             .filter(node -> !node.equals(own.from().node()))
             .filter(node -> !Objects.requireNonNull(answers.get(node)).remembers())
             .toList();
@@ -108,8 +153,9 @@ final class Roll {
               .formatted(own.from().member(), String.join(", ", silent)));
     }
     String unnamed =
-        boots().stream()
-            .map(Origin::member)
+        required.stream()
+            .filter(answers::containsKey)
+            .map(NodeId::name)
             .filter(name -> !named.contains(name))
             .collect(joining(", "));
     if (!named.isEmpty() && !unnamed.isEmpty()) {

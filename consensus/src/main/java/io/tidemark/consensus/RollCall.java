@@ -99,7 +99,11 @@ final class RollCall implements Role {
   }
 
   private Roll recoverable(Set<String> named, long now) {
-    Roll roll = rollSince(now - timing.patience(), now);
+    Roll roll =
+        answersSince(now - timing.patience(), now)
+            .withSecondOpinions(settings.founders())
+            .withNonVoters()
+            .awaiting(named);
     roll.requireRecoverable(named);
     return roll;
   }
@@ -168,6 +172,12 @@ final class RollCall implements Role {
   }
 
   private Roll rollSince(long stamp, long now) {
+    return answersSince(stamp, now)
+        .withSecondOpinions(settings.founders())
+        .awaiting(state.vouchedNames());
+  }
+
+  private Roll answersSince(long stamp, long now) {
     return new Roll(
         roster.report(state.origin(), now, now),
         answers.values().stream()

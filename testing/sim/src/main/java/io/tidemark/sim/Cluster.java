@@ -22,6 +22,13 @@ final class Cluster {
     boolean pass(Machine from, Machine to, Message message);
   }
 
+  /** Which members the nodes' configurations list. */
+  enum Files {
+    STALE,
+    CURRENT,
+    EITHER
+  }
+
   private static final List<String> NOTES_COUNTED =
       List.of(
           "leads",
@@ -41,7 +48,7 @@ final class Cluster {
   private final Contract contract;
   private List<Machine> machines = List.of();
   private Membership staffed;
-  private boolean configurationsAreStale;
+  private Files files = Files.EITHER;
   private final Map<String, Machine> byName = new HashMap<>();
   private Tap tap = (_, _, _) -> true;
 
@@ -78,13 +85,15 @@ final class Cluster {
    */
   List<String> configuredNames() {
     List<String> now = members().stream().map(Machine::name).sorted().toList();
-    return configurationsAreStale || now.equals(profile.names()) || world.chance(0.5)
+    return files == Files.STALE
+            || now.equals(profile.names())
+            || (files == Files.EITHER && world.chance(0.5))
         ? profile.names()
         : now;
   }
 
-  void keepFoundersConfigured() {
-    configurationsAreStale = true;
+  void configure(Files chosen) {
+    files = chosen;
   }
 
   /** The machines that are members as of the watermark. */

@@ -1,5 +1,6 @@
 package io.tidemark.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,8 @@ import io.tidemark.known.KnownIssue;
 import io.tidemark.server.replica.Standing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is said of old IDs once {@code recover} has gone on from one disk of three. */
 class LossyRecoverTest {
@@ -70,6 +73,54 @@ class LossyRecoverTest {
     assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.INVALID);
 
     assertThat(recoverFrom(first).finalStatus(id)).isNotEqualTo(TxStatus.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNonVoterThatAloneHoldsACommitSavesItThoughItIsSlowToAnswer(boolean named) {
+    Machine auditor = s.add("west-9");
+    Machine away = s.machine("east-1");
+    away.kill();
+    TxId id = s.commit(s.leader());
+    s.run(ofSeconds(1));
+    List<Machine> voters = s.allBut(auditor);
+    s.cluster.machines().forEach(s.cluster.contract()::ignore);
+    s.allBut(away, auditor).forEach(Machine::wipe);
+    loseWhatIsOnItsWay();
+    s.cluster.configure(Cluster.Files.CURRENT);
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(2));
+    s.cluster.setTap((from, _, _) -> !from.equals(auditor));
+    s.run(ofMillis(300));
+
+    voters.forEach(voter -> s.recover(voter, named ? s.cluster.machines() : voters));
+    s.run(ofSeconds(2));
+    s.cluster.setTap((_, _, _) -> true);
+
+    assertThat(s.leader().running().standing().status(id, 0)).isEqualTo(TxStatus.COMMITTED);
+  }
+
+  @Test
+  void aMemberThatReturnsWithCommitsThatWereGivenUpNeitherCountsNorServes() {
+    Machine away = followers.getFirst();
+    away.kill();
+    TxId id = s.commit(first);
+    s.commit(first);
+    s.isolate(first);
+    s.cluster.machines().forEach(s.cluster.contract()::ignore);
+    followers.getLast().wipe();
+    loseWhatIsOnItsWay();
+    s.cluster.heal(followers);
+    recover(followers);
+    Machine leader = s.leaderAmong(followers);
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(3));
+
+    assertThat(Scenario.inOffice(leader)).isTrue();
+    assertThat(leader.running().replica().report().failuresSurvivable()).isZero();
+    assertThat(first.running().standing().status(id, 0)).isNull();
+    assertThat(s.limitedBy(first)).contains("needs an empty data folder");
   }
 
   /** Leaves a write on the first leader's disk alone, and stops all three. */

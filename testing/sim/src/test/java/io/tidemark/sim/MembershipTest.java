@@ -1,6 +1,5 @@
 package io.tidemark.sim;
 
-import static io.tidemark.consensus.MemberChange.Kind.ADD;
 import static io.tidemark.consensus.MemberChange.Kind.PROMOTE;
 import static io.tidemark.consensus.MemberChange.Kind.REMOVE;
 import static io.tidemark.consensus.MemberChange.Kind.REPLACE;
@@ -10,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Membership;
@@ -18,7 +16,6 @@ import io.tidemark.log.NodeId;
 import io.tidemark.server.replica.View;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The members change, and machines that have left come back. */
@@ -28,22 +25,10 @@ class MembershipTest {
   private final Machine b = s.allBut(a).getFirst();
   private final Machine c = s.allBut(a).getLast();
 
-  private CompletableFuture<Membership> change(MemberChange.Kind kind, String name) {
-    var result = Operator.ask(s.leader().running(), kind, name);
-    s.await(kind + " " + name, result::isDone);
-    return result;
-  }
-
-  private Machine add(String name) {
-    assertThat(change(ADD, name)).isCompleted();
-    s.run(ofSeconds(1));
-    return s.machine(name);
-  }
-
   /** Cuts c off, and has its successor become a voter. */
   private Machine replaceC() {
     s.isolate(c);
-    assertThat(change(REPLACE, c.name())).isCompleted();
+    assertThat(s.change(REPLACE, c.name())).isCompleted();
     Machine successor = s.machine(c.name());
     s.await("a vote for it", () -> s.cluster.history().members().isVoter(successor.id()));
     return successor;
@@ -109,7 +94,7 @@ class MembershipTest {
   void afterAReplacementAPowerCutWaitsForNeitherMachine() {
     c.kill();
     s.cluster.setTap((from, _, _) -> from.id().generation() == 0);
-    assertThat(change(REPLACE, c.name())).isCompleted();
+    assertThat(s.change(REPLACE, c.name())).isCompleted();
 
     List.of(a, b).forEach(Machine::powerOff);
     s.cluster.heal(List.of(a, b));
@@ -132,7 +117,7 @@ class MembershipTest {
 
   @Test
   void aNonVoterServesCommittedReadsAndCountsForNothing() {
-    Machine auditor = add("east-9");
+    Machine auditor = s.add("east-9");
     TxId id = s.commit(a);
     assertThat(s.read(auditor, View.COMMITTED, id).answered()).isTrue();
     assertThat(s.status(auditor, id).answer()).isEqualTo(TxStatus.COMMITTED);
@@ -149,13 +134,13 @@ class MembershipTest {
   void threeBecomeFiveOthersUnderLoadWithNoWriteInvalid() {
     s.clients.start(20 * World.MS);
     for (String name : List.of("east-5", "east-6", "central-5", "central-6", "west-5")) {
-      add(name);
-      assertThat(change(PROMOTE, name)).isCompleted();
+      s.add(name);
+      assertThat(s.change(PROMOTE, name)).isCompleted();
     }
     var moved = s.leader().running().reception().transferLeadership("east-5");
     s.await("the handover", moved::isDone);
     for (Machine founder : List.of(a, b, c)) {
-      assertThat(change(REMOVE, founder.name())).isCompleted();
+      assertThat(s.change(REMOVE, founder.name())).isCompleted();
     }
     s.run(ofSeconds(2));
 
@@ -167,26 +152,26 @@ class MembershipTest {
 
   @Test
   void changesThatCannotWorkAreRefused() {
-    s.isolate(add("east-9"));
+    s.isolate(s.add("east-9"));
     c.kill();
     s.run(ofSeconds(2));
 
-    assertThatThrownBy(change(PROMOTE, "east-9")::join).hasMessageContaining("not caught up");
-    assertThatThrownBy(change(REMOVE, b.name())::join).hasMessageContaining("majority");
-    assertThatThrownBy(change(REMOVE, a.name())::join).hasMessageContaining("hand over");
-    assertThatThrownBy(change(REPLACE, "north-1")::join).hasMessageContaining("no member");
+    assertThatThrownBy(s.change(PROMOTE, "east-9")::join).hasMessageContaining("not caught up");
+    assertThatThrownBy(s.change(REMOVE, b.name())::join).hasMessageContaining("majority");
+    assertThatThrownBy(s.change(REMOVE, a.name())::join).hasMessageContaining("hand over");
+    assertThatThrownBy(s.change(REPLACE, "north-1")::join).hasMessageContaining("no member");
     s.commit(a);
   }
 
   @Test
   void anEmptyDiskFindsMembersThatItsConfigurationDoesNotList() {
-    Machine newcomer = add("east-9");
-    assertThat(change(PROMOTE, newcomer.name())).isCompleted();
+    Machine newcomer = s.add("east-9");
+    assertThat(s.change(PROMOTE, newcomer.name())).isCompleted();
     for (Machine founder : List.of(b, c)) {
-      assertThat(change(REMOVE, founder.name())).isCompleted();
+      assertThat(s.change(REMOVE, founder.name())).isCompleted();
       founder.kill();
     }
-    s.cluster.keepFoundersConfigured();
+    s.cluster.configure(Cluster.Files.STALE);
 
     a.wipe();
     a.start();
@@ -196,7 +181,7 @@ class MembershipTest {
 
   @Test
   void aRemovedMachineThatRebootsIsNotConfirmedAndSaysWhy() {
-    assertThat(change(REMOVE, c.name())).isCompleted();
+    assertThat(s.change(REMOVE, c.name())).isCompleted();
 
     c.powerOff();
     c.start();
@@ -208,8 +193,8 @@ class MembershipTest {
   @Test
   void aNameThatComesBackHasANewGeneration() {
     s.isolate(c);
-    assertThat(change(REMOVE, c.name())).isCompleted();
+    assertThat(s.change(REMOVE, c.name())).isCompleted();
 
-    assertThat(add(c.name()).id()).isEqualTo(new NodeId(c.name(), 1));
+    assertThat(s.add(c.name()).id()).isEqualTo(new NodeId(c.name(), 1));
   }
 }

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.log.Membership;
 import io.tidemark.server.replica.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A cluster for telling one race as a story. The contract is checked at every step meanwhile. */
@@ -109,6 +112,18 @@ final class Scenario {
 
   Question read(Machine machine, View view, TxId after) {
     return answer(Question.read(cluster, machine.running(), view, after));
+  }
+
+  CompletableFuture<Membership> change(MemberChange.Kind kind, String name) {
+    var result = Operator.ask(leader().running(), kind, name);
+    await(kind + " " + name, result::isDone);
+    return result;
+  }
+
+  Machine add(String name) {
+    assertThat(change(MemberChange.Kind.ADD, name)).isCompleted();
+    run(ofSeconds(1));
+    return machine(name);
   }
 
   /** Asks one node to go on with these machines only. */
