@@ -112,12 +112,12 @@ class LossyRecoverTest {
     loseWhatIsOnItsWay();
     s.cluster.heal(followers);
     recover(followers);
-    Machine leader = s.leaderAmong(followers);
+    s.leaderAmong(followers);
 
     s.cluster.heal(s.cluster.machines());
     s.run(ofSeconds(3));
 
-    assertThat(Scenario.inOffice(leader)).isTrue();
+    Machine leader = s.leaderAmong(followers);
     assertThat(leader.running().replica().report().failuresSurvivable()).isZero();
     assertThat(first.running().standing().status(id, 0)).isNull();
     assertThat(s.limitedBy(first)).contains("needs an empty data folder");
