@@ -101,6 +101,7 @@ final class OpenState implements AutoCloseable {
     survey = new KeySurvey(database.live(), hot);
     upkeep = new Upkeep(database, freeBytes);
     scrubber = new Scrubber(database, clock);
+    scrubber.noteMissingFiles();
     diskUse = new DiskUse(database, clock);
     drain = new Drain(hot, frontiers, new DeadBytes(database));
     states =

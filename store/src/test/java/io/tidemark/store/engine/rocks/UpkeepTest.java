@@ -184,6 +184,19 @@ class UpkeepTest {
   }
 
   @Test
+  void aMissingFileOfValuesIsFoundAtTheStart() throws IOException {
+    rig.put(Rig.SPACES.get(2), "k", "x".repeat(2000));
+    rig.restart();
+    assertThat(rig.engine.damage()).isEmpty();
+    rig.engine.close();
+    Files.delete(files(".blob").getFirst());
+
+    rig.restart();
+
+    assertThat(rig.engine.damage()).isPresent();
+  }
+
+  @Test
   void theDiskIsAccountedForByTableAndItsGrowthIsFollowed() {
     assertThat(rig.engine.diskUsage().daysLeft(1 << 30)).isEmpty();
     Map<Space, Integer> valueBytes =

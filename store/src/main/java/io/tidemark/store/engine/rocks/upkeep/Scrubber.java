@@ -4,6 +4,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.Workers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,6 +50,19 @@ public final class Scrubber implements AutoCloseable {
     this.database = database;
     this.clock = clock;
     this.nextPass = clock.instant().plus(BEFORE_FIRST_PASS);
+  }
+
+  /** RocksDB opens a file of values only when it is read, and so starts without one. */
+  public void noteMissingFiles() {
+    for (String name : database.files().keySet()) {
+      Path path = database.folder().resolve(name);
+      // Compaction may have replaced it meanwhile.
+      if (Files.notExists(path) && database.files().containsKey(name)) {
+        database.noteDamage(
+            new EngineException(EngineException.Kind.DAMAGED, path + " is missing", null));
+        return;
+      }
+    }
   }
 
   /** Drain thread: begins a pass if one is due. */
