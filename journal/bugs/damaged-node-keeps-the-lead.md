@@ -12,7 +12,7 @@ named nothing.
 **Fix.** It counts as stalled until it is repaired, so it stands last, is handed nothing and hands over. `status` names it. The repair [no
 longer waits](shared-damage-empties-every-node.md) for all others to be up.
 
-**Test.** `DamagedStateIT.aNodeThatAwaitsACopySaysSoAndLeavesTheLeadToOthers`.
+**Test.** `DamagedStateIT.aNodeThatAwaitsACopySaysSoAndLeavesTheLeadToOthers`. At 9bd4e92 it fails at its first check, that of `status`.
 
 **Cost.** `status` does not count such a node among those that may fail, though it votes.
 
