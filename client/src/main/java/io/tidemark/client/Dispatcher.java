@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.wire.OwnWrites;
 import java.time.Duration;
 import java.util.Queue;
@@ -121,6 +122,19 @@ final class Dispatcher {
 
   OwnWrites ownWrites() {
     return ownWrites;
+  }
+
+  /**
+   * Notes a Committed write. It stands for those of earlier terms only if no restore or recovery
+   * lay between, so the newest of them is asked about once more. Only the loop may call this.
+   */
+  void committed(TxId id) {
+    TxId before = ownWrites.newestCommitted();
+    ownWrites.committed(id);
+    if (before.term() < id.term() && !before.equals(TxId.ZERO)) {
+      ownWrites.pending(before);
+      var unused = submit(new Watch(before, this), Duration.ofNanos(Alarm.NEVER));
+    }
   }
 
   /** Counts an operation that another has left on a link. */

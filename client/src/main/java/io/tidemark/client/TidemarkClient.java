@@ -90,7 +90,7 @@ public final class TidemarkClient implements AutoCloseable {
                       Request.newBuilder().setLookUp(request),
                       (reply, from) -> {
                         Outcome outcome = Outcome.of(reply.getWrite());
-                        dispatcher.ownWrites().committed(outcome.id());
+                        dispatcher.committed(outcome.id());
                         return outcome;
                       }))));
     } catch (TidemarkException e) {
@@ -238,7 +238,7 @@ public final class TidemarkClient implements AutoCloseable {
         new Query<>(
             Route.NEARBY,
             Request.newBuilder().setTx(request),
-            (reply, from) -> Watch.learn(id, reply, untilFinal, dispatcher.ownWrites())));
+            (reply, from) -> Watch.learn(id, reply, untilFinal, dispatcher)));
   }
 
   public Admin admin() {

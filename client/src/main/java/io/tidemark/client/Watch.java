@@ -4,7 +4,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.wire.OwnWrites;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -17,12 +16,12 @@ import java.time.Duration;
  */
 final class Watch extends Operation<TxStatus> {
   final TxId id;
-  private final OwnWrites ownWrites;
+  private final Dispatcher dispatcher;
 
-  Watch(TxId id, OwnWrites ownWrites) {
+  Watch(TxId id, Dispatcher dispatcher) {
     super(Route.NEARBY, 0);
     this.id = id;
-    this.ownWrites = ownWrites;
+    this.dispatcher = dispatcher;
   }
 
   @Override
@@ -33,16 +32,16 @@ final class Watch extends Operation<TxStatus> {
 
   @Override
   TxStatus result(Reply reply, Link from) {
-    return learn(id, reply, true, ownWrites);
+    return learn(id, reply, true, dispatcher);
   }
 
   /** Takes note of the answer to a question about any ID. */
-  static TxStatus learn(TxId id, Reply reply, boolean untilFinal, OwnWrites ownWrites) {
+  static TxStatus learn(TxId id, Reply reply, boolean untilFinal, Dispatcher dispatcher) {
     TxStatus status = Wire.status(reply.getTx().getStatus());
     if (status == TxStatus.COMMITTED) {
-      ownWrites.committed(id);
+      dispatcher.committed(id);
     } else if (status == TxStatus.INVALID) {
-      ownWrites.invalid(id);
+      dispatcher.ownWrites().invalid(id);
     } else if (untilFinal) {
       throw TidemarkException.unavailable(id + " is still Pending");
     }
@@ -53,7 +52,9 @@ final class Watch extends Operation<TxStatus> {
   void failed(TidemarkException error) {
     super.failed(error);
     if (!error.code().retryable()) {
-      ownWrites.unanswerable(id, TidemarkException.about(error.code(), id, error.getMessage()));
+      dispatcher
+          .ownWrites()
+          .unanswerable(id, TidemarkException.about(error.code(), id, error.getMessage()));
     }
   }
 
@@ -68,6 +69,11 @@ final class Watch extends Operation<TxStatus> {
                 .formatted(id, error.getMessage()),
             Duration.ZERO,
             id);
+  }
+
+  @Override
+  boolean isUpkeep() {
+    return true;
   }
 
   /** The client's reads need the status once a node accepts it again. */

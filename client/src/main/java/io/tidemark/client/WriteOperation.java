@@ -88,7 +88,7 @@ abstract class WriteOperation<T> extends Operation<T> {
       Outcome outcome = Outcome.of(reply.getWrite());
       return switch (Wire.status(reply.getWrite().getStatus())) {
         case COMMITTED -> {
-          dispatcher.ownWrites().committed(outcome.id());
+          dispatcher.committed(outcome.id());
           yield outcome;
         }
         case INVALID -> throw TidemarkException.unavailable(outcome.id() + " became Invalid");
@@ -118,7 +118,7 @@ abstract class WriteOperation<T> extends Operation<T> {
         throw TidemarkException.unavailable(outcome.id() + " became Invalid");
       }
       if (status == TxStatus.COMMITTED) {
-        dispatcher.ownWrites().committed(outcome.id());
+        dispatcher.committed(outcome.id());
         return new TxHandle(outcome, CompletableFuture.completedFuture(status), dispatcher);
       }
       if (isInDoubt()) {
@@ -126,7 +126,7 @@ abstract class WriteOperation<T> extends Operation<T> {
             ErrorCode.UNKNOWN, outcome.id(), outcome.id() + " is still Pending");
       }
       dispatcher.ownWrites().pending(outcome.id());
-      Watch watch = new Watch(outcome.id(), dispatcher.ownWrites());
+      Watch watch = new Watch(outcome.id(), dispatcher);
       dispatcher.adopt(watch);
       from.expectFinal(watch);
       return new TxHandle(outcome, watch.future, dispatcher);

@@ -236,6 +236,23 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
+  void aWriteAfterARestoreDoesNotHideThatAnEarlierOneWasLost() throws Exception {
+    var before = client.writeAsync(put());
+    n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
+    var lost = TidemarkException.about(ErrorCode.LOST, before.get().id(), "lost");
+    var after = client.writeAsync(put());
+    n3.answer(n3.take(), "9.3", TxStatus.COMMITTED);
+    after.get();
+
+    var read = client.getAsync("t", KEY, View.CURRENT);
+    var question = n3.take();
+    assertThat(Wire.txId(question.getTx().getTxid())).isEqualTo(before.get().id());
+    n3.refuse(question, lost);
+    n3.reply(n3.take(), absent());
+    assertThat(failure(read)).isEqualTo(ErrorCode.LOST);
+  }
+
+  @Test
   void anOversizeKeyInAHistoryIsRefusedUnsent() throws Exception {
     Bytes key = Bytes.wrap(new byte[9 << 20]);
     var history = CompletableFuture.supplyAsync(() -> client.history("t", key, 1));
