@@ -12,8 +12,9 @@ ID gave 200 and the old value. It still did at 9bd4e92. The Java client did the 
 **Fix.** The node [checks the version that was read](../own-writes.md), whatever the request names. In the Java client, too,
 `after` now adds to the client's own writes. The outside check now holds reads with `after` to the rule as well.
 
-**Test.** `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`, and
-`ReadsTest.aReadAfterAnOlderIdStillTellsOfALostWrite`. Both were seen to fail.
+**Test.** `ReadsTest.aReadAfterAnOlderIdStillTellsOfALostWrite`, and
+`CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`. On the old code that test fails at an earlier line. A tester's
+script showed this case there.
 
 **Cost.** `ROLLED_BACK` on a current read with `after` may be about another ID than the one named: look at its `txid`. Just after
 an election, a read may be `UNAVAILABLE` where it used to wait.

@@ -10,6 +10,6 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** False is `BAD_REQUEST`.
 
-**Test.** `RequestsIT.aWriteThatSaysNotToCancelCancelsNothing`.
+**Test.** `RequestsIT.aWriteThatSaysNotToCancelCancelsNothing`. It was seen to fail without the fix.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ writes](../own-writes.md). For `NOT_FOUND`, which a cluster says of an ID from b
 
 **Fix.** One read fails with that error, and the ID is then forgotten.
 
-**Test.** `ReadsTest.aWriteThatARestoreLostFailsOneReadAndNoMore`.
+**Test.** `ReadsTest.aWriteThatARestoreLostFailsOneReadAndNoMore`. Its `NOT_FOUND` case was seen to fail without the fix.
 
 **Cost.** None.

@@ -18,7 +18,8 @@ What remains: a client that reaches only the revoked node, as with `--node`, bel
 could tell it. Plain HTTPS and gRPC clients do not check.
 
 **Test.** `SchedulingTest.aRevokedNodeIsNotBelievedThoughItGreetsFirstAndAccusesTheRest`,
-`SessionIT.aSessionIsWelcomedAgainWhenACertificateIsRevoked`, and the end of `ReplacedMachineIT`.
+`SessionIT.aSessionIsWelcomedAgainWhenACertificateIsRevoked`, and the end of `ReplacedMachineIT`. The first two were seen to
+fail without the fix.
 
 **Cost.** A client's first call waits for a second node's greeting, 1 s at most. A greeting grows by about 35 bytes for each
 revoked certificate.

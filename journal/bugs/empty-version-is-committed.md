@@ -10,6 +10,6 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** A status question about it is `NOT_FOUND`. It still serves as `after` and as a feed's start.
 
-**Test.** `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt` asks it. That line was not seen to fail by itself.
+**Test.** `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt` asks it. That line was seen to fail without the fix.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** The engine is asked whether it keeps that version.
 
-**Test.** `RetentionTest.aPinOutlastsTheInstallOfACheckpointThatLacksItsVersion` checks the engine's answer, not the page.
+**Test.** `RetentionTest.aPinOutlastsTheInstallOfACheckpointThatLacksItsVersion` checks the engine's answer, not the page. It
+was seen to fail with the old comparison.
 
 **Cost.** None.

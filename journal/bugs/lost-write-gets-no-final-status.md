@@ -11,6 +11,6 @@ back.
 
 **Fix.** The node ends the session. Every client then asks for the status, as the protocol already says, and gets `LOST`.
 
-**Test.** `LostWriteIT`.
+**Test.** `LostWriteIT`. It was seen to fail without the fix.
 
 **Cost.** The session's other unanswered writes are unknown, and must be sent again.

@@ -10,6 +10,6 @@ Kind: security. State: fixed.
 
 **Fix.** Every open session is checked four times a second, for expiry too.
 
-**Test.** The revocation test of `MembersApartIT`, whose session now sends nothing.
+**Test.** The revocation test of `MembersApartIT`, whose session now sends nothing. It was seen to fail without the fix.
 
 **Cost.** None.

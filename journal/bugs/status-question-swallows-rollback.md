@@ -11,7 +11,8 @@ lacked A, with 200. It still did at 9bd4e92.
 
 **Fix.** [One rule](../own-writes.md) keeps every unsettled ID. A status reply clears a term only if that ID was its one loss.
 
-**Test.** `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`, seen to fail, and `OwnWritesTest`.
+**Test.** `OwnWritesTest`, and `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`. On the old code that test fails
+at an earlier line. A tester's script showed this case there.
 
 **Cost.** A node holds an ID for each write that it has answered as Pending, until that is final, and one entry for each term with
 a loss that nobody was told of.

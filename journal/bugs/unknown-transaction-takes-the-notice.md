@@ -12,6 +12,6 @@ caller never saw it.
 
 **Fix.** While a try is in doubt, the transaction's reads fail with the notice but leave it owed.
 
-**Test.** `ReadsTest.aTransactionThatEndsUnknownLeavesTheNoticeForTheNextRead`.
+**Test.** `ReadsTest.aTransactionThatEndsUnknownLeavesTheNoticeForTheNextRead`. It was seen to fail without the fix.
 
 **Cost.** None.

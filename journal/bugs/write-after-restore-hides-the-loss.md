@@ -13,6 +13,6 @@ does not.
 **Fix.** When that ID moves to a later term, the client asks once for the status of the one before. Current reads wait for the
 answer, and one fails if it is `LOST`.
 
-**Test.** `ReadsTest.aWriteAfterARestoreDoesNotHideThatAnEarlierOneWasLost`.
+**Test.** `ReadsTest.aWriteAfterARestoreDoesNotHideThatAnEarlierOneWasLost`. It was seen to fail without the fix.
 
 **Cost.** One status question from each client for each change of leader.
