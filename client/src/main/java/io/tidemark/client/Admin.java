@@ -133,19 +133,7 @@ public final class Admin {
    * those that answer it. A Committed write that none of them holds is lost.
    */
   public String recover(String node, Collection<String> survivors) {
-    return recover(node, survivors, List.of());
-  }
-
-  /**
-   * The same, and the survivors first take up these keys of {@code sys.revoked}, in case their rows
-   * are lost. Revoke those again afterwards, so that every node learns them.
-   */
-  public String recover(String node, Collection<String> survivors, Collection<String> revoked) {
-    var request =
-        RecoverRequest.newBuilder()
-            .setAcceptRisk(true)
-            .addAllNodes(survivors)
-            .addAllRevoked(revoked);
+    var request = RecoverRequest.newBuilder().setAcceptRisk(true).addAllNodes(survivors);
     return command(Route.only(node), Request.newBuilder().setRecover(request));
   }
 

@@ -59,7 +59,7 @@ public final class RecoverCommand extends ClientCommand {
     nodes.forEach(admin::status);
     Set<String> revoked = revokedFromTheFolder();
     for (String node : nodes) {
-      String message = admin.recover(node, nodes, revoked);
+      String message = admin.recover(node, nodes);
       print(new Vouched(node, message), () -> node + ": " + message);
     }
     if (!revoked.isEmpty()) {
@@ -109,7 +109,7 @@ public final class RecoverCommand extends ClientCommand {
             key.startsWith(Revocations.NAME_PREFIX)
                 ? client.admin().revokeIdentity(key.substring(Revocations.NAME_PREFIX.length()))
                 : client.admin().revokeCertificate(key);
-        remark("The revocation of %s was lost, and is made again: %s".formatted(key, message));
+        remark("The cluster lacked this folder's revocation of %s: %s".formatted(key, message));
       }
       return true;
     } catch (TidemarkException e) {

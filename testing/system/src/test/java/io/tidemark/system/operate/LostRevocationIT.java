@@ -43,7 +43,8 @@ class LostRevocationIT {
 
       assertThat(shell.ok("tidemark recover --dir c --accept-risk " + String.join(" ", all)))
           .contains(
-              "name/leaver was lost", "west-1 uses a certificate that this folder has revoked");
+              "revocation of name/leaver",
+              "west-1 uses a certificate that this folder has revoked");
 
       for (String node : all) {
         assertThat(shell.run("tidemark status --dir c --as leaver --node " + node).output())
