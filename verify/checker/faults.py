@@ -32,14 +32,13 @@ def _no_majority(fault: Op, facts: Facts, verdict: Verdict) -> None:
     cut_off = fault.ask.get("no_majority", [])
     if not cut_off:
         return
-    terms = {
-        op.reply["term"]
-        for op in facts.of_kind["node"]
-        if op.node in cut_off and op.reply.get("role") == "leader"
-    }
-    for asked, txids in _origins(facts, fault.end):
-        if not asked or any(op.start <= fault.start for op in asked):
-            continue
+    origins = [
+        (asked, txids)
+        for asked, txids in _origins(facts, fault.end)
+        if asked and all(op.start > fault.start for op in asked)
+    ]
+    terms = _terms_led(fault, {txid for _, txids in origins for txid in txids}, facts)
+    for asked, txids in origins:
         stranded = all(op.node in cut_off for op in asked)
         suspects = [txid for txid in txids if stranded or txid.term in terms]
         if stranded or suspects:
@@ -48,6 +47,23 @@ def _no_majority(fault: Op, facts: Facts, verdict: Verdict) -> None:
             verdict.expect(
                 Promise.NO_MAJORITY, not early, "it was Committed", fault, *asked, *early
             )
+
+
+def _terms_led(fault: Op, begun: set[TxId], facts: Facts) -> set[int]:
+    """The terms of the cut-off nodes: by their own word, or as they gave out an ID that had `begun`
+    during the fault, and so cannot have come from the others."""
+    cut_off = fault.ask["no_majority"]
+    said = {
+        op.reply["term"]
+        for op in facts.of_kind["node"]
+        if op.node in cut_off and op.reply.get("role") == "leader"
+    }
+    given = {
+        shown(op)
+        for op in facts.of_kind["write"] + facts.of_kind["cancel"]
+        if op.node in cut_off and op.end < fault.end
+    }
+    return said | {txid.term for txid in begun if txid in given}
 
 
 def _origins(facts: Facts, until: float) -> Iterator[tuple[list[Op], set[TxId]]]:

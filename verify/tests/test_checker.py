@@ -199,6 +199,11 @@ class CheckerTest(unittest.TestCase):
         self.cancel_during_the_cut(ANY_NODE, "1.8")
         self.assert_breaks(Promise.NO_MAJORITY)
 
+    def test_a_cut_off_leader_that_never_gave_its_status_commits_a_cancellation(self) -> None:
+        self.cancel_during_the_cut(ANY_NODE, "1.8")
+        del self.story["leader"]
+        self.assert_breaks(Promise.NO_MAJORITY)
+
     def test_a_cut_off_leader_commits_a_write_that_was_sent_to_any_node(self) -> None:
         self.during_the_cut("write", ANY_NODE, put("roaming"), done("1.8"))
         self.assert_breaks(Promise.NO_MAJORITY)

@@ -49,7 +49,17 @@ class SimulationTest {
    */
   @ParameterizedTest
   @ValueSource(
-      longs = {3728, 6608, 166_255, 2_213_253, 20_392_236, 20_584_369, 31_016_080, 50_659_811})
+      longs = {
+        3728,
+        6608,
+        10_734,
+        166_255,
+        2_213_253,
+        20_392_236,
+        20_584_369,
+        31_016_080,
+        50_659_811
+      })
   void seedsThatOnceFailedPass(long seed) {
     assertThat(Simulation.run(seed, null).violation()).isNull();
   }

@@ -43,14 +43,6 @@ final class Rollback {
     }
   }
 
-  private static final class StoppedLeading extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    StoppedLeading(NodeStatus status) {
-      super(status.getNode() + " stopped leading " + status.getPending() + " versions ahead");
-    }
-  }
-
   private Rollback() {}
 
   static void play(Stage stage) throws IOException {
@@ -67,26 +59,18 @@ final class Rollback {
   }
 
   /**
-   * A busy machine can spoil a round. The links go on delivering between the last look at the tail
-   * and the cut, and a leader that gets no core loses its lease early. So only the nodes can say
-   * how deep a round was, afterwards. One that fell short is judged like any other, and is followed
-   * by one that aims further.
+   * The links go on delivering between the last look at the tail and the cut, so only the nodes can
+   * say how deep a round was, afterwards. One that fell short is judged like any other, and is
+   * followed by one that aims further. A leader that stops leading fails the drill.
    */
   private static Outcome deposeDeepEnough(Stage stage, boolean kill) throws IOException {
     long depth = stage.settings.depth();
     for (int round = 1; ; round++) {
-      String shortfall;
-      try {
-        Outcome outcome = depose(stage, kill, depth + depth * round * round / 10);
-        if (outcome.versions() >= depth) {
-          return outcome;
-        }
-        shortfall = "only " + outcome.versions() + " versions of " + depth + " were undone";
-      } catch (StoppedLeading e) {
-        shortfall = String.valueOf(e.getMessage());
-        stage.mend();
-        stage.awaitHealthy();
+      Outcome outcome = depose(stage, kill, depth + depth * round * round / 10);
+      if (outcome.versions() >= depth) {
+        return outcome;
       }
+      String shortfall = "only " + outcome.versions() + " versions of " + depth + " were undone";
       if (round == MOST_ROUNDS) {
         throw new IllegalStateException(MOST_ROUNDS + " rounds fell short; last, " + shortfall);
       }
@@ -174,7 +158,8 @@ final class Rollback {
   private static long versionsAhead(Stage stage, String leader, List<String> region) {
     Optional<NodeStatus> status = stage.nodes.status(leader);
     if (status.isPresent() && !status.get().getRole().equals("leader")) {
-      throw new StoppedLeading(status.get());
+      throw new IllegalStateException(
+          leader + " stopped leading " + status.get().getPending() + " versions ahead");
     }
     List<String> others = stage.network.others(region);
     Map<String, NodeStatus> outside = stage.nodes.statuses(others);

@@ -145,7 +145,7 @@ class ApplicationDataIT {
   }
 
   @Test
-  void aTableIsListedUntilAnOperatorDropsIt() throws IOException {
+  void aTableIsListedUntilAnAdminDropsIt() throws IOException {
     shell.ok("tidemark cert issue --dir c ops --role operator");
     north.write(Write.put("scrap", NORTH.key(), NORTH.key()));
     assertThat(north.tables())
@@ -153,11 +153,12 @@ class ApplicationDataIT {
             new TableInfo("scrap", true, Table.Layout.LARGE, List.of()),
             new TableInfo("waiting", false, Table.Layout.SMALL, List.of("by_amount", "by_owner")));
 
-    assertThat(shell.run("tidemark table drop --dir c --as ops waiting").output())
+    assertThat(shell.run("tidemark table drop --dir c waiting").output())
         .contains("queues declares it");
-    assertThat(shell.run("tidemark table drop --dir c --as ops l.av").output())
-        .contains("built in");
-    shell.ok("tidemark table drop --dir c --as ops scrap");
+    assertThat(shell.run("tidemark table drop --dir c l.av").output()).contains("built in");
+    assertThat(shell.run("tidemark table drop --dir c --as ops scrap").output())
+        .contains("FORBIDDEN");
+    shell.ok("tidemark table drop --dir c scrap");
 
     assertThat(shell.ok("tidemark table list --dir c --as eve"))
         .contains("waiting")

@@ -121,11 +121,18 @@ class FullDiskIT {
       NodeProcess node = cluster.process("west-1");
       notes.write(40);
       cluster.nodes().awaitHealthy(cluster.file().names());
+      // A stop puts its 38 MiB of rows into the state, and the next start trims the log.
+      node.stop();
+      cluster.start(List.of("west-1"));
+      Await.until(
+          "a short log",
+          Notes.PATIENCE,
+          () -> Trees.bytesOf(notes.data("west-1", "log")) < 26 << 20);
       leaveWestBehind(notes);
       long usedMib = Trees.bytesOf(notes.data("west-1", "")) >> 20;
-      long neededMib = Trees.bytesOf(notes.data("east-1", "engine")) >> 20;
-      // Beside the reserves of 48 MiB, it has room for all but half of its own state.
-      node.disk().orElseThrow().shrinkTo(Math.toIntExact(usedMib + neededMib + 48 - 20));
+      // Beside 77 MiB of rows and reserves of 48, it lacks more than its log, and less than its
+      // state.
+      node.disk().orElseThrow().shrinkTo(Math.toIntExact(usedMib + 77 + 48 - 30));
       node.launch();
 
       cluster.nodes().awaitHealthy(cluster.file().names());
@@ -137,9 +144,9 @@ class FullDiskIT {
   private static void leaveWestBehind(Notes notes) throws IOException {
     LocalCluster cluster = notes.cluster();
     cluster.process("west-1").stop();
-    notes.write(1);
+    notes.write(40, 41);
     List<Path> needed = List.of(lastSegment(notes, "east-1"), lastSegment(notes, "central-1"));
-    notes.write(40);
+    notes.write(41, 81);
     OTHERS.forEach(other -> cluster.process(other).stop());
     cluster.start(OTHERS);
     cluster.nodes().awaitHealthy(OTHERS);

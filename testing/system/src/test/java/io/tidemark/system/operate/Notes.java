@@ -42,7 +42,11 @@ record Notes(LocalCluster cluster, TidemarkClient client) implements AutoCloseab
   }
 
   void write(int count) {
-    for (int number = 0; number < count; number++) {
+    write(0, count);
+  }
+
+  void write(int from, int to) {
+    for (int number = from; number < to; number++) {
       client.write(put(number));
     }
   }
