@@ -50,11 +50,6 @@
       <artifactId>progressbar</artifactId>
       <version>0.10.2</version>
     </dependency>
-    <dependency>
-      <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-known-issue</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

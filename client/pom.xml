@@ -45,10 +45,5 @@
       <artifactId>netty-pkitesting</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-known-issue</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

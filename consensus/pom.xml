@@ -18,10 +18,5 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-log</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-known-issue</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -83,4 +83,6 @@ independent testers are given.
 | [Varied traffic](varied-traffic.md) | Runs check payment rows, and draw their traffic from the seed |
 | [Where a write's time goes](followers-at-peak.md) | The followers beside the leader are the limit at market close, and what relieves them |
 | [Timing the rebuild](timing-the-rebuild.md) | Each change was timed in turn with release 0.1.0, and what that found |
+| [What the fixes cost](cost-of-the-fixes.md) | Speed, availability and formats, for all of them together |
+| [Changed checks, reviewed](review-of-changed-checks.md) | Whether each changed test is as strict as it was |
 | [The figures of release 0.1.0](figures-of-the-first-release.md) | The runs that it published |

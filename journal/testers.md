@@ -18,3 +18,18 @@ Each has its page under [bugs](bugs/README.md).
 | --- | --- | --- | --- |
 | 9bd4e92 | 5 | 14 | 11 |
 | b58e6aa | 8 | 13 | 8 |
+
+## Leads that nobody has tried
+
+- A lone voter with an empty disk may rejoin from a removed machine's stale log.
+- A leader that has just started may use its own clock for 250 ms.
+- `member remove` may count a node that can never catch up.
+- A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
+- 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
+- `engine/` as a link to another volume.
+- Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
+
+## What no tester has exercised
+
+High rates, rollbacks of more than 40,000 versions, `replace` on seven nodes, drift of monotonic clocks, S3, the archive's `retention`, `sys.forget` and `cert rotate`.
+Data many times larger than memory, and growth over hours, were not run again either.

@@ -1,6 +1,6 @@
 # Paging `ledger.payments` as the manual said stopped after 100
 
-Kind: broken promise. State: fixed.
+Kind: promise. State: fixed.
 
 ## Who found it
 

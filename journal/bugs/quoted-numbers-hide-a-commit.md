@@ -1,6 +1,6 @@
 # `?numbers=strings` turned a Committed result into `UNKNOWN`
 
-Kind: broken promise. State: fixed.
+Kind: promise. State: fixed.
 
 ## Who found it
 
