@@ -112,12 +112,15 @@ class LossyRecoverTest {
     loseWhatIsOnItsWay();
     s.cluster.heal(followers);
     recover(followers);
-    s.leaderAmong(followers);
+    long term = s.leaderAmong(followers).running().standing().term();
 
     s.cluster.heal(s.cluster.machines());
     s.run(ofSeconds(3));
 
-    Machine leader = s.leaderAmong(followers);
+    Machine leader = followers.stream().filter(Scenario::inOffice).findFirst().orElseThrow();
+    assertThat(leader.running().standing().term())
+        .as("one hand-over at most")
+        .isLessThanOrEqualTo(term + 1);
     assertThat(leader.running().replica().report().failuresSurvivable()).isZero();
     assertThat(first.running().standing().status(id, 0)).isNull();
     assertThat(s.limitedBy(first)).contains("needs an empty data folder");

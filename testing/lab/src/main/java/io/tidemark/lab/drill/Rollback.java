@@ -65,10 +65,14 @@ final class Rollback {
    */
   private static Outcome deposeDeepEnough(Stage stage, boolean kill) throws IOException {
     long depth = stage.settings.depth();
+    double millis = 0;
+    double healedMillis = 0;
     for (int round = 1; ; round++) {
       Outcome outcome = depose(stage, kill, depth + depth * round * round / 10);
+      millis = Math.max(millis, outcome.millis());
+      healedMillis = Math.max(healedMillis, outcome.healedToRightMillis());
       if (outcome.versions() >= depth) {
-        return outcome;
+        return new Outcome(outcome.versions(), millis, healedMillis);
       }
       String shortfall = "only " + outcome.versions() + " versions of " + depth + " were undone";
       if (round == MOST_ROUNDS) {

@@ -91,16 +91,13 @@ class HeavyCallsIT {
       }
     }
     cluster = LocalCluster.options().voters(3).small().application(jar).start();
-    client = connect(Duration.ofMinutes(3));
-  }
-
-  private static TidemarkClient connect(Duration timeout) throws IOException {
     Inventory.KeyFiles keys = cluster.file().identity(new Principal("admin", Role.ADMIN));
-    return TidemarkClient.builder()
-        .identity(Path.of(cluster.file().ca()), Path.of(keys.cert()), Path.of(keys.key()))
-        .seed(cluster.file().nodes().getFirst().url().toString())
-        .timeout(timeout)
-        .build();
+    client =
+        TidemarkClient.builder()
+            .identity(Path.of(cluster.file().ca()), Path.of(keys.cert()), Path.of(keys.key()))
+            .seed(cluster.file().nodes().getFirst().url().toString())
+            .timeout(Duration.ofMinutes(3))
+            .build();
   }
 
   @AfterAll
@@ -111,23 +108,20 @@ class HeavyCallsIT {
 
   @Test
   void callsThatTogetherWriteMoreThanTheHeapAllCommit() {
-    List<CompletableFuture<Outcome>> calls = call(client, "bulk", 250);
+    List<CompletableFuture<Outcome>> calls = call("bulk", 250);
 
     assertThat(calls).extracting(call -> call.join().id()).doesNotHaveDuplicates();
     assertThat(statuses()).hasSize(3);
   }
 
   @Test
-  void callsThatBlockStallNoOthersAndAreNamed() throws IOException {
-    // Those that never began are sent again until their deadline.
-    try (TidemarkClient caller = connect(Duration.ofSeconds(45))) {
-      List<CompletableFuture<Outcome>> blocked = call(caller, "block", 64);
+  void callsThatBlockStallNoOthersAndAreNamed() {
+    List<CompletableFuture<Outcome>> blocked = call("block", 64);
 
-      client.write(Write.put("notes", Bytes.utf8("k"), Bytes.utf8("meanwhile")));
+    client.write(Write.put("notes", Bytes.utf8("k"), Bytes.utf8("meanwhile")));
 
-      for (CompletableFuture<Outcome> call : blocked) {
-        assertThatThrownBy(call::join).hasMessageContaining("procedure block");
-      }
+    for (CompletableFuture<Outcome> call : blocked) {
+      assertThatThrownBy(call::join).hasMessageContaining("procedure block");
     }
     assertThat(statuses())
         .extracting(NodeStatus::getLimitedBy)
@@ -135,10 +129,9 @@ class HeavyCallsIT {
     client.write(Write.put("notes", Bytes.utf8("k"), Bytes.utf8("afterwards")));
   }
 
-  private static List<CompletableFuture<Outcome>> call(
-      TidemarkClient caller, String procedure, int times) {
+  private static List<CompletableFuture<Outcome>> call(String procedure, int times) {
     return IntStream.range(0, times)
-        .mapToObj(i -> caller.writeAsync(Write.call(procedure, i)))
+        .mapToObj(i -> client.writeAsync(Write.call(procedure, i)))
         .toList();
   }
 
