@@ -36,4 +36,4 @@ A model that had not written the changes read them at 7b7273e, and ran only the 
 - The manual says to wait for `status` before the first call, as `ArchiveIT` does.
 - Still weaker, and to be mended: the notices in `reads.py`, the probe `Line`, and the stale file in `ReplacedMachineIT`.
 
-An earlier reviewer had tightened two of these checks. A leader that stopped leading had let the rollback drill play again, and the check for a majority had missed a cut-off leader that never gave its status.
+[An earlier reviewer](review-of-changed-checks-first.md) had tightened two of these checks. A leader that stopped leading had let the rollback drill play again, and the check for a majority had missed a cut-off leader that never gave its status.

@@ -12,5 +12,5 @@ Kind: crash or hang. State: fixed.
 
 **Test.** `HeavyCallsIT.callsThatBlockStallNoOthersAndAreNamed` is the original case. `WritePathTest.blockedCallsHoldUpNoOthersAndAreRefusedAndNamedOnTheNodeThatRanThem` simulates it. I did not see them fail.
 
-**Cost.** A call that never began is [`UNAVAILABLE`](stalled-disk-fails-paid-resend.md), so the Java client tries it until its deadline. That made the test take its client's 3 minutes; those calls
-now have 45 s.
+**Cost.** A call that never began is [`UNAVAILABLE`](stalled-disk-fails-paid-resend.md), so the Java client tries it until its deadline. So the test takes its client's 3 minutes. A shorter deadline for those calls
+was tried and undone, as the other write could then stall unnoticed.
