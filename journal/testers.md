@@ -18,6 +18,7 @@ Each has its page under [bugs](bugs/README.md).
 | --- | --- | --- | --- |
 | 9bd4e92 | 5 | 14 | 11 |
 | b58e6aa | 8 | 13 | 8 |
+| Just before 7b7273e, aimed at the fixes | 2 | 2 | Not tested |
 
 ## Leads that nobody has tried
 
@@ -26,10 +27,13 @@ Each has its page under [bugs](bugs/README.md).
 - `member remove` may count a node that can never catch up.
 - A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
+- A second `recover` on a clock that is five minutes slow takes a lower term, so a lost ID is "not issued" and not `LOST`. Seen once.
+- A late heartbeat after a checkpoint may make a sound follower withdraw.
+- `status` names no limit while a deadline is refused because clocks disagree.
 - `engine/` as a link to another volume.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
 ## What no tester has exercised
 
-High rates, rollbacks of more than 40,000 versions, `replace` on seven nodes, drift of monotonic clocks, S3, the archive's `retention`, `sys.forget` and `cert rotate`.
+Nobody has tried to break the fixes to the archive's checks, to repairs and to full disks. Nor has a tester run high rates, rollbacks of more than 40,000 versions, `replace` on seven nodes, drift of monotonic clocks, S3, the archive's `retention`, `sys.forget` and `cert rotate`.
 Data many times larger than memory, and growth over hours, were not run again either.
