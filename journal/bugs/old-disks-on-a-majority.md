@@ -16,7 +16,7 @@ node can read is what it would be had all three lost power when the snapshots we
 outage can last as long. Only something outside can tell: an archive, a client that remembers an ID, or a counter in hardware. A copy also passes if it is
 written over the files of the very start that it was made in, or if the file system keeps no time of creation.
 
-**Tests.** `LostMajorityIT.aNodeThatRebootsOntoACopyOfItsFolderDoesNotServeOnAsIfItLackedNothing`, which fails without the fix, and `BirthMarkTest`.
+**Tests.** `LostMajorityIT.aNodeThatRebootsOntoACopyOfItsFolderDoesNotServeOnAsIfItLackedNothing`, and `BirthMarkTest`. Neither was run without the fix.
 `LostDisksTest.andWhenNoWitnessIsLeftToShowIt` is the open case, marked as a known issue.
 
 **Cost.** A cluster whose folders were all copied to new machines, or a lone node, waits for `recover` although nothing is lost. One more sync at each start.

@@ -11,6 +11,6 @@ from a, it is Committed.
 loses a Committed write that the operator rightly vouched for, and keeping it brings an Invalid one back. Confirmed data goes first. It takes the loss of a
 majority of disks.
 
-**What was done.** In that case the answer of `recover`, and the manual, say that the last Invalid writes may return.
+**What was done.** In that case the answer of `recover` says that the last Invalid writes may return.
 
 **Test.** `LossyRecoverTest.anInvalidWriteStaysGoneThoughTheDiskThatIsLeftHoldsIt`, marked as a known issue.

@@ -311,4 +311,20 @@ class RejoinTest {
             g.decisive()),
         beat.sightings());
   }
+
+  @Test
+  @KnownIssue("a node that restarts while there is no majority serves no committed reads")
+  void aSurvivorThatIsRestartedWithoutAMajorityServesCommittedReads() {
+    var s = new Scenario(3);
+    Machine survivor = s.leader();
+    TxId id = s.commit(survivor);
+    s.run(ofSeconds(1));
+    s.cluster.machines().forEach(Machine::kill);
+
+    survivor.start();
+    s.run(ofSeconds(10));
+
+    assertThat(survivor.running().standing().status(id, survivor.clock()))
+        .isEqualTo(TxStatus.COMMITTED);
+  }
 }
