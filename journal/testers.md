@@ -18,7 +18,7 @@ Each has its page under [bugs](bugs/README.md).
 | --- | --- | --- | --- |
 | 9bd4e92 | 5 | 14 | 11 |
 | b58e6aa | 8 | 13 | 8 |
-| Just before 7b7273e, aimed at the fixes | 2 | 2 | Not tested |
+| Just before 7b7273e, aimed at the fixes | 2 | 3 | Not tested |
 
 ## Leads that nobody has tried
 
@@ -30,6 +30,7 @@ Each has its page under [bugs](bugs/README.md).
 - A second `recover` on a clock that is five minutes slow takes a lower term, so a lost ID is "not issued" and not `LOST`. Seen once.
 - A late heartbeat after a checkpoint may make a sound follower withdraw.
 - `status` names no limit while a deadline is refused because clocks disagree.
+- The import may refuse a whole-number balance that a cell such as `12 Elm St` follows.
 - `engine/` as a link to another volume.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
