@@ -498,6 +498,7 @@ paths:
       parameters:
         - {name: accept_risk, in: query, required: true, schema: {type: boolean, enum: [true]}}
         - {name: nodes, in: query, description: "The voters to go on with, with commas between. Without it, all.", schema: {type: string}}
+        - {name: revoked, in: query, description: "Revocations that must outlast the loss, with commas between: serial numbers, and name/NAME.", schema: {type: string}}
       responses: *done
 
   /v1/transfer-leader:

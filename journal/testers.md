@@ -27,7 +27,6 @@ Each has its page under [bugs](bugs/README.md).
 - `member remove` may count a node that can never catch up.
 - A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
-- A second `recover` on a clock that is five minutes slow takes a lower term, so a lost ID is "not issued" and not `LOST`. Seen once.
 - A late heartbeat after a checkpoint may make a sound follower withdraw.
 - `status` names no limit while a deadline is refused because clocks disagree.
 - The import may refuse a whole-number balance that a cell such as `12 Elm St` follows.

@@ -1,21 +1,26 @@
-# A cut-off node goes on showing a revoked bank the data that it had
+# A cut-off node went on showing a revoked bank the data that it had
 
-Kind: security. State: open.
+Kind: security. State: partly fixed.
 
-**Found by** a model reviewing the code at a67a63e. The manual admits it.
+**Found by** a model reviewing the code at a67a63e. The manual admitted it.
 
 **How it showed.** 15 s after a revocation and a withdrawn grant, a node that was cut off before them still answered both banks'
 committed reads.
 
-**Cause.** It cannot learn of the revocation.
+**Cause.** It cannot learn of the revocation, and went by its old rights for ever.
 
-**Fix.** None keeps the other promises. Without a majority, nodes must go on serving committed reads. A node sees just the same
-whether the others are dead, or have revoked the bank behind a cut, so it must answer alike in both cases. A time limit on
-rights would end all committed reads in every outage that outlasts it.
+**Fix.** A node shows members and auditors data only if it has applied a watermark that it knew under a lease in the last 10 s. That covers gets,
+scans, indexes, queries, history, tables, digests and feeds. A lease alone would not do: a follower that gets heartbeats and no entries has one.
 
-The harm is bounded: the node shows only what the bank could read before the cut, since rights are [as new as the
-data](rights-older-than-data.md), and it can commit no write.
+**Tests.** `RecentRightsTest`, and `CutOffIT.aCutOffNodeShowsARevokedBankNothing`, which was a known issue. That test asked for the refusal as soon as the
+lease had ended, and now waits for it.
 
-**Test.** `CutOffIT.aCutOffNodeShowsARevokedBankNothing`, expected to fail.
+**Cost.** After 10 s without a majority, members and auditors get `UNAVAILABLE` for committed reads, which 0.1.0 served for as long as the outage lasted.
+So they do on a node that is 10 s behind. Final statuses go on.
 
-**Cost.** None.
+**Wrong guess.** This page first argued that no fix keeps the other promises. A node does see the same whether the others are dead or have revoked
+the bank behind a cut. But reads without a majority were the manual's offer and not a requirement, and need not be given up for everyone.
+
+**What remains.** The 10 s: a bound of one lease would refuse committed reads in every election. And operators and administrators are served without a
+bound, or nobody could look at the books in an outage. `RecentRightsTest.aCutOffNodeEndsUpServingNobodyWhoMayHaveBeenRevoked` is a known issue for them.
+They see only what they could read before the cut, and can commit nothing.

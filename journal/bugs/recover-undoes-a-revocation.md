@@ -18,21 +18,28 @@ but `recover` did not.
 
 ## The fix
 
-`recover` waits for a leader, compares `sys.revoked` with what the folder has revoked, and commits what is missing. It
-leaves out a certificate that a named node uses, and says so: a lost `replace` may have revoked the very machine that
-has the best disk. Running it again finishes an interrupted run.
+The request carries the folder's revocations. Each node that goes on first checks it, and answers with the revocations that it knows, since a
+damaged disk may still have [its copy](stateless-node-forgets-revocations.md). Then all of them put the union in force and on disk, and only then
+does the asked node finish its roll call. Any node that serves commits the keys that it holds and the table lacks, so the command need not outlive the election.
+
+The certificates of the nodes that go on are left out, and the answer says so: a lost `replace` may have revoked the very machine that has the best disk.
+A caller whom the folder has revoked is refused.
 
 ## The test
 
-`LostRevocationIT`, which fails without the fix.
+`LostRevocationIT`. It recovers one node of three, so that no leader is possible, and asks all three as each revoked name.
 
 ## The cost
 
-With revocations in its folder, the command waits up to two minutes for a leader.
+A second round between the nodes, and new fields in `RecoverRequest` and `AdminReply`.
+
+## An earlier try
+
+The command waited for a leader and revoked again what was missing. The certificate worked from the election until then, and for good if the command was stopped.
 
 ## What remains
 
-Two gaps remain, and neither has a test. The certificate works from the election until its revocation is committed
-again. To close that, the request would carry the folder's revocations, and the survivors would take them up once all
-have checked the caller; this was not built. And a revocation that the folder does not know, such as one made through
-the API, stays lost.
+A revocation that was made through the API, and held only by the lost disks, stays lost: `LostRevocationIT.norIsOneLostThatNobodyRemembers`, a known issue.
+No fix exists. The remaining disks and the folder are the same whether or not it was made, so only refusing every certificate would shut that one out.
+
+Procedures read the table, so a revoked bank's grants end only with the commit, which is tried within 250 ms of the new leader's lease.

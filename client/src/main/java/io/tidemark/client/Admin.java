@@ -133,7 +133,20 @@ public final class Admin {
    * those that answer it. A Committed write that none of them holds is lost.
    */
   public String recover(String node, Collection<String> survivors) {
-    var request = RecoverRequest.newBuilder().setAcceptRisk(true).addAllNodes(survivors);
+    return recover(node, survivors, List.of());
+  }
+
+  /**
+   * As {@link #recover(String, Collection)}, with revocations that must outlast the loss.
+   *
+   * @param revoked serial numbers in hexadecimal, and {@code name/NAME} for a whole identity
+   */
+  public String recover(String node, Collection<String> survivors, Collection<String> revoked) {
+    var request =
+        RecoverRequest.newBuilder()
+            .setAcceptRisk(true)
+            .addAllNodes(survivors)
+            .addAllRevoked(revoked);
     return command(Route.only(node), Request.newBuilder().setRecover(request));
   }
 

@@ -14,7 +14,7 @@ import io.tidemark.server.front.http.HttpApi;
 import io.tidemark.server.front.operation.FeedTicker;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
-import io.tidemark.server.front.operation.Revocations;
+import io.tidemark.server.front.operation.Revoker;
 import io.tidemark.server.front.operation.Sources;
 import io.tidemark.server.front.operation.Tally;
 import io.tidemark.server.front.port.ClientPort;
@@ -86,7 +86,14 @@ public final class Front implements AutoCloseable {
         new NodeStatuses(
             parts.config(), parts.sources(), tally, parts.peers()::sentBytes, this::connections);
     operations =
-        new Operations(parts.config(), parts.sources(), feedTicker, forwarder, statuses, tally);
+        new Operations(
+            parts.config(),
+            parts.tls()::identity,
+            parts.sources(),
+            feedTicker,
+            forwarder,
+            statuses,
+            tally);
     forwardedTo.complete(operations);
     sessions = new Sessions(parts.config(), replica, operations, parts.sources().revocations());
 
@@ -105,9 +112,8 @@ public final class Front implements AutoCloseable {
     var front = new Front(parts);
     try {
       front.replica.afterStep(front::noticeLeadership);
-      Revocations revocations = parts.sources().revocations();
-      front.every(
-          Duration.ofMillis(250), () -> revocations.refresh(front.replica.standing().committed()));
+      var revoker = new Revoker(parts.config().get().name(), parts.sources());
+      front.every(Duration.ofMillis(250), revoker::refresh);
       front.every(
           FeedTicker.PERIOD,
           () -> front.feedTicker.tick(front.replica.standing(), System.nanoTime()));

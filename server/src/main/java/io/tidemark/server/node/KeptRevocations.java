@@ -28,19 +28,22 @@ final class KeptRevocations {
         FORMAT.readIfPresent(disk, NAME).stream()
             .flatMap(body -> UTF_8.decode(body).toString().lines())
             .collect(Collectors.toSet());
-    revocations.recall(saved);
+    revocations.recall(saved, this::write);
   }
 
-  /** Writes the file if there is anything new. Call it from one thread. */
+  /** Writes the file if there is anything new. */
   void save() {
-    Set<String> keys = revocations.keys();
     try {
-      if (keys.size() > saved.size()) {
-        disk.replace(NAME, FORMAT.wrap(UTF_8.encode(String.join("\n", keys))));
-        saved = keys;
-      }
+      write(revocations.keys());
     } catch (DiskFullException _) {
       // A later call writes it.
+    }
+  }
+
+  private synchronized void write(Set<String> keys) {
+    if (keys.size() > saved.size()) {
+      disk.replace(NAME, FORMAT.wrap(UTF_8.encode(String.join("\n", keys))));
+      saved = keys;
     }
   }
 }

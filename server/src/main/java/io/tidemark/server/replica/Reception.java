@@ -3,6 +3,7 @@ package io.tidemark.server.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
@@ -65,6 +66,17 @@ public final class Reception implements ReplicaService {
   public void requireKeepingUp() {
     if (replica.farBehind()) {
       throw FAR_BEHIND;
+    }
+  }
+
+  @Override
+  public void requireRecentRights(Role role) {
+    if (role != Role.ADMIN
+        && role != Role.OPERATOR
+        && !replica.recency().isRecent(clock.getAsLong())) {
+      throw TidemarkException.unavailable(
+          "this node has not been up to date for %d s, and cannot tell who may read; ask another"
+              .formatted(Recency.BOUND.toSeconds()));
     }
   }
 

@@ -40,6 +40,7 @@ public final class Replica {
   private final ReadIndexClient readIndexes;
   private final ReadIndexServer readIndexServer;
   private final Watches watches = new Watches();
+  private final Recency recency = new Recency();
   private final Reporter reporter;
   private final Utilization utilization;
 
@@ -126,6 +127,7 @@ public final class Replica {
     readIndexServer.beginRounds();
 
     Standing now = currentStanding();
+    recency.applied(now.committed().seqno());
     standing = now;
 
     long nowNanos = clock.getAsLong();
@@ -186,6 +188,10 @@ public final class Replica {
     return farBehind;
   }
 
+  Recency recency() {
+    return recency;
+  }
+
   Consensus consensus() {
     return consensus;
   }
@@ -211,12 +217,15 @@ public final class Replica {
     long leaseEndNanos = consensus.leaseUntilNanos();
     // A restart forgets the watermark, and may lose an unsynced tail that it knew to be committed.
     // Serving waits until it is back at what a leader in office has announced, so it never falls.
+    long nowNanos = clock.getAsLong();
     if (!consensus.confirmed()) {
       catchUpSeqno = Long.MAX_VALUE;
-    } else if (catchUpSeqno == Long.MAX_VALUE
-        && !applier.suspended()
-        && clock.getAsLong() < leaseEndNanos) {
-      catchUpSeqno = Math.max(consensus.committed().seqno(), consensus.announcedSeqno());
+    } else if (nowNanos < leaseEndNanos) {
+      long announced = Math.max(consensus.committed().seqno(), consensus.announcedSeqno());
+      recency.announced(announced, nowNanos);
+      if (catchUpSeqno == Long.MAX_VALUE && !applier.suspended()) {
+        catchUpSeqno = announced;
+      }
     }
     TxId applied = applier.applied();
     // A leader's window speaks for the cluster only if it holds the whole log.

@@ -1,5 +1,6 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.MemberChange;
@@ -30,6 +31,12 @@ public interface ReplicaService {
    * has to wait for this node to catch up is better sent elsewhere.
    */
   void requireKeepingUp();
+
+  /**
+   * Refuses members and auditors, with {@code UNAVAILABLE}, if this node may have missed the end of
+   * their rights for ten seconds. Those who run the cluster must be able to read in an outage.
+   */
+  void requireRecentRights(Role role);
 
   /** Runs the listener on the core thread after each step that changed the standing or answered. */
   void afterStep(Runnable listener);

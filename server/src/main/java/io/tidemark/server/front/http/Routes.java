@@ -117,6 +117,8 @@ final class Routes {
           request.setRecover(
               RecoverRequest.newBuilder()
                   .addAllNodes(target.text("nodes").map(Splitter.on(',')::split).orElse(List.of()))
+                  .addAllRevoked(
+                      target.text("revoked").map(Splitter.on(',')::split).orElse(List.of()))
                   .setAcceptRisk(target.choice("accept_risk", Map.of("true", true), false)));
       case "POST /v1/revoke" ->
           request.setRevoke(

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one caller may read, for one request. Rights are never older than the data: grants and
  * revocations are read at the watermark, and data beyond it is shown only if its own version allows
- * that too. A refusal depends on the key alone, so it tells nothing about the data.
+ * that too. Nor is that watermark old, for a member or an auditor. A refusal depends on the key
+ * alone, so it tells nothing about the data.
  */
 final class Access implements Reader, AutoCloseable {
   private final Principal caller;
@@ -35,6 +36,7 @@ final class Access implements Reader, AutoCloseable {
   private @Nullable Snapshot committed;
 
   private Access(Caller caller, Sources sources) {
+    sources.replica().requireRecentRights(caller.principal().role());
     this.caller = caller.principal();
     this.sources = sources;
     this.watermark = sources.replica().standing().committed();

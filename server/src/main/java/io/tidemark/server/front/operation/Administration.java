@@ -3,8 +3,6 @@ package io.tidemark.server.front.operation;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.TxId;
-import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.MemberChange;
 import io.tidemark.log.NodeId;
 import io.tidemark.server.config.NodeConfig;
@@ -14,10 +12,7 @@ import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Standing;
-import io.tidemark.server.replica.Write;
 import io.tidemark.store.txn.Mutation;
-import io.tidemark.store.txn.Operation;
-import io.tidemark.store.txn.Outcome;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.Reply;
@@ -93,14 +88,7 @@ final class Administration {
   CompletableFuture<AdminReply> revoke(Origin origin, Request request) {
     Caller caller = origin.caller();
     Mutation row = revocation(caller, request.getRevoke());
-    var operation = new Operation.ServerWrite(List.of(row));
-    var write =
-        new OwnWrite(
-            io.tidemark.store.txn.Request.of(caller.principal(), operation),
-            new CompletableFuture<>());
-    replica.submit(List.of(write));
-    return write
-        .committed()
+    return OwnWrite.commit(replica, caller.principal(), List.of(row))
         .thenApplyAsync(
             id -> {
               LOG.info("{} revoked {} at {}", caller.principal().name(), row.key(), id);
@@ -109,7 +97,8 @@ final class Administration {
             });
   }
 
-  private Mutation revocation(Caller caller, RevokeRequest request) {
+  /** The row that a request asks for. Throws if it is malformed, or not allowed. */
+  Mutation revocation(Caller caller, RevokeRequest request) {
     if (request.getSerial().isEmpty() == request.getName().isEmpty()) {
       throw TidemarkException.badRequest("give either a serial number or a name to revoke");
     }
@@ -136,22 +125,5 @@ final class Administration {
 
   private static AdminReply done(String message) {
     return AdminReply.newBuilder().setMessage(message).build();
-  }
-
-  private record OwnWrite(io.tidemark.store.txn.Request request, CompletableFuture<TxId> committed)
-      implements Write {
-    @Override
-    public void settled(Outcome.Applied outcome, TxStatus status) {
-      if (status == TxStatus.COMMITTED) {
-        committed.complete(outcome.id());
-      } else {
-        refused(TidemarkException.unavailable("the leader changed and undid this; ask again"));
-      }
-    }
-
-    @Override
-    public void refused(TidemarkException reason) {
-      committed.completeExceptionally(reason);
-    }
   }
 }

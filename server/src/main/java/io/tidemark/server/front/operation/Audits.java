@@ -86,6 +86,7 @@ final class Audits {
         at,
         caller.account().auditors(),
         () -> {
+          Access.toCommitted(caller, sources).close();
           long mostBytes = request.getMostBytes() > 0 ? request.getMostBytes() : Long.MAX_VALUE;
           StateDigest.Part part =
               history.digest(

@@ -14,6 +14,7 @@ import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.front.request.Source;
+import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.FeedPage;
@@ -42,6 +43,7 @@ public final class Operations {
 
   public Operations(
       Supplier<NodeConfig> config,
+      Supplier<Identity> self,
       Sources sources,
       FeedTicker feedTicker,
       Forwarder forwarder,
@@ -59,7 +61,7 @@ public final class Operations {
     this.backups = new Backups(sources, versions, config.get().cluster(), this::check);
     this.txStatuses = new TxStatuses(sources.replica());
     this.administration = new Administration(config, sources.replica(), forwarder, revocations);
-    this.recoveries = new Recoveries(sources, forwarder);
+    this.recoveries = new Recoveries(sources, forwarder, administration, self);
   }
 
   /**

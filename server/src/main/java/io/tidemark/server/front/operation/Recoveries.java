@@ -6,43 +6,69 @@ import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.RecoveryPlan;
 import io.tidemark.log.Membership;
+import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.identity.Identity;
 import io.tidemark.store.Snapshot;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.RevokeRequest;
+import io.tidemark.wire.v1.Survivor;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * An administrator's {@code recover}. The node may have lost its disk, and with it all revocations.
  * So each member that it would go on with first checks the caller and the request, changing
- * nothing.
+ * nothing. Then all of them put the revocations in force, and only then may a leader be elected.
  */
 final class Recoveries {
   private static final Logger LOG = LoggerFactory.getLogger(Recoveries.class);
+  private static final String NOT_WAITING =
+      "this node is not waiting for a roll call; nothing was done";
 
   private final Sources sources;
   private final Forwarder forwarder;
+  private final Administration administration;
+  private final Supplier<Identity> self;
 
-  Recoveries(Sources sources, Forwarder forwarder) {
+  Recoveries(
+      Sources sources,
+      Forwarder forwarder,
+      Administration administration,
+      Supplier<Identity> self) {
     this.sources = sources;
     this.forwarder = forwarder;
+    this.administration = administration;
+    this.self = self;
   }
 
   /** The caller's role has been checked. */
   CompletableFuture<AdminReply> recover(Origin origin, Request request) {
-    Set<String> named = namesIn(request.getRecover());
+    RecoverRequest asked = request.getRecover();
+    Set<String> named = namesIn(asked);
     Caller caller = origin.caller();
+    if (origin.isForwarded() && asked.getChecked()) {
+      return takeUp(caller, Set.copyOf(asked.getRevokedList()))
+          .thenApply(_ -> AdminReply.getDefaultInstance());
+    }
+    Set<String> revoked = revokedIn(asked, caller);
     CompletableFuture<Optional<RecoveryPlan>> planned = sources.replica().planRecovery(named);
     CompletableFuture<Optional<RecoveryPlan>> checked =
         Tasks.run(
@@ -53,16 +79,76 @@ final class Recoveries {
               return planned.join();
             });
     if (origin.isForwarded()) {
-      return checked.thenApply(_ -> AdminReply.getDefaultInstance());
+      return checked.thenApply(_ -> AdminReply.newBuilder().setSurvivor(describeSelf()).build());
     }
     return checked
         .thenCompose(
             plan ->
                 plan.isEmpty()
-                    ? checked
-                    : askAll(plan.get().peers(), origin, request)
-                        .thenCompose(_ -> sources.replica().recover(named, Instant.now())))
-        .thenApply(done -> report(caller, done));
+                    ? CompletableFuture.completedFuture(NOT_WAITING)
+                    : goOn(plan.get().peers(), origin, named, revoked))
+        .thenApply(message -> report(caller, message));
+  }
+
+  private CompletableFuture<String> goOn(
+      List<String> peers, Origin origin, Set<String> named, Set<String> revoked) {
+    var request = RecoverRequest.newBuilder().setAcceptRisk(true).addAllNodes(named).build();
+    long startNanos = System.nanoTime();
+    return askAll(peers, origin, request)
+        .thenCompose(
+            answers -> {
+              answers.put(self.get().principal().name(), describeSelf());
+              var survivors =
+                  new Survivors(answers, Duration.ofNanos(System.nanoTime() - startNanos));
+              Instant date = survivors.date();
+              Set<String> keys = survivors.revoked(revoked);
+              var order = request.toBuilder().setChecked(true).addAllRevoked(keys).build();
+              return takeUp(origin.caller(), keys)
+                  .thenCompose(_ -> askAll(peers, origin, order))
+                  .thenCompose(_ -> sources.replica().recover(named, date))
+                  .thenApply(
+                      done ->
+                          done.map(plan -> describe(plan, survivors.using(revoked)))
+                              .orElse(NOT_WAITING));
+            });
+  }
+
+  private CompletableFuture<?> takeUp(Caller caller, Set<String> keys) {
+    return Tasks.run(
+        Tasks.now(),
+        caller.account().readers(),
+        () -> {
+          try {
+            sources.revocations().takeUp(keys);
+          } catch (DiskFullException _) {
+            throw TidemarkException.unavailable(
+                "the disk of %s is full".formatted(self.get().principal().name()));
+          }
+          return keys;
+        });
+  }
+
+  private Survivor describeSelf() {
+    return Survivor.newBuilder()
+        .setSerial(self.get().serial())
+        .addAllRevoked(sources.revocations().keys())
+        .setEpochMillis(System.currentTimeMillis())
+        .build();
+  }
+
+  private Set<String> revokedIn(RecoverRequest request, Caller caller) {
+    var keys = new HashSet<String>();
+    for (String key : request.getRevokedList()) {
+      if (Revocations.keysOf(caller).contains(key)) {
+        throw Revocations.refusal(caller.principal());
+      }
+      RevokeRequest.Builder one =
+          key.startsWith(Revocations.NAME_PREFIX)
+              ? RevokeRequest.newBuilder().setName(key.substring(Revocations.NAME_PREFIX.length()))
+              : RevokeRequest.newBuilder().setSerial(key);
+      keys.add(administration.revocation(caller, one.build()).key().asUtf8());
+    }
+    return keys;
   }
 
   private static Set<String> namesIn(RecoverRequest request) {
@@ -83,11 +169,18 @@ final class Recoveries {
     }
   }
 
-  private CompletableFuture<?> askAll(List<String> peers, Origin origin, Request request) {
+  private CompletableFuture<Map<String, Survivor>> askAll(
+      List<String> peers, Origin origin, RecoverRequest asked) {
+    Request request = Request.newBuilder().setRecover(asked).build();
+    Map<String, Survivor> answers = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
-        peers.stream()
-            .map(peer -> ask(peer, origin, request))
-            .toArray(CompletableFuture<?>[]::new));
+            peers.stream()
+                .map(
+                    peer ->
+                        ask(peer, origin, request)
+                            .thenAccept(reply -> answers.put(peer, reply.getAdmin().getSurvivor())))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> answers);
   }
 
   private CompletableFuture<Reply> ask(String peer, Origin origin, Request request) {
@@ -102,15 +195,12 @@ final class Recoveries {
             });
   }
 
-  private static AdminReply report(Caller caller, Optional<RecoveryPlan> done) {
-    String message =
-        done.map(Recoveries::describe)
-            .orElse("this node is not waiting for a roll call; nothing was done");
+  private static AdminReply report(Caller caller, String message) {
     LOG.warn("{} vouches for the remaining disks: {}", caller.principal().name(), message);
     return AdminReply.newBuilder().setMessage(message).build();
   }
 
-  private static String describe(RecoveryPlan plan) {
+  private static String describe(RecoveryPlan plan, List<String> revokedNodes) {
     return "the roll call goes on "
         + (plan.givenUp().isEmpty()
             ? "with the disks as they are"
@@ -118,6 +208,9 @@ final class Recoveries {
         + (plan.mayLoseCommits()
             ? ". A majority of disks is gone, empty, damaged or copied, so the last Committed writes may be lost,"
                 + " and the last Invalid ones may have returned"
-            : "");
+            : "")
+        + revokedNodes.stream()
+            .map(node -> ". " + node + " uses a certificate that was revoked, which stays in use")
+            .collect(Collectors.joining());
   }
 }

@@ -18,9 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The committed rows of {@code sys.revoked}, in memory. Any thread may ask. */
+/**
+ * The committed rows of {@code sys.revoked}, in memory, and those that a recovery has lost. Any
+ * thread may ask.
+ */
 public final class Revocations {
   static final String TABLE = "sys.revoked";
 
@@ -30,6 +34,11 @@ public final class Revocations {
   private final Store store;
   private final Catalog catalog;
   private volatile Set<String> revoked = Set.of();
+
+  /** Those that the table was last seen to have. */
+  private Set<String> stored = Set.of();
+
+  private Consumer<Set<String>> keeper = _ -> {};
 
   /** {@link #revoked} is complete up to this sequence number. */
   private volatile long throughSeqno = -1;
@@ -49,9 +58,24 @@ public final class Revocations {
     return revoked;
   }
 
-  /** Adds committed rows that the store may lack. */
-  public synchronized void recall(Set<String> keys) {
+  /** Adds the keys that an earlier start kept, and says how to keep them all for the next. */
+  public synchronized void recall(Set<String> keys, Consumer<Set<String>> keeper) {
+    this.keeper = keeper;
     revoked = Set.copyOf(Sets.union(revoked, keys));
+  }
+
+  /** Puts revocations in force that the table may lack. They are on disk when this returns. */
+  synchronized void takeUp(Set<String> keys) {
+    Set<String> all = Set.copyOf(Sets.union(revoked, keys));
+    keeper.accept(all);
+    revoked = all;
+  }
+
+  /** The keys that are in force here, and not in the table at the last {@link #refresh}. */
+  synchronized List<String> missing(int limit) {
+    return revoked.size() == stored.size()
+        ? List.of()
+        : Sets.difference(revoked, stored).stream().limit(limit).toList();
   }
 
   /** The answer may be a moment old. It never waits. */
@@ -67,11 +91,12 @@ public final class Revocations {
       try (Snapshot committed = store.snapshotAt(watermark)) {
         // Even a scan that finds nothing looks at every write in the window.
         if (committed.settingsSince() > throughSeqno) {
-          Set<String> keys = new HashSet<>(revoked);
+          Set<String> keys = new HashSet<>();
           committed
               .scan(catalog.table(TABLE), KeyRange.ALL, Integer.MAX_VALUE)
               .forEach(row -> keys.add(row.key().asUtf8()));
-          revoked = Set.copyOf(keys);
+          stored = keys;
+          revoked = Set.copyOf(Sets.union(revoked, keys));
         }
       }
       throughSeqno = watermark.seqno();
@@ -93,7 +118,7 @@ public final class Revocations {
         || version.equals(cleared.get(caller.serial()))) {
       return;
     }
-    for (String key : List.of(caller.serial(), NAME_PREFIX + caller.principal().name())) {
+    for (String key : keysOf(caller)) {
       Row row = state.get().row(catalog.table(TABLE), Bytes.utf8(key));
       if (row != null) {
         throw row.version().seqno() <= watermark.seqno()
@@ -109,6 +134,11 @@ public final class Revocations {
     try (Snapshot committed = store.snapshotAt(version)) {
       return committed.scan(Table.REVOKED, KeyRange.ALL, Integer.MAX_VALUE);
     }
+  }
+
+  /** The keys of the rows that would shut this caller out. */
+  static List<String> keysOf(Caller caller) {
+    return List.of(caller.serial(), NAME_PREFIX + caller.principal().name());
   }
 
   static TidemarkException refusal(Principal revoked) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.tidemark.known.KnownIssue;
 import io.tidemark.system.front.Https.Answer;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ReadOptions;
@@ -144,7 +143,6 @@ class CutOffIT {
   }
 
   @Test
-  @KnownIssue("a cut-off node goes on showing a revoked bank the committed data that it had")
   void aCutOffNodeShowsARevokedBankNothing(Rig rig) throws Exception {
     String apart = rig.follower();
     Https admin = rig.https(rig.leader(), rig.admin());
@@ -154,9 +152,13 @@ class CutOffIT {
 
     rig.cluster.network().partition(List.of(apart));
     admin.post("/v1/revoke?name=struck-off", "").ok();
-    await().atMost(PATIENCE).until(() -> rig.probe(apart, "/readyz").code() != 200);
 
-    assertThat(bank.get(path + "?view=committed").code()).isNotEqualTo(200);
+    await().atMost(PATIENCE).until(() -> bank.get(path + "?view=committed").code() == 503);
+    assertThat(bank.get(path.replace("/kv/", "/history/")).code()).isEqualTo(503);
+    assertThat(bank.get("/v1/scan/notices?view=committed&prefix=struck-off/").code())
+        .isEqualTo(503);
+    assertThat(rig.https(apart, rig.admin()).get(path + "?view=committed").ok().value())
+        .isEqualTo("its own");
   }
 
   @Test

@@ -1,0 +1,45 @@
+package io.tidemark.server.front.operation;
+
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.Standing;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node's revocations and the table alike, by committing those that a recovery has lost. */
+public final class Revoker {
+  private static final Logger LOG = LoggerFactory.getLogger(Revoker.class);
+  private static final int ROWS_PER_WRITE = 500;
+
+  private final Principal self;
+  private final ReplicaService replica;
+  private final Revocations revocations;
+  private CompletableFuture<?> inFlight = Tasks.now();
+
+  public Revoker(String node, Sources sources) {
+    self = new Principal(node, Role.NODE);
+    replica = sources.replica();
+    revocations = sources.revocations();
+  }
+
+  /** Call it several times a second, from one thread at a time. It reads the store. */
+  public void refresh() {
+    boolean isIdle = inFlight.isDone();
+    Standing standing = replica.standing();
+    revocations.refresh(standing.committed());
+    // A node that has not caught up may only have yet to read the rows.
+    if (!isIdle || !standing.serving() || !replica.hasLease()) {
+      return;
+    }
+    List<String> lost = revocations.missing(ROWS_PER_WRITE);
+    if (!lost.isEmpty()) {
+      inFlight =
+          OwnWrite.commit(
+                  replica, self, lost.stream().map(key -> Revocations.ofSerial(key, self)).toList())
+              .thenAcceptAsync(id -> LOG.warn("Revoked again at {}, after a loss: {}", id, lost));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** To whom a node shows its data while it cannot learn of revocations. */
+class RecentRightsTest {
+  private static final List<Role> ALL =
+      List.of(Role.MEMBER, Role.OPERATOR, Role.AUDITOR, Role.ADMIN);
+
+  private final Scenario s = new Scenario(3);
+  private final Machine leader = s.leader();
+  private final Machine follower = s.allBut(leader).getLast();
+
+  @Test
+  void aCutOffNodeServesMembersAndAuditorsForTenSecondsAndAgainOnceItIsBack() {
+    s.isolate(leader);
+    s.run(ofSeconds(9));
+    assertThat(served(leader)).isEqualTo(ALL);
+
+    s.run(ofSeconds(2));
+    assertThat(served(leader)).containsExactly(Role.OPERATOR, Role.ADMIN);
+    assertThat(served(follower)).isEqualTo(ALL);
+
+    s.cluster.heal(s.cluster.machines());
+    s.await("its return", () -> served(leader).equals(ALL));
+  }
+
+  @Test
+  void aLeaseIsNotEnoughWithoutTheEntries() {
+    s.cluster.setTap((_, to, message) -> !(to.equals(follower) && message instanceof Message.Bulk));
+    s.commit(leader);
+    s.run(ofSeconds(11));
+
+    assertThat(follower.running().reception().hasLease()).isTrue();
+    assertThat(served(follower)).containsExactly(Role.OPERATOR, Role.ADMIN);
+  }
+
+  @Test
+  @KnownIssue("a cut-off node goes on showing a revoked operator or administrator the data it had")
+  void aCutOffNodeEndsUpServingNobodyWhoMayHaveBeenRevoked() {
+    s.isolate(follower);
+    s.run(ofSeconds(60));
+
+    assertThat(served(follower)).isEmpty();
+  }
+
+  private static List<Role> served(Machine machine) {
+    return ALL.stream().filter(role -> serves(machine, role)).toList();
+  }
+
+  private static boolean serves(Machine machine, Role role) {
+    try {
+      machine.running().reception().requireRecentRights(role);
+      return true;
+    } catch (TidemarkException _) {
+      return false;
+    }
+  }
+}
