@@ -34,6 +34,10 @@ A model that had not written the changes read them at 7b7273e, and ran only the 
 - `LossyRecoverTest` requires a survivor in office at once, and no more terms than one hand-over takes.
 - The rollback drill reports the worst times of all its rounds.
 - The manual says to wait for `status` before the first call, as `ArchiveIT` does.
-- Still weaker, and to be mended: the notices in `reads.py`, the probe `Line`, and the stale file in `ReplacedMachineIT`.
+- `reads.py` allows a notice on another connection only in a current read of the same identity. Its two new planted records passed unseen before.
+- The probe `Line` records a refusal for an ID that the read did not name. It must be the caller's write on that node, or have been undone while the read ran.
+- `ReplacedMachineIT` requires the new machine to count while one member's file is stale, with a margin of 0, and of 1 once the file is mended.
+  The first draft timed out once at a load average over 100, and its logs were lost. Later runs there showed elections after the hand-over, and the member with the stale file cannot
+  confirm the new machine if it wins one. That is the likely cause, not a proved one. The test now hands the lead back.
 
 [An earlier reviewer](review-of-changed-checks-first.md) had tightened two of these checks. A leader that stopped leading had let the rollback drill play again, and the check for a majority had missed a cut-off leader that never gave its status.

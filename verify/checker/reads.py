@@ -199,14 +199,16 @@ def _includes_all(
 def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
     """A read that names no version fails only for a write that its node has called Pending.
 
-    The write's own connection is told once, and so is one other, which may be of the same pool.
+    The write's own connection is told once, and so is one other of the same identity, which may be
+    of the same pool. Only current reads are told. Tallies are another identity's.
     """
     untold: dict[int, set[TxId | None]] = defaultdict(set)
     pending: dict[tuple[str, TxId | None], list[Op]] = defaultdict(list)
     for op in facts.ops:
         unheard = op.http == NO_REPLY and op.ask.get("wait") == "pending"
         said_pending = op.ok and op.reply.get("status") == PENDING
-        if op.kind in TRANSACTIONS and not op.java and (unheard or said_pending):
+        members = op.kind in TRANSACTIONS and op.kind != "tally"
+        if members and not op.java and (unheard or said_pending):
             pending[op.node, shown(op)].append(op)
     for op in facts.ops:
         if op.java or {"at", "after"} & op.ask.keys():
@@ -214,7 +216,8 @@ def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
         if op.kind in TRANSACTIONS:
             untold[op.connection].add(shown(op))
         elif op.kind == "read" and op.reply.get("error") == "ROLLED_BACK":
-            txid = op.id_in_reply("txid")
+            txid, current = op.id_in_reply("txid"), op.ask["view"] == "current"
+            verdict.require(Promise.TOLD_OF_ROLLBACK, current, "its view cannot be undone", op)
             if txid in untold[op.connection]:
                 untold[op.connection].remove(txid)
                 continue

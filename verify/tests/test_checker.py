@@ -485,6 +485,18 @@ class CheckerTest(unittest.TestCase):
         self.answer("cut-off read", self.story["told"].reply, 409)
         self.assertEqual(set(), judge(NODES, list(self.story.values())).broken())
 
+    def test_a_committed_read_fails_for_a_pending_write(self) -> None:
+        self.answer("cut-off read", self.story["told"].reply, 409)
+        self.story["cut-off read"].ask["view"] = "committed"
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+
+    def test_a_read_fails_for_another_identitys_write(self) -> None:
+        tally = self.story["invalid handle"]
+        tally.node, tally.reply["status"] = "a", "Pending"
+        tally.start, tally.end = self.story["doomed"].start, self.story["doomed"].end
+        self.answer("cut-off read", {"error": "ROLLED_BACK", "txid": "1.9"}, 409)
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+
     def test_another_connection_is_told_of_a_write_that_was_never_pending(self) -> None:
         self.answer("cut-off read", self.story["told"].reply, 409)
         self.story["doomed"].reply["status"] = "Invalid"

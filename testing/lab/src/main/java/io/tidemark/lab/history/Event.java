@@ -68,6 +68,9 @@ public sealed interface Event {
   /** A node gave the status of an ID that it or another node had issued. */
   record Told(Span span, TxId id, TxStatus status) implements Event {}
 
+  /** A read that named one ID failed because another was undone. */
+  record Notice(Span span, TxId id) implements Event {}
+
   /** A node said that an ID had not been issued, although a client had seen it. */
   record Denied(Span span, TxId id) implements Event {}
 

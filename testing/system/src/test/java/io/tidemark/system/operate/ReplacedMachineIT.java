@@ -11,6 +11,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,18 +72,35 @@ class ReplacedMachineIT {
     shell.ok("sed -i -E '/^witness/s/\"$/-new\"/' new/a-3/node.toml");
     start("old/a-1", "new/a-3");
     shell.eventually("tidemark transfer-leader --dir new a-1", "a-1 leads");
-    // The count of failures that the cluster survives needs a link between any two members.
-    shell.ok("cp new/a-2/node.toml old/a-2/");
     Inventory after = Inventory.read(folder.resolve("new"));
     try (var nodes = new Nodes(() -> after)) {
       Await.until(
-          "the new machine to count",
+          "the new machine to count, and a-2's stale file to cost the margin",
+          PATIENCE,
+          () -> countsWithNoMargin(shell, nodes));
+      shell.ok("cp new/a-2/node.toml old/a-2/");
+      Await.until(
+          "the margin to return",
           PATIENCE,
           () -> nodes.status("a-1").filter(s -> s.getFailuresSurvivable() == 1).isPresent());
     }
     assertThatClientsLeaveTheOldMachine(before);
     kill("old/a-2");
     shell.eventually("tidemark put --dir new notes k second", "Committed");
+  }
+
+  /** Only a-1 reaches the new machine, so it takes the lead again if an election has moved it. */
+  private static boolean countsWithNoMargin(Shell shell, Nodes nodes) {
+    NodeStatus status = nodes.status("a-1").orElse(NodeStatus.getDefaultInstance());
+    if (!status.getLeader().equals("a-1")) {
+      shell.eventually("tidemark transfer-leader --dir new a-1", "a-1 leads");
+      return false;
+    }
+    long counting =
+        status.getReplicasList().stream()
+            .filter(each -> each.getReachable() && each.getConfirmed() && !each.getNonVoter())
+            .count();
+    return counting == 3 && status.getFailuresSurvivable() == 0;
   }
 
   private void assertThatClientsLeaveTheOldMachine(Inventory before) {

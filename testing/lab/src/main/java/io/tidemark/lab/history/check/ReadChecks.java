@@ -43,6 +43,27 @@ record ReadChecks(
       oldDisks.forEach(disk -> checkCaughtUp(read, disk));
     }
     Checker.only(Event.Fed.class, events).forEach(this::checkFeed);
+    Checker.only(Event.Notice.class, events).forEach(this::checkNotice);
+  }
+
+  /** The ID is one of the caller's writes, or the version that was undone under the read. */
+  private void checkNotice(Event.Notice notice) {
+    boolean owed =
+        Checker.only(Event.Attempt.class, events).stream()
+            .filter(write -> write.span().node().equals(notice.span().node()))
+            .filter(write -> write.span().startNanos() < notice.span().endNanos())
+            .anyMatch(write -> mayBe(notice.id(), write));
+    if (!owed && fates.settled.reached(notice.id(), notice).isPresent()) {
+      flag(Promise.CURRENT_READS, "a read failed for a write that was not its caller's", notice);
+    }
+  }
+
+  private static boolean mayBe(TxId id, Event.Attempt write) {
+    return switch (write) {
+      case Event.Issued issued -> issued.id().equals(id);
+      case Event.Unknown unknown -> unknown.id() == null || id.equals(unknown.id());
+      case Event.Refused _ -> false;
+    };
   }
 
   private void checkFeed(Event.Fed page) {

@@ -196,8 +196,11 @@ public final class Line {
         && question.at() == null
         && failure != null
         && is(ErrorCode.ROLLED_BACK, failure)) {
-      // The ID that the read named, or one of the caller's own writes.
-      history.add(new Event.Told(span, Wire.txId(failure.getVersion()), TxStatus.INVALID));
+      TxId undone = Wire.txId(failure.getVersion());
+      history.add(new Event.Told(span, undone, TxStatus.INVALID));
+      if (named != null && !named.equals(undone)) {
+        history.add(new Event.Notice(span, undone));
+      }
     } else if (named != null && is(ErrorCode.ROLLED_BACK, failure)) {
       history.add(new Event.Told(span, named, TxStatus.INVALID));
     } else if (question.at() == null || !is(ErrorCode.TOO_OLD, failure)) {

@@ -77,6 +77,24 @@ class CheckerTest {
   }
 
   @Test
+  void aReadMayFailForItsCallersWriteOnThatNode() {
+    events.add(new Event.Notice(span("a"), id("1.2")));
+    assertThat(Checker.check(events)).isEmpty();
+  }
+
+  @Test
+  void aReadMayFailForAVersionThatIsUndoneWhileItRuns() {
+    events.add(new Event.Notice(new Span("b", 5, 100), id("1.2")));
+    assertThat(Checker.check(events)).isEmpty();
+  }
+
+  @Test
+  void catchesAReadFailingForAWriteThatItsCallerDidNotMakeThere() {
+    events.add(new Event.Notice(span("b"), id("1.2")));
+    assertBroken(CURRENT_READS);
+  }
+
+  @Test
   void catchesACommittedWriteTurningInvalid() {
     told("c", "2.3", INVALID);
     assertBroken(COMMITTED_IS_FOR_GOOD);
