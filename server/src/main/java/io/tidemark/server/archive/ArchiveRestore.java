@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import io.tidemark.api.TxId;
 import io.tidemark.log.Entry;
 import io.tidemark.log.TermHistory;
+import io.tidemark.server.replica.Batches;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.engine.Engine;
@@ -125,7 +126,7 @@ public final class ArchiveRestore {
       List<Batch> batches = new ArrayList<>();
       for (Entry entry : entriesAfter(engine.position())) {
         if (inTime && entry.firstSeqno() <= lastSeqno) {
-          Batch batch = LogChunk.batchOf(ArchivedLog.through(entry, lastSeqno));
+          Batch batch = Batches.of(ArchivedLog.through(entry, lastSeqno));
           inTime = reader.open(batch).wallMillis() <= lastMillis;
           if (inTime) {
             batches.add(batch);
@@ -153,7 +154,7 @@ public final class ArchiveRestore {
       long next = seqno + 1 + (seqno - reached.seqno()) / SAMPLED_SHARE;
       try {
         for (Entry entry : log.read(terms, seqno, READ_BYTES)) {
-          long millis = reader.open(LogChunk.batchOf(entry)).wallMillis();
+          long millis = reader.open(Batches.of(entry)).wallMillis();
           inTime = millis > 0 && millis < lastMillis - DISORDER_MILLIS ? entry.lastSeqno() : inTime;
           next = Math.max(next, entry.lastSeqno());
         }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import io.tidemark.api.TxId;
 import io.tidemark.log.Entry;
 import io.tidemark.log.TermHistory;
+import io.tidemark.server.replica.Batches;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchReader;
 import java.io.IOException;
@@ -133,7 +134,7 @@ final class ArchivedLog {
     if (entry.lastSeqno() <= lastSeqno) {
       return entry;
     }
-    Batch kept = BatchReader.prefix(LogChunk.batchOf(entry), lastSeqno);
+    Batch kept = BatchReader.prefix(Batches.of(entry), lastSeqno);
     return new Entry(entry.term(), entry.firstSeqno(), kept.count(), entry.kind(), kept.payload());
   }
 

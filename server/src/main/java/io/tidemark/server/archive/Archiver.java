@@ -6,6 +6,7 @@ import io.tidemark.log.Entry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.server.archive.Archive.Span;
+import io.tidemark.server.replica.Batches;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.store.data.BatchReader;
 import java.io.IOException;
@@ -450,7 +451,7 @@ public final class Archiver {
         if (entry.lastSeqno() <= through && bytes < mostBytes) {
           entries.add(LogChunk.Packed.of(entry));
           reached = entry.lastSeqno();
-          millis = Math.max(millis, batches.open(LogChunk.batchOf(entry)).wallMillis());
+          millis = Math.max(millis, batches.open(Batches.of(entry)).wallMillis());
           bytes += entry.packed().length;
         }
       }

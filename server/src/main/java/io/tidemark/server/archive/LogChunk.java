@@ -5,7 +5,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.Entry;
 import io.tidemark.log.TermHistory;
-import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import java.io.IOException;
@@ -47,12 +46,6 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
     Entry unpack() {
       return Entry.unpack(term, firstSeqno, count, kind, payload.array());
     }
-  }
-
-  /** The entry's writes. Only entries of data have any. */
-  static Batch batchOf(Entry entry) {
-    byte[] writes = entry.kind() == Entry.Kind.DATA ? entry.payload() : new byte[0];
-    return new Batch(entry.term(), entry.firstSeqno(), entry.count(), writes);
   }
 
   long firstSeqno() {

@@ -31,6 +31,7 @@ import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.DeployedCatalogs;
+import io.tidemark.store.engine.rocks.UnusableState;
 import io.tidemark.store.history.History;
 import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.TransactionOptions;
@@ -114,8 +115,11 @@ final class Assembly implements AutoCloseable {
               ArchiveService.of(
                   config, storage.engine(), storage.log().reader(), BootClock::nowNanos));
       var core = new CoreThread(onFailure);
+      var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());
       var transfers =
-          own(new Transfers(() -> this.config, peers, storage.engine(), storage.log().reader()));
+          own(
+              new Transfers(
+                  () -> this.config, peers, storage.engine(), unusable, storage.log().reader()));
       LongSupplier wanted = () -> logNeededAfter(transfers);
       var disks =
           own(new DiskThreads(storage, store, core, wanted, archive::logNeededAfter, onFailure));

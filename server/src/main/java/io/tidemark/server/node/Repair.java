@@ -128,10 +128,13 @@ final class Repair implements Transfers.Installer {
   }
 
   @Override
+  public long stateBytes() {
+    return Trees.bytesOf(storage.folder().enginePath());
+  }
+
+  @Override
   public long spareBytes() {
-    return wantsRoom
-        ? 0
-        : Trees.bytesOf(storage.setAsidePath()) + Trees.bytesOf(storage.folder().enginePath());
+    return wantsRoom ? 0 : Trees.bytesOf(storage.setAsidePath()) + stateBytes();
   }
 
   @Override

@@ -19,6 +19,10 @@ record Folders(Path data) {
     return root().resolve("incoming");
   }
 
+  Path mosaic() {
+    return root().resolve("mosaic");
+  }
+
   static void deleteTree(Path folder) {
 
     try {

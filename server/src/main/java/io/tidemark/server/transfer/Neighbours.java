@@ -7,13 +7,16 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.CallFailedException;
 import io.tidemark.server.peer.Calls;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -78,6 +81,24 @@ final class Neighbours {
                 .thenComparingLong(Answer::roundTripNanos))
         .map(answer -> answer.member().name())
         .toList();
+  }
+
+  /** The remains of the members that answer. It waits for no more once one of them will do. */
+  List<PeerRemains> survey(Predicate<PeerRemains> willDo) throws InterruptedException {
+    List<NodeConfig.Member> peers = config.get().peers();
+    BlockingQueue<Optional<PeerRemains>> answers = new LinkedBlockingQueue<>();
+    for (NodeConfig.Member peer : peers) {
+      var _ =
+          calls
+              .call(peer.name(), new Request.Survey().encode(), BRIEF_DEADLINE.multipliedBy(TRIES))
+              .thenApply(reply -> PeerRemains.surveyed(this, peer.name(), reply))
+              .whenComplete((remains, _) -> answers.add(Optional.ofNullable(remains)));
+    }
+    List<PeerRemains> found = new ArrayList<>();
+    for (int left = peers.size(); left > 0 && found.stream().noneMatch(willDo); left--) {
+      answers.take().ifPresent(found::add);
+    }
+    return found;
   }
 
   /** Whether that member answers, and its state has reached {@code seqno}. */

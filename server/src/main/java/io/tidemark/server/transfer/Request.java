@@ -1,6 +1,9 @@
 package io.tidemark.server.transfer;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.api.Bytes;
+import io.tidemark.store.engine.Remains;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Peer.TransferRequest;
 
 /** What a replica that is catching up asks of another. */
@@ -26,6 +29,12 @@ sealed interface Request {
   /** The checkpoint is no longer needed. */
   record Done() implements Request {}
 
+  /** The reply says whether the state is sound, and how far it has come. */
+  record Survey() implements Request {}
+
+  /** The reply is a page of what is left of the state. */
+  record Salvage(Remains.Wanted wanted) implements Request {}
+
   default byte[] encode() {
     var out = TransferRequest.newBuilder();
     switch (this) {
@@ -36,6 +45,9 @@ sealed interface Request {
           out.getReadBuilder().setCheckpoint(id).setFile(chunk.file()).setOffset(chunk.offset());
       case Doubt(int file) -> out.setDoubt(file);
       case Done() -> out.setDone(true);
+      case Survey() -> out.setSurvey(true);
+      case Salvage(Remains.Wanted(Bytes from, long after, long through)) ->
+          out.getSalvageBuilder().setFrom(Wire.bytes(from)).setAfter(after).setThrough(through);
     }
     return out.build().toByteArray();
   }
@@ -43,6 +55,7 @@ sealed interface Request {
   static Request decode(byte[] bytes) throws InvalidProtocolBufferException {
     var in = TransferRequest.parseFrom(bytes);
     var read = in.getRead();
+    var rows = in.getSalvage();
     return switch (in.getKindCase()) {
       case POSITION -> new Position();
       case HOLD -> new Hold(in.getHold());
@@ -50,6 +63,10 @@ sealed interface Request {
       case READ -> new Read(read.getCheckpoint(), new Chunk(read.getFile(), read.getOffset()));
       case DOUBT -> new Doubt(in.getDoubt());
       case DONE -> new Done();
+      case SURVEY -> new Survey();
+      case SALVAGE ->
+          new Salvage(
+              new Remains.Wanted(Wire.bytes(rows.getFrom()), rows.getAfter(), rows.getThrough()));
       case KIND_NOT_SET -> throw new IllegalArgumentException("unknown transfer request");
     };
   }

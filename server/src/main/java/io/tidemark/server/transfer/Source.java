@@ -4,7 +4,9 @@ import com.google.common.primitives.Longs;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogReader;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.engine.rocks.UnusableState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -30,6 +32,7 @@ final class Source {
   private final Folders folders;
 
   private final RocksEngine engine;
+  private final Remains remains;
   private final LogReader log;
   private final Pacer pacer;
   private final Map<String, Hold> holds = new ConcurrentHashMap<>();
@@ -39,7 +42,8 @@ final class Source {
   /** With no writes to make way for, as after a restore, it sends as fast as it can. */
   private volatile boolean committing;
 
-  Source(Folders folders, RocksEngine engine, LogReader log, Pacer pacer) {
+  Source(Folders folders, RocksEngine engine, Remains remains, LogReader log, Pacer pacer) {
+    this.remains = remains;
     this.folders = folders;
 
     this.engine = engine;
@@ -77,11 +81,17 @@ final class Source {
         check(peer, file);
         yield new byte[0];
       }
+      case Request.Survey() -> PeerRemains.answerSurvey(remains, isSound());
+      case Request.Salvage(Remains.Wanted wanted) -> PeerRemains.answer(remains, wanted);
       case Request.Done() -> {
         discard(offered.remove(peer));
         yield new byte[0];
       }
     };
+  }
+
+  private boolean isSound() {
+    return !(remains instanceof UnusableState) && engine.damage().isEmpty();
   }
 
   private Checkpoint offer(String peer, long resumeId) throws IOException {

@@ -9,7 +9,9 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.engine.rocks.UnusableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's part in transfers: it gives checkpoints, and fetches one when it needs to. */
 public final class Transfers implements AutoCloseable {
@@ -35,6 +38,11 @@ public final class Transfers implements AutoCloseable {
 
     /** How much disk a checkpoint must leave free. */
     default long reserveBytes() {
+      return 0;
+    }
+
+    /** The size of the state that is to be replaced. */
+    default long stateBytes() {
       return 0;
     }
 
@@ -59,15 +67,29 @@ public final class Transfers implements AutoCloseable {
   private final Source source;
   private final Fetcher fetcher;
   private final CatchUp catchUp;
+  private final Piecing piecing;
   private final Engine engine;
+  private final @Nullable UnusableState unusable;
 
-  /** Opens the transfer lane. The data folder must be locked already. */
-  public Transfers(Supplier<NodeConfig> config, Peers peers, RocksEngine engine, LogReader log) {
+  /**
+   * Opens the transfer lane. The data folder must be locked already.
+   *
+   * @param unusable the state that the engine only stands in for, if any. It is closed with this
+   */
+  public Transfers(
+      Supplier<NodeConfig> config,
+      Peers peers,
+      RocksEngine engine,
+      @Nullable UnusableState unusable,
+      LogReader log) {
+    this.unusable = unusable;
+    Remains remains = unusable != null ? unusable : engine.remains();
     var folders = new Folders(config.get().data());
     source =
         new Source(
             folders,
             engine,
+            remains,
             log,
             new Pacer(BYTES_PER_SECOND, Chunk.MAX_DATA_BYTES, Duration.ofMinutes(1)));
     var calls = peers.openCalls(Topic.TRANSFER, this::serve);
@@ -75,6 +97,7 @@ public final class Transfers implements AutoCloseable {
     this.engine = engine;
     catchUp = new CatchUp(folders, neighbours);
     fetcher = new Fetcher(folders, neighbours, catchUp);
+    piecing = new Piecing(folders, neighbours, remains, log);
     if (Incoming.manifestIn(folders).stream()
         .anyMatch(left -> left.position().seqno() <= engine.position().seqno())) {
       Incoming.discard(folders);
@@ -99,27 +122,34 @@ public final class Transfers implements AutoCloseable {
    */
   public void checkpointNeeded(String leader, long throughSeqno, Installer installer) {
     fetcher.need(throughSeqno);
-    begin(() -> {}, leader, throughSeqno, installer);
+    begin(false, leader, throughSeqno, installer);
   }
 
-  /** Likewise, to replace a damaged state, which may have come that far itself. */
+  /**
+   * Likewise, to replace a damaged state, which may have come that far itself. If all others are
+   * damaged too, it puts one together from them.
+   */
   public void copyNeeded(String leader, long throughSeqno, Installer installer) {
-    begin(fetcher::forgetInstall, leader, throughSeqno, installer);
+    begin(true, leader, throughSeqno, installer);
   }
 
   public boolean isFetching() {
     return fetching.get();
   }
 
-  private void begin(Runnable first, String leader, long throughSeqno, Installer installer) {
+  private void begin(boolean isRepair, String leader, long throughSeqno, Installer installer) {
     if (threads.isShutdown() || !fetching.compareAndSet(false, true)) {
       return;
     }
     threads.execute(
         () -> {
           try {
-            first.run();
-            fetcher.attempt(leader, throughSeqno, installer);
+            if (isRepair) {
+              fetcher.forgetInstall();
+            }
+            if (!isRepair || !piecing.attempt(installer)) {
+              fetcher.attempt(leader, throughSeqno, installer);
+            }
           } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
           } finally {
@@ -137,7 +167,10 @@ public final class Transfers implements AutoCloseable {
     if (!fetching.get()) {
       catchUp.step(engine.position().seqno());
     }
-    return source.sweep(System.nanoTime());
+    if (unusable != null) {
+      unusable.rest();
+    }
+    return Math.min(source.sweep(System.nanoTime()), piecing.logNeededAfter());
   }
 
   @Override
@@ -147,6 +180,9 @@ public final class Transfers implements AutoCloseable {
       var _ = threads.awaitTermination(10, SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+    if (unusable != null) {
+      unusable.close();
     }
   }
 }

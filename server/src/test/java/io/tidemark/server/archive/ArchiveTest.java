@@ -10,6 +10,7 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.archive.ArchivedCluster.Node;
+import io.tidemark.server.replica.Batches;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
@@ -323,8 +324,7 @@ class ArchiveTest {
     assertThat(local.base().seqno()).isPositive();
     var replayed = new MemoryEngine();
     while (!replayed.position().equals(cluster.committed.position())) {
-      replayed.apply(
-          log.read(replayed.position().seqno(), 100).stream().map(LogChunk::batchOf).toList());
+      replayed.apply(log.read(replayed.position().seqno(), 100).stream().map(Batches::of).toList());
     }
     assertThat(StateDigest.of(replayed.view())).isEqualTo(StateDigest.of(cluster.committed.view()));
   }

@@ -12,6 +12,7 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.server.replica.Batches;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchWriter;
@@ -84,7 +85,7 @@ final class ArchivedCluster {
     Entry entry = entry(term, end.seqno() + 1);
     entries.add(entry);
     end = end.after(entry);
-    committed.apply(List.of(LogChunk.batchOf(entry)));
+    committed.apply(List.of(Batches.of(entry)));
     for (long seqno = entry.firstSeqno(); seqno <= entry.lastSeqno(); seqno++) {
       times.put(new TxId(term, seqno), millis);
     }
@@ -156,7 +157,7 @@ final class ArchivedCluster {
       for (Entry entry :
           entries.stream().filter(e -> e.firstSeqno() > tail.last().seqno()).limit(most).toList()) {
         tail.append(entry);
-        engine.apply(List.of(LogChunk.batchOf(entry)));
+        engine.apply(List.of(Batches.of(entry)));
       }
       if (most == Long.MAX_VALUE || random.nextBoolean()) {
         log.writer().step();

@@ -74,7 +74,8 @@ class TransfersTest {
   private Member start(String name, Machine machine) throws IOException {
     Peers peers = connect(name);
     var transfers =
-        new Transfers(() -> network.config(name), peers, machine.engine, machine.log.reader());
+        new Transfers(
+            () -> network.config(name), peers, machine.engine, null, machine.log.reader());
     opened.push(transfers);
     return new Member(machine, peers, transfers);
   }
@@ -471,6 +472,7 @@ class TransfersTest {
     return new Source(
         new Folders(machine.data.path()),
         machine.engine,
+        machine.engine.remains(),
         machine.log.reader(),
         new Pacer(1L << 40, 0, Duration.ZERO));
   }

@@ -18,7 +18,7 @@ import io.tidemark.store.engine.View;
  */
 final class RecordInStretches implements Cursor {
   /** About ten flushes at a peak. It is part of what a digest means. */
-  private static final long STRETCH = 1 << 22;
+  static final long STRETCH = 1 << 22;
 
   private static final byte[] START = {Family.RECORD.code()};
   private static final byte[] END = {Family.RECORD.code(), RecordKey.MARK};

@@ -10,6 +10,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Checkpoints;
@@ -101,6 +102,23 @@ public final class RocksEngine implements Engine {
   /** Takes note of damage that was found in a checkpoint, whose files are the state's own. */
   public void noteDamage(EngineException found) {
     state.database().noteDamage(found);
+  }
+
+  /** The state's files, for others to read around their damage. */
+  public Remains remains() {
+    return new Remains() {
+      @Override
+      public Reach reach() {
+        return new Reach(flushed(), position());
+      }
+
+      @Override
+      public Page read(Wanted wanted) {
+        OpenState open = state;
+        return StoredPage.read(
+            open.database(), wanted, () -> new Reach(open.flusher().flushed(), open.position()));
+      }
+    };
   }
 
   /**

@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.client.Write;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.NodeProcess;
@@ -16,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -158,9 +156,8 @@ class DamagedStateIT {
   }
 
   @Test
-  @KnownIssue("If every node's state is damaged and the logs are trimmed, only a backup helps")
   void statesThatAreAllDamagedInDifferentFilesArePutTogether() throws IOException {
-    try (var cluster = Notes.withShortLog().voters(2).start();
+    try (var cluster = Notes.withShortLog().voters(2).folder(folder.resolve("c")).start();
         var notes = Notes.in(cluster)) {
       List<String> names = cluster.file().names();
       notes.outgrowTheLogOf(names, 24);
@@ -168,8 +165,13 @@ class DamagedStateIT {
       Files.delete(files(notes, names.getFirst(), ".blob").getFirst());
       Files.delete(files(notes, names.getLast(), ".sst").getLast());
       cluster.start(names);
-      Await.until("service", Duration.ofSeconds(10), () -> cluster.nodes().isHealthy(names));
+      Await.until("service", Notes.PATIENCE, () -> cluster.nodes().isHealthy(names));
       notes.assertHasTheFirst();
+      var shell = new Shell(folder);
+      shell.eventually("tidemark compare --dir c", "2 of 2");
+      for (int number = 0; number < 24; number++) {
+        notes.assertHas(number);
+      }
     }
   }
 

@@ -61,8 +61,12 @@ record Notes(LocalCluster cluster, TidemarkClient client) implements AutoCloseab
   }
 
   void assertHasTheFirst() {
-    var row = client.get("notes", Bytes.ofLong(0), View.LINEARIZABLE).value();
-    assertThat(row.map(Row::value)).contains(noise(0));
+    assertHas(0);
+  }
+
+  void assertHas(int number) {
+    var row = client.get("notes", Bytes.ofLong(number), View.LINEARIZABLE).value();
+    assertThat(row.map(Row::value)).contains(noise(number));
   }
 
   Path data(String node, String path) {

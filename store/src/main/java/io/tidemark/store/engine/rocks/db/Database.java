@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks.db;
 
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.Refusals;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,9 +73,18 @@ public final class Database implements AutoCloseable {
   private boolean closed;
 
   public Database(Path folder, long memoryBytes) {
+    this(folder, memoryBytes, false);
+  }
+
+  /** Opens it only for reading, though files are missing or damaged. Reads that need them fail. */
+  public static Database openDamaged(Path folder) {
+    return new Database(folder, EngineOptions.LEAST_MEMORY_BYTES, true);
+  }
+
+  private Database(Path folder, long memoryBytes, boolean isDamaged) {
     this.folder = folder;
     this.tuning = new Tuning(memoryBytes);
-    boolean directIo = Platform.allowsDirectIo(folder);
+    boolean directIo = !isDamaged && Platform.allowsDirectIo(folder);
     DBOptions options = tuning.database(directIo);
     fileAccess = tuning.fileAccess(directIo);
     List<ColumnFamilyDescriptor> wanted = new ArrayList<>();
@@ -85,7 +95,10 @@ public final class Database implements AutoCloseable {
     }
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
-      rocks = RocksDB.open(options, folder.toString(), wanted, handles);
+      rocks =
+          isDamaged
+              ? RocksDB.openReadOnly(Tuning.lenient(options), folder.toString(), wanted, handles)
+              : RocksDB.open(options, folder.toString(), wanted, handles);
     } catch (RocksDBException e) {
       batch.close();
       unlogged.close();

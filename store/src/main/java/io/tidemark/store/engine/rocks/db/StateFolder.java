@@ -45,6 +45,10 @@ public final class StateFolder {
     return new StateFolder(root, false);
   }
 
+  public Path database() {
+    return database;
+  }
+
   /** Finishes any replacement, and returns the database's folder. */
   public Path prepare() {
     try {

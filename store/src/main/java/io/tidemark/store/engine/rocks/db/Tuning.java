@@ -115,6 +115,11 @@ public final class Tuning implements AutoCloseable {
         .setKeepLogFileNum(3);
   }
 
+  /** A file is then opened only when a read needs it. Every block is still checked. */
+  static DBOptions lenient(DBOptions options) {
+    return options.setParanoidChecks(false).setSkipStatsUpdateOnDbOpen(true).setMaxOpenFiles(256);
+  }
+
   EnvOptions fileAccess(boolean directIo) {
     return own(new EnvOptions())
         .setUseMmapWrites(false)

@@ -7,6 +7,7 @@ import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.Head;
+import io.tidemark.store.engine.rocks.db.ReachFile;
 import io.tidemark.store.engine.rocks.db.Workers;
 import io.tidemark.store.engine.rocks.read.ReadStates;
 import io.tidemark.store.engine.rocks.record.Segments;
@@ -47,6 +48,9 @@ public final class Flusher implements AutoCloseable {
   /** One that has failed. Only the flushing thread uses this. */
   private @Nullable Flush unfinished;
 
+  /** As of the last whole flush. Only the flushing thread uses this. */
+  private ReachFile reached;
+
   private long number;
 
   private volatile Head durable;
@@ -70,6 +74,7 @@ public final class Flusher implements AutoCloseable {
     this.clock = clock;
     this.bufferBytes = bufferBytes;
     this.durable = written.get();
+    this.reached = ReachFile.settle(database, durable.position());
     this.open = newBuffer();
   }
 
@@ -180,7 +185,9 @@ public final class Flusher implements AutoCloseable {
   private void run(Flush flush) {
     if (!flush.isDone()) {
       unfinished = flush;
+      reached.extend(database.folder(), flush.head().position());
       flush.run();
+      reached = ReachFile.settle(database, flush.head().position());
       unfinished = null;
       states.flushed(flush.buffer(), flush.head().position(), flush.mergedRuns());
       durable = flush.head();

@@ -35,8 +35,13 @@ public final class Expiry {
   public Expiry(Database database, Segments segments) {
     this.database = database;
     this.segments = segments;
+    frozenFloorMillis = storedFloorMillis(database);
+  }
+
+  /** The {@link #frozenFloorMillis} as of the last flush. */
+  public static long storedFloorMillis(Database database) {
     byte[] floor = database.live().get(Column.META, MetaKey.REQUEST_FLOOR.key());
-    frozenFloorMillis = floor == null ? 0 : new ByteReader(floor).getNumber();
+    return floor == null ? 0 : new ByteReader(floor).getNumber();
   }
 
   /** The newest horizon. Nothing that it keeps has been deleted. */

@@ -1,7 +1,9 @@
 package io.tidemark.store.engine.rocks.record;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Longs;
 import io.tidemark.store.data.Stamp;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
@@ -24,10 +26,44 @@ public final class Segments {
   private volatile List<Segment> oldestFirst;
 
   public Segments(RecordReader stored, long bufferBytes) {
-    List<Segment> found = new ArrayList<>();
-    stored.scanMeta(MetaKey.SEGMENT, (key, value) -> found.add(Segment.decode(key, value)));
+    this(listed(stored), bufferBytes);
+  }
+
+  private Segments(List<Segment> found, long bufferBytes) {
     this.oldestFirst = List.copyOf(found);
     this.sharedBytes = Math.min(MOST_SHARED_BYTES, bufferBytes / 8);
+  }
+
+  /** For reading. If the list is damaged, any segment is taken to hold rows of any time. */
+  public static Segments salvaged(RecordReader stored) {
+    try {
+      return new Segments(stored, 0);
+    } catch (EngineException _) {
+      return new Segments(sought(stored), 0);
+    }
+  }
+
+  private static List<Segment> listed(RecordReader stored) {
+    List<Segment> found = new ArrayList<>();
+    stored.scanMeta(MetaKey.SEGMENT, (key, value) -> found.add(Segment.decode(key, value)));
+    return found;
+  }
+
+  private static List<Segment> sought(RecordReader stored) {
+    List<Segment> found = new ArrayList<>();
+    for (int known = -1; known < found.size(); ) {
+      known = found.size();
+      stored.scan(
+          Column.RECORD,
+          Longs.toByteArray(found.isEmpty() ? 0 : found.getLast().number() + 1),
+          Longs.toByteArray(Long.MAX_VALUE),
+          false,
+          (key, _) -> {
+            found.add(new Segment(Longs.fromByteArray(key), 0, 0, Stamp.UNSEQUENCED - 1, 0));
+            return false;
+          });
+    }
+    return found;
   }
 
   /** The segment that the next flush adds to. Segments are never merged across periods. */

@@ -1,0 +1,157 @@
+package io.tidemark.server.transfer;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
+import io.tidemark.log.LogReader;
+import io.tidemark.server.replica.Batches;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.Remains;
+import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.history.Mosaic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Repairs a state from a {@link Mosaic} when no peer has a sound one. One thread at a time. */
+final class Piecing {
+  private static final Logger LOG = LoggerFactory.getLogger(Piecing.class);
+  private static final EngineOptions SCRATCH =
+      EngineOptions.DEFAULT.withMemoryBytes(64 << 20).withHistory(Duration.ZERO, 0);
+  private static final int READ_BYTES = 4 << 20;
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration FIRST_WAIT_FOR_LOG = Duration.ofSeconds(2);
+  private static final Duration LAST_WAIT_FOR_LOG = Duration.ofMinutes(1);
+
+  /**
+   * A try that fails may have read most of every state, so it rests for this many times as long.
+   */
+  private static final int REST_FACTOR = 4;
+
+  private final Folders folders;
+  private final Neighbours neighbours;
+  private final Remains own;
+  private final LogReader log;
+  private long restUntilNanos = System.nanoTime();
+  private volatile long logNeededAfter = Long.MAX_VALUE;
+
+  Piecing(Folders folders, Neighbours neighbours, Remains own, LogReader log) {
+    this.folders = folders;
+    this.neighbours = neighbours;
+    this.own = own;
+    this.log = log;
+    Folders.deleteTree(folders.mosaic());
+  }
+
+  /** Any thread. */
+  long logNeededAfter() {
+    return logNeededAfter;
+  }
+
+  /** Says whether it has installed a state. It does nothing if a peer's can be copied instead. */
+  boolean attempt(Transfers.Installer installer) throws InterruptedException {
+    if (System.nanoTime() - restUntilNanos < 0) {
+      return false;
+    }
+    logNeededAfter = log.base().seqno();
+    try {
+      Predicate<PeerRemains> canBeCopied =
+          peer -> peer.isSound() && peer.reach().most().seqno() >= logNeededAfter;
+      List<PeerRemains> peers = neighbours.survey(canBeCopied);
+      return peers.stream().noneMatch(canBeCopied)
+          && peers.stream().anyMatch(peer -> !peer.isSound())
+          && assemble(peers, installer);
+    } finally {
+      logNeededAfter = Long.MAX_VALUE;
+    }
+  }
+
+  private boolean assemble(List<PeerRemains> peers, Transfers.Installer installer)
+      throws InterruptedException {
+    List<Remains> sources = new ArrayList<>();
+    List<TxId> starts = new ArrayList<>();
+    for (Remains source : Stream.concat(Stream.of(own), peers.stream()).toList()) {
+      try {
+        Remains.Reach reach = source.reach();
+        if (reach.least().seqno() >= log.base().seqno()) {
+          awaitInLog(reach.most(), FIRST_WAIT_FOR_LOG);
+          sources.add(source);
+          starts.add(reach.least());
+        }
+      } catch (IOException | EngineException e) {
+        LOG.info("A damaged state is of no use here: {}", e.getMessage());
+      }
+    }
+    long startNanos = System.nanoTime();
+    try {
+      TxId base =
+          starts.stream()
+              .min(Comparator.naturalOrder())
+              .orElseThrow(() -> new IOException("this node's log reaches none of them"));
+      install(sources, base, installer);
+      return true;
+    } catch (IOException | ExecutionException | RuntimeException e) {
+      LOG.error("The damaged states cannot be put together here: {}", e.getMessage());
+      restUntilNanos = System.nanoTime() + REST_FACTOR * (System.nanoTime() - startNanos);
+      return false;
+    } finally {
+      Folders.deleteTree(folders.mosaic());
+    }
+  }
+
+  private void install(List<Remains> sources, TxId base, Transfers.Installer installer)
+      throws IOException, ExecutionException, InterruptedException {
+    Path scratch = Files.createDirectories(folders.mosaic());
+    long neededBytes = installer.stateBytes() + installer.reserveBytes();
+    if (scratch.toFile().getUsableSpace() < neededBytes) {
+      Incoming.discard(folders);
+    }
+    if (scratch.toFile().getUsableSpace() < neededBytes) {
+      throw new IOException(
+          "that takes %d free bytes in %s".formatted(neededBytes, folders.data()));
+    }
+    LOG.warn("No peer has a sound state. Putting one together from {} others", sources.size());
+    TxId position;
+    try (var engine = RocksEngine.open(scratch, SCRATCH)) {
+      Mosaic.assemble(sources, base, this::batchesAfter, engine);
+      position = engine.position();
+    }
+    installer.install(new StateFolder(scratch).database(), log.positionAt(position.seqno()));
+    Incoming.discard(folders);
+  }
+
+  private List<Batch> batchesAfter(long seqno, TxId goal) throws IOException, InterruptedException {
+    awaitInLog(goal, LAST_WAIT_FOR_LOG);
+    return log.read(seqno, READ_BYTES).stream()
+        .takeWhile(entry -> entry.lastSeqno() <= goal.seqno())
+        .map(Batches::of)
+        .toList();
+  }
+
+  /** What a state has is committed, and so is all that precedes it in a log that has it too. */
+  private void awaitInLog(TxId id, Duration patience) throws IOException, InterruptedException {
+    for (long polls = patience.dividedBy(POLL); !isInLog(id); polls--) {
+      if (polls == 0) {
+        throw new IOException("this node's log lacks " + id);
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private boolean isInLog(TxId id) {
+    return id.equals(log.base())
+        || (id.seqno() > log.base().seqno()
+            && log.read(id.seqno() - 1, 1).stream().map(Entry::lastId).anyMatch(id::equals));
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.store.engine.rocks;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.Remains;
+import io.tidemark.store.engine.rocks.buffer.StoredValue;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.RecordReader;
+import io.tidemark.store.engine.rocks.db.RecordSource;
+import io.tidemark.store.engine.rocks.record.Expiry;
+import io.tidemark.store.engine.rocks.record.Segments;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of {@link Remains} from RocksDB's files alone, as far as they are sound. */
+final class StoredPage {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final Remains.Wanted wanted;
+  private final List<Row> rows = new ArrayList<>();
+  private long bytes;
+  private @Nullable Bytes next;
+
+  private StoredPage(Remains.Wanted wanted) {
+    this.wanted = wanted;
+  }
+
+  static Remains.Page read(
+      Database database, Remains.Wanted wanted, Supplier<Remains.Reach> reach) {
+    boolean isFrozen = Family.ofKey(wanted.from().array()) == Family.REQUESTS;
+    long floorMillis = isFrozen ? Expiry.storedFloorMillis(database) : 0;
+    var least = reach.get().least();
+    var page = new StoredPage(wanted);
+    page.scan(database.live());
+    return new Remains.Page(
+        page.rows, page.next, new Remains.Reach(least, reach.get().most()), floorMillis);
+  }
+
+  private void scan(RecordReader stored) {
+    byte[] from = wanted.from().array();
+    Column column = Column.ofKey(from);
+    RecordSource source =
+        column == Column.RECORD
+            ? Segments.salvaged(stored).in(stored, wanted.after(), wanted.through())
+            : stored;
+    try {
+      source.scan(column, from, new byte[] {from[0], (byte) 0xFF}, false, this::take);
+      next = bytes < PAGE_BYTES ? null : next;
+    } catch (EngineException e) {
+      if (next == null) {
+        throw e;
+      }
+    }
+  }
+
+  private boolean take(byte[] key, byte[] stored) {
+    Versioned value = StoredValue.decode(stored);
+    if (wanted.after() < value.seqno() && value.seqno() <= wanted.through()) {
+      rows.add(new Row(Bytes.wrap(key), value.bytes(), value.version()));
+    }
+    next = Bytes.wrap(key).successor();
+    bytes += (long) key.length + stored.length;
+    return bytes < PAGE_BYTES;
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.store.engine.rocks;
+
+import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.Remains;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.ReachFile;
+import io.tidemark.store.engine.rocks.db.StateFolder;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** The remains of a state that no engine can run on. It changes nothing in the folder. */
+public final class UnusableState implements Remains, AutoCloseable {
+  private final Path folder;
+  private @Nullable Database database;
+  private boolean wasRead;
+  private boolean closed;
+
+  public UnusableState(Path root) {
+    this.folder = new StateFolder(root).database();
+  }
+
+  @Override
+  public Reach reach() {
+    return ReachFile.read(folder).reach();
+  }
+
+  @Override
+  public synchronized Page read(Wanted wanted) {
+    if (closed) {
+      throw Refusals.closed();
+    }
+    wasRead = true;
+    if (database == null) {
+      database = open();
+    }
+    return StoredPage.read(database, wanted, this::reach);
+  }
+
+  /**
+   * Closes the files unless they were read since the last call, so that deleting them makes room.
+   */
+  public synchronized void rest() {
+    if (!wasRead && database != null) {
+      database.close();
+      database = null;
+    }
+    wasRead = false;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    wasRead = false;
+    rest();
+  }
+
+  private Database open() {
+    ReachFile reached = ReachFile.read(folder);
+    Database opened = Database.openDamaged(folder);
+    try {
+      reached.requireDescribes(opened);
+      return opened;
+    } catch (RuntimeException e) {
+      opened.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,258 @@
+package io.tidemark.store.engine.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.RequestId;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.known.KnownIssue;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.Remains;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.history.Mosaic;
+import io.tidemark.store.history.StateDigest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Two replicas that have flushed at different points, and stopped at different versions. */
+class MosaicTest {
+  private static final Space PAYMENTS = new Space(Family.RECORD, "payments");
+  private static final int BEHIND = 240;
+  private static final int AHEAD = 300;
+
+  private final List<Batch> log = new ArrayList<>();
+  private final List<UnusableState> opened = new ArrayList<>();
+  private Random random = new Random(1);
+  @TempDir Path temp;
+
+  @AfterEach
+  void close() {
+    opened.forEach(UnusableState::close);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"META", "SMALL", "APPEND", "RECORD", "UNDATED", "UNDO"})
+  void oneLacksAFileOfValuesAndTheOtherATable(Column column) throws Exception {
+    Rig rig = run();
+    Files.delete(files("ahead", ".blob").getFirst());
+    Files.delete(tables("behind", column).getLast());
+
+    assertWhole(rig, unusable("behind"), unusable("ahead"));
+  }
+
+  @Test
+  void eachLacksAnotherPartOfTheRecord() throws Exception {
+    Rig rig = run();
+    Files.delete(tables("ahead", Column.RECORD).getFirst());
+    Files.delete(tables("behind", Column.RECORD).getLast());
+
+    assertWhole(rig, unusable("behind"), unusable("ahead"));
+  }
+
+  @Test
+  void theRecordIsReadWithoutItsListOfSegments() throws Exception {
+    Rig rig = run();
+    for (Path file : tables("ahead", Column.META)) {
+      Files.delete(file);
+    }
+    for (Path file : tables("behind", Column.RECORD)) {
+      Files.delete(file);
+    }
+
+    assertWhole(rig, unusable("ahead"), unusable("behind"));
+  }
+
+  @Test
+  @KnownIssue("A missing table hides its whole column, so another state must have all of that")
+  void twoStatesThatLackDifferentTablesOfOneColumn() throws Exception {
+    Rig rig = run();
+    Files.delete(byAge(tables("ahead", Column.UNDATED)).getFirst());
+    Files.delete(byAge(tables("behind", Column.UNDATED)).getLast());
+
+    assertWhole(rig, unusable("behind"), unusable("ahead"));
+  }
+
+  private static List<Path> byAge(List<Path> files) {
+    return files.stream().sorted().toList();
+  }
+
+  @Test
+  void aStateThatStillRunsIsASourceToo() throws Exception {
+    Rig rig = run();
+    Files.delete(files("ahead", ".blob").getFirst());
+    Files.delete(tables("behind", Column.SMALL).getLast());
+
+    try (var running = RocksEngine.open(temp.resolve("ahead"), Rig.SMALLEST)) {
+      assertThat(running.damage()).isPresent();
+      assertWhole(rig, running.remains(), unusable("behind"));
+    }
+  }
+
+  @Test
+  void rowsThatAreSoundNowhereAreNotPassedOver() throws Exception {
+    Rig rig = run();
+    Files.delete(tables("ahead", Column.RECORD).getFirst());
+    Files.delete(tables("behind", Column.RECORD).getFirst());
+
+    assertThatThrownBy(() -> assertWhole(rig, unusable("behind"), unusable("ahead")))
+        .hasMessageContaining("can be read nowhere");
+  }
+
+  @Test
+  void filesThatAreOlderThanTheirReachAreRefused() throws Exception {
+    Rig rig = run();
+    for (Path file : tables("behind", Column.META)) {
+      Files.delete(file);
+    }
+    Files.copy(
+        temp.resolve("ahead/db/reach"),
+        temp.resolve("behind/db/reach"),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    assertThatThrownBy(() -> assertWhole(rig, unusable("behind")))
+        .hasMessageContaining("different ages");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anyDamageGivesTheTrueStateOrNone(long seed) throws Exception {
+    random = new Random(seed);
+    Rig rig = run();
+    for (String replica : List.of("ahead", "behind")) {
+      List<Path> files = new ArrayList<>(files(replica, ""));
+      files.removeIf(file -> file.toFile().length() == 0);
+      for (int faults = 1 + random.nextInt(3); faults > 0; faults--) {
+        spoil(files.remove(random.nextInt(files.size())));
+      }
+    }
+
+    try {
+      assertWhole(rig, unusable("behind"), unusable("ahead"));
+    } catch (EngineException e) {
+      assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED);
+    }
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 4));
+  }
+
+  private void spoil(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int at = random.nextInt(bytes.length);
+    bytes[at] ^= 1;
+    switch (random.nextInt(3)) {
+      case 0 -> Files.delete(file);
+      case 1 -> Files.write(file, bytes);
+      default -> Files.write(file, Bytes.wrap(bytes).slice(0, at).array());
+    }
+  }
+
+  /** Leaves both replicas closed. The rig is returned for its model. */
+  private Rig run() {
+    try (Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+        var behind = RocksEngine.open(temp.resolve("behind"), Rig.SMALLEST)) {
+      for (int seqno = 1; seqno <= AHEAD; seqno++) {
+        try (View before = rig.model.view()) {
+          log.add(rig.prepare(writer -> transact(writer, before)));
+        }
+        rig.engine.apply(List.of(log.getLast()));
+        if (seqno % 70 == 0) {
+          rig.engine.flush();
+        }
+        if (seqno <= BEHIND) {
+          behind.apply(List.of(log.getLast()));
+        }
+        if (seqno % 55 == 0) {
+          behind.flush();
+        }
+      }
+      return rig;
+    }
+  }
+
+  /** Puts and deletes, with and without their priors, a request and a payment. */
+  private void transact(BatchWriter writer, View before) {
+    long seqno = before.position().seqno() + 1;
+    for (Space space : Rig.SPACES) {
+      byte[] key = Rig.key(space, "k" + random.nextInt(150));
+      byte[] value =
+          random.nextInt(4) == 0 ? null : noise(space.family() == Family.LARGE ? 600 : 8);
+      if (random.nextBoolean()) {
+        writer.replace(key, value, before.get(key));
+      } else {
+        writer.write(key, value);
+      }
+    }
+    writer.insert(RequestKeys.of("bank", RequestId.pack(Bytes.utf8("r" + seqno))), noise(9));
+    Bytes owner = Bytes.utf8("owner" + random.nextInt(5));
+    writer.insert(PAYMENTS.key(RecordKey.of(owner, seqno, 0)), noise(24_000));
+  }
+
+  private byte[] noise(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private void assertWhole(Rig rig, Remains... sources) throws Exception {
+    TxId base = log.get(BEHIND - 1).last();
+    var options = Rig.SMALLEST.withHistory(Duration.ZERO, 0);
+    try (var engine = RocksEngine.open(temp.resolve("whole"), options)) {
+      Mosaic.assemble(List.of(sources), base, (seqno, _) -> List.of(log.get((int) seqno)), engine);
+    }
+    try (var engine = RocksEngine.open(temp.resolve("whole"), Rig.SMALLEST);
+        View view = engine.view();
+        View expected = rig.model.viewAt(engine.position())) {
+      assertThat(engine.position()).isIn(base, log.getLast().last()).isEqualTo(engine.oldest());
+      assertThat(StateDigest.of(view)).isEqualTo(StateDigest.of(expected));
+    }
+  }
+
+  private Remains unusable(String replica) {
+    opened.add(new UnusableState(temp.resolve(replica)));
+    return opened.getLast();
+  }
+
+  private List<Path> files(String replica, String ending) throws IOException {
+    return MoreFiles.listFiles(temp.resolve(replica + "/db")).stream()
+        .filter(file -> file.toString().endsWith(ending))
+        .sorted()
+        .toList();
+  }
+
+  /** In the order of their keys, which for the record is that of time. */
+  private List<Path> tables(String replica, Column column) {
+    try (var database = Database.openDamaged(temp.resolve(replica + "/db"))) {
+      return database.call(db -> db.getLiveFilesMetaData()).stream()
+          .filter(file -> Column.named(file.columnFamilyName()) == column)
+          .sorted(Comparator.comparing(file -> Bytes.wrap(file.smallestKey())))
+          .map(file -> Path.of(file.path(), file.fileName()))
+          .toList();
+    }
+  }
+}
