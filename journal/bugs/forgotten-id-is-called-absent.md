@@ -12,10 +12,16 @@ reproduced it in-process, not on real nodes.
 **Fix.** Where there is such a floor, the look-up of an undated ID that is not found is `TOO_OLD`, and names the date since which it has not run. So is a cancel, unless it states a
 later first attempt. The HTTPS header, the Java client and the command can now state one for a cancel.
 
-**Test.** `ResendsTest.whatTheFirstReleaseMayHaveForgottenIsNeitherCalledAbsentNorCancelled`, seen to fail without the fix.
+**Test.** `ResendsTest.whatTheFirstReleaseMayHaveForgottenIsNeitherCalledAbsentNorCancelled`, seen to fail without the fix. The header has `RoutesTest.aCancelCarriesItsFirstAttempt`,
+the Java client `WritesTest.aCancelStatesAFirstAttemptOnlyIfItIsGivenOne`, and the option a line in `CommandsIT`. Those three were written afterwards, and not run on the old code.
 
-**Cost.** On such a cluster that holds for good, also for undated IDs that are new. Dated IDs, which the Java client makes, are not affected.
+**Cost.** On such a cluster that holds for good, also for IDs that are new. UUIDs of version 7, which the Java client makes, are not affected. IDs with a day [are](value-date-hides-a-forgotten-id.md).
 
-**What is left.** The resend of such a write, with no stated time, runs again, as it did under 0.1.0. The store has no trace of it, so it cannot be told from a new request. The only
-cure is to refuse every undated ID without a time, which would stop all HTTPS programs at the upgrade. `ResendsTest.whatTheFirstReleaseForgotIsRefusedWithoutAStatedTimeToo` shows it,
-as a known issue.
+**What is left.** The resend of such a write, with no stated time, runs again, as it did under 0.1.0 and as that release's manual said.
+`ResendsTest.whatTheFirstReleaseForgotIsRefusedWithoutAStatedTimeToo` shows it, as a known issue.
+
+**No general fix exists.** That test and `aNewUndatedIdRunsWhereTheFirstReleaseHasForgottenOthers` give the same store the same request, and need opposite answers. To refuse both would stop
+every HTTPS program at the upgrade.
+
+**Not tried.** The ledger's payments and nettings of 0.1.0 do leave a trace: their keys hold the request ID, after the time. Finding one takes a pass over all of a pair's rows, or an index
+that the upgrade would have to build over the whole record while it refuses new payments. That would cover no other write.

@@ -1,13 +1,15 @@
-# A grantee's cursor is refused for good once its grant is narrowed
+# A grantee's cursor was refused for good once its grant was narrowed
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a model that tried to break the fixes to cursors, on a real node.
 
-**How it shows.** A grantee follows a bank's payments, and the grant is narrowed to one account. If its last payment was from another, its cursor gets `UNAVAILABLE` from then on.
+**How it showed.** A grantee followed a bank's payments, and the grant was narrowed to one account. If its last payment was from another, its cursor got `UNAVAILABLE` from then on.
 
 **Cause.** Only pages that are sifted by account put the row's check into the cursor. Without that, resuming needs the row to be visible still.
 
-**What a fix needs.** The same check in a whole bank's cursors. It was not tried.
+**Fix.** Every cursor after a row has the check.
 
-**Test.** None yet.
+**Test.** `AccessTest.aCursorOutlivesTheNarrowingOfItsGrant`, seen to fail without the fix.
+
+**Cost.** Cursors are two bytes longer. Earlier ones are still taken, and gain the check with their next record.

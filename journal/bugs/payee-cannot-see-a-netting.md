@@ -8,7 +8,7 @@ A model testing release 0.1.0.
 
 ## The fix
 
-0.2.0 had mended it before this was checked. `ledger.nettings` lists it, and such an ID is given in Base64.
+0.2.0 had mended it before this was checked. `ledger.nettings` lists it, and such an ID is given in Base64, in `payments` [only with `follow`](old-client-cannot-list-payments.md).
 
 ## The test
 

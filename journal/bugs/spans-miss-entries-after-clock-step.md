@@ -33,13 +33,16 @@ A second search on a statement's first page.
 Times that never go back would cure all of it. One jump forward would then date every later payment wrongly until the
 clocks caught up, so that was not built.
 
-## What is left
+## What is left, and why no fix exists
 
 While the records cross T twice, the search may find either crossing, and more payments can change which. A span that is
 read from the archive ends at the first. Cycles are exact.
-`StatementsTest.theEdgeOfASpanStaysWhereItWasThoughTheClocksGoBack` shows it, as a known issue. A cure needs an index of
-the latest time so far.
+`StatementsTest.theEdgeOfASpanStaysWhereItWasThoughTheClocksGoBack` shows it, as a known issue.
 
-No search without one can do it. Any single record may be the first that is dated after T, with earlier dates on both
-sides of it, so a search that skips a record can miss the edge. Reading all of them takes as long as the record is old.
-A payment cannot keep the index, as it would have to read it, and payments in flight would then conflict.
+An edge that never moves is the first crossing: that is the answer while the clocks are ahead, and no node knows then
+that they will go back. This was tried, by reading from the first record with no search. The known issue's test passed, and
+`paymentsAfterAJumpOfTheClocksAndItsRepairAreInTheSpanOfTheirTime` failed. One payment dated a year ahead would
+end every span of that year, so each day's statement would be empty.
+
+So once a payment is dated before an edge that has been reported, either the edge moves or the payment is in the wrong
+span. An index of the latest time so far would only make the first crossing quick to find. The attempt was undone.

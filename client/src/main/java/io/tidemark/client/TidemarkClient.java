@@ -110,7 +110,7 @@ public final class TidemarkClient implements AutoCloseable {
     return write(Write.cancellation(requestId));
   }
 
-  /** The same. An undated ID needs this on a cluster where release 0.1.0 has forgotten some. */
+  /** The same. Any ID but a UUIDv7 needs this where release 0.1.0 has forgotten some. */
   @CanIgnoreReturnValue
   public Outcome cancel(String requestId, Instant firstAttempt) {
     return write(Write.cancellation(requestId).withFirstAttempt(firstAttempt));

@@ -17,6 +17,7 @@ import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.Wait;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,25 @@ class WritesTest extends ClientFixture {
     assertThat(n1.take().getWrite().getFirstAttemptMs())
         .isEqualTo(first.getWrite().getFirstAttemptMs())
         .isEqualTo(write.firstAttempt().toEpochMilli());
+  }
+
+  @Test
+  void aCancelStatesAFirstAttemptOnlyIfItIsGivenOne() throws Exception {
+    client = builder(identity).node("n1", n1.url()).build();
+    var both =
+        CompletableFuture.runAsync(
+            () -> {
+              client.cancel("ref-1");
+              client.cancel("ref-2", Instant.ofEpochMilli(1234));
+            });
+
+    for (long stated : new long[] {0, 1234}) {
+      Request cancel = n1.take();
+      assertThat(cancel.getWrite().getCancel()).isTrue();
+      assertThat(cancel.getWrite().getFirstAttemptMs()).isEqualTo(stated);
+      n1.answer(cancel, "1." + (stated + 1), TxStatus.COMMITTED);
+    }
+    both.get();
   }
 
   @Test

@@ -115,8 +115,8 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     Row stoppedAt = sieve.stoppedAt();
     Bytes next =
         records.isEmpty()
-            ? ifEmpty.apply(stoppedAt == null ? null : afterHidden(stoppedAt))
-            : cursorAt(afterHidden(sieve.rows().get(records.size() - 1)));
+            ? ifEmpty.apply(stoppedAt == null ? null : after(stoppedAt))
+            : cursorAt(after(sieve.rows().get(records.size() - 1)));
     return new Page<>(records, next, stoppedAt != null || records.size() < sieve.rows().size());
   }
 
@@ -134,16 +134,8 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
             visible);
     Row stoppedAt = sieve.stoppedAt();
     return !sieve.rows().isEmpty()
-        ? afterHidden(sieve.rows().get(0))
-        : stoppedAt == null ? kept.from() : afterHidden(stoppedAt);
-  }
-
-  /**
-   * The place after a row that the reader may not see, or not for good. The check lets it return
-   * there, though it may not try cursors of its own making to learn where such rows lie.
-   */
-  private static Bytes afterHidden(Row row) {
-    return after(row).concat(check(row));
+        ? after(sieve.rows().get(0))
+        : stoppedAt == null ? kept.from() : after(stoppedAt);
   }
 
   /** Too short to give away what the row holds. */
@@ -222,10 +214,14 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     return new Listing<>(reader, table, owner, row -> row).bisect(low, atMs - DISORDER_MS);
   }
 
-  /** The term sorts after the key as any suffix would, and says which transaction wrote it. */
+  /**
+   * The place after a row. The term sorts after the key as any suffix would, and says which
+   * transaction wrote it. The check lets a reader return there who may not see the row, or no
+   * longer, though it may not try cursors of its own making to learn where such rows lie.
+   */
   private static Bytes after(Row row) {
     return RecordKey.isStamped(row.key()) && row.version().seqno() == RecordKey.seqno(row.key())
-        ? row.key().concat(Bytes.ofLong(row.version().term()))
+        ? row.key().concat(Bytes.ofLong(row.version().term())).concat(check(row))
         : row.key().successor();
   }
 

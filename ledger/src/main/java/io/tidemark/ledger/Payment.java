@@ -49,6 +49,14 @@ public record Payment(
         txid);
   }
 
+  /** With only the fields of release 0.1.0, whose Java client refuses any other. */
+  Payment asInFirstRelease() {
+    Bytes binary = origin.requestIdBase64();
+    String requestId = binary == null ? origin.requestId() : binary.asUtf8();
+    var plain = new Origin(origin.atMs(), origin.sender(), requestId, null);
+    return new Payment(plain, from, to, amount, currency, hold, message, null);
+  }
+
   /** Leaves out the banks, which the key names. */
   static Bytes encode(Transaction tx, Transfer paid, @Nullable String hold) {
     return Origin.encode(tx, Keys.bankOf(paid.from()))

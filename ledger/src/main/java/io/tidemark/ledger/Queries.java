@@ -176,7 +176,10 @@ public final class Queries {
     Bytes prefix = Keys.payments(query.payer(), query.payee());
     boolean follow = Objects.equals(query.follow(), true);
     Function<Row, Payment> decoder =
-        row -> Payment.decode(row.key(), row.value(), follow ? row.version() : null);
+        row -> {
+          Payment paid = Payment.decode(row.key(), row.value(), row.version());
+          return follow ? paid : paid.asInFirstRelease();
+        };
     var listing = new Listing<>(tx, Tables.PAYMENTS, prefix, decoder);
     Listing.Page<Payment> page;
     boolean whole = reads(tx, Tables.PAYMENTS.readRule(), prefix);

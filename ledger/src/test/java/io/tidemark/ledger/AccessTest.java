@@ -147,6 +147,29 @@ class AccessTest extends LedgerFixture {
   }
 
   @Test
+  void aCursorOutlivesTheNarrowingOfItsGrant() {
+    store.call(A, Ledger.GRANT, new Grant("c", Level.READ, null));
+    transfer(A, "a/2", "b/1", 1);
+    long ahead = store.now.toEpochMilli() + 60_000;
+    List<Bytes> cursors =
+        List.of(
+            payments(new Queries.Between("a", "b", null, null, true)).next(),
+            payments(new Queries.Between("a", "b", ahead, null, true)).next());
+    store.call(A, Ledger.GRANT, new Grant("c", Level.NONE, null));
+    store.call(A, Ledger.GRANT, new Grant("c", Level.READ, "a/1"));
+    transfer(A, "a/2", "b/1", 2);
+    transfer(A, "a/1", "b/1", 3);
+
+    for (Bytes cursor : cursors) {
+      var rest = new Queries.Between("a", "b", null, cursor, true);
+      assertThat(payments(rest).payments()).extracting(Payment::amount).containsExactly(3L);
+      store.moveToTerm(2);
+      assertRefused(ErrorCode.UNAVAILABLE, C, Ledger.PAYMENTS, rest);
+      store.moveToTerm(1);
+    }
+  }
+
+  @Test
   void aCursorAmongOtherAccountsPaymentsDoesNotOutliveThem() {
     store.call(ADMIN, Ledger.FUND, new Fund("a/2", 11_000, "EUR", null));
     store.call(A, Ledger.GRANT, new Grant("c", Level.READ, "a/1"));

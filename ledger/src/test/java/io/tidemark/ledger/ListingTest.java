@@ -88,8 +88,12 @@ class ListingTest extends LedgerFixture {
   @Test
   void aListingThatIsNotFollowedHasNoFieldThatStrictReadersWouldRefuse() {
     transfer(A, "a/1", "b/1", 1);
+    store.requestIdPrefix = Bytes.wrap(new byte[] {'Z', (byte) 0xfc});
+    transfer(A, "a/1", "b/1", 1);
     Object page = store.call(B, Ledger.PAYMENTS, new Queries.Between("a", "b", null, null));
     assertThat(Json.write(page).asUtf8()).doesNotContain("next", "more", "txid", "base64");
+    assertThat(((Queries.Payments) page).payments().getLast().origin().requestId())
+        .startsWith("Z\uFFFD");
   }
 
   @Test

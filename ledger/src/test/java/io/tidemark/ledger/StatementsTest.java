@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StatementsTest extends LedgerFixture {
@@ -116,6 +117,19 @@ class StatementsTest extends LedgerFixture {
     List<Entry> first = whole(A, query).entries();
     payAt(start, 1, 1, 2, 2, 3, 3);
     assertThat(whole(A, query).entries()).isEqualTo(first);
+  }
+
+  /** An edge that stayed where it was during the jump would put these into the wrong span. */
+  @Test
+  void paymentsAfterAJumpOfTheClocksAndItsRepairAreInTheSpanOfTheirTime() {
+    Instant start = store.now;
+    store.call(OPERATOR, Ledger.LIMIT, new Limit("a/1", 1000));
+    payAt(start, 1, 2, 1_000_000);
+    payAt(start, IntStream.range(100, 300).toArray());
+    var query =
+        new Statements.Query(
+            "a/1", null, null, start.plusSeconds(200), start.plusSeconds(210), null, null);
+    assertThat(whole(A, query).entries()).hasSize(10);
   }
 
   @Test

@@ -14,6 +14,11 @@ public interface StoredReader {
 
   Cursor cursor(Span span, Order order);
 
+  /** The same, in a space that nothing writes to, so that a run may depend on all of it. */
+  default Cursor frozenCursor(Span span, Order order) {
+    return cursor(span, order);
+  }
+
   default Cursor cursor(Span span) {
     return cursor(span, Order.FORWARD);
   }

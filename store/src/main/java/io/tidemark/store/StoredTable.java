@@ -233,7 +233,7 @@ public final class StoredTable {
     }
     return new RecordRows(
         reader.cursor(span, order),
-        reader.cursor(Span.of(frozen, range), order),
+        reader.frozenCursor(Span.of(frozen, range), order),
         order,
         retired.through().seqno());
   }

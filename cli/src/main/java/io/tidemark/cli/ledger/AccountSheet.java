@@ -49,26 +49,19 @@ final class AccountSheet {
 
   private static final Pattern SPLIT_NUMBER = Pattern.compile(GROUPED + "|" + DECIMAL);
 
-  /** The same with decimals, a sign or a currency after it, whether or not those are good. */
+  /** What may stand beside an amount, other than a word for its currency. */
+  private static final String SIGNS =
+      "(\\h*([^\\p{L}\\d\\h]|(?i:[dcsh]|dr|db|cr|debit|credit|soll|haben)\\b)){0,3}";
+
+  private static final String CURRENCY_WORD =
+      "\\h*(\\p{L}{1,3}|(?iu:(euro|dollar|pound|franc|peso|rupee)s?|franken|kron[eo]r))\\b";
+
+  /** The same with decimals, a sign or one currency after it, whether or not those are good. */
   private static final Pattern SPLIT_AMOUNT =
       Pattern.compile(
           GROUPED
-              + "\\.\\d.*|(%s)(\\h*([^\\p{L}\\d\\h]|(\\p{L}{1,3}|(?i:debit|credit|soll|haben))\\b)){1,4}"
-                  .formatted(SPLIT_NUMBER));
-
-  private static final Pattern DEBIT =
-      Pattern.compile("(?iu)\\(?(dr|db|dbit|d[eé]bit|soll)\\.?\\)?");
-
-  /** Under such a heading, all is a debit that {@link #NO_DEBIT} does not match. */
-  private static final Pattern SIGN_COLUMN =
-      Pattern.compile(
-          "cdt.?dbt|(?<!direct.)d[eé]bit(?!.card)"
-              + "|(?<!\\p{L})(dr\\P{L}*cr|cr\\P{L}*dr|d\\P{L}?c|c\\P{L}?d|s\\P{L}?h|soll|sign|side)(?!\\p{L})");
-
-  /** A mark of a credit, or an amount, as in a column of the debits that led to the balance. */
-  private static final Pattern NO_DEBIT =
-      Pattern.compile(
-          "(?iu)|\\+|\\(?(c|cr|crdt|cr[eé]dit|h|haben|false|no)\\.?\\)?|[^-−(]*\\d[^-−)]*");
+              + "\\.\\d.*|(%s)(?=\\D)%s(%s)?%s"
+                  .formatted(SPLIT_NUMBER, SIGNS, CURRENCY_WORD, SIGNS));
 
   private static final Pattern TOTAL =
       Pattern.compile(
@@ -284,15 +277,11 @@ final class AccountSheet {
   private static void requireNoDebitMark(Header header, CSVRecord row) {
     for (int i = 0; i < Math.min(row.size(), header.columns().size()); i++) {
       String column = header.columns().get(i);
-      if (isIgnored(column)) {
-        String cell = trim(row.get(i));
-        if (DEBIT.matcher(cell).matches()
-            || (SIGN_COLUMN.matcher(column).find() && !NO_DEBIT.matcher(cell).matches())) {
-          throw new IllegalArgumentException(
-              ("the column \"%s\" marks the balance as a debit, and an account cannot open"
-                      + " overdrawn; remove the column if it means something else")
-                  .formatted(column));
-        }
+      if (isIgnored(column) && DebitMarks.isDebit(column, trim(row.get(i)))) {
+        throw new IllegalArgumentException(
+            ("the column \"%s\" marks the balance as a debit, and an account cannot open"
+                    + " overdrawn; remove the column if it means something else")
+                .formatted(column));
       }
     }
   }

@@ -199,6 +199,57 @@ class AccountSheetTest {
   }
 
   @Test
+  void aHeadingThatOnlyHoldsAWordForASignNamesNone() throws IOException {
+    for (String column :
+        List.of(
+            "branch_cd;LON",
+            "status_cd;D",
+            "acct_type_cd;S",
+            "last_debit_date;2030-01-31",
+            "last debit;2030-01-31",
+            "debit_allowed;true",
+            "Direct Debit;yes",
+            "sign_off;J. Smith",
+            "DC office;Main")) {
+      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
+    }
+  }
+
+  @Test
+  void aDebitIsFoundUnderALongerHeadingToo() throws IOException {
+    for (String column :
+        List.of(
+            "ledger dr/cr at close;?",
+            "Soll-Haben-Kennzeichen;X",
+            "isDebit;Y",
+            "bal_cd;D",
+            "CD;?",
+            "nostro_dc;D",
+            "nostro_debit;true",
+            "sign of position;-")) {
+      assertThat(beside(column)).as(column).asString().contains("as a debit");
+    }
+  }
+
+  @Test
+  void anAddressAfterAWholeBalanceIsNoAmount() throws IOException {
+    String row = "account,currency,balance,details\na/1,EUR,5,";
+    for (String address : List.of("12 Elm St", "250 Oak Rd.", "7 Rue du Bac", "12 Broadway")) {
+      assertThat(read(row + address, UTF_8).get(2L))
+          .isEqualTo(new Open.NewAccount("a/1", "EUR", 500, address));
+    }
+    for (String rest : List.of("250 USD Dr", "250 Cr kr.", "250 euros", "50 Euro")) {
+      assertThat(read(row + rest, UTF_8).get(2L)).asString().contains("could be the one amount");
+    }
+  }
+
+  /** What becomes of an account that has one more column, given as its heading and its cell. */
+  private Object beside(String column) throws IOException {
+    return read("account;currency;balance;" + column.replace(";", "\na/1;EUR;100,00;"), UTF_8)
+        .get(2L);
+  }
+
+  @Test
   void penceAreNotReadAsPounds() throws IOException {
     assertThat(read("account,currency,balance\na/1,GBp,500\na/2,GBP,500 GBp", UTF_8).values())
         .hasSize(2)

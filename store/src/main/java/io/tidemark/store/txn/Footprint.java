@@ -17,6 +17,7 @@ import io.tidemark.store.window.WindowView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -148,6 +149,15 @@ final class Footprint implements StoredReader {
 
   @Override
   public Cursor cursor(Span span, Order order) {
+    return tracked(span, span, order);
+  }
+
+  @Override
+  public Cursor frozenCursor(Span span, Order order) {
+    return tracked(span, Span.of(span.space()), order);
+  }
+
+  private Cursor tracked(Span span, Span askedFor, Order order) {
     if (stopsAtRanges) {
       dependOn(span, span);
       throw new Stop();
@@ -164,7 +174,7 @@ final class Footprint implements StoredReader {
     var rows =
         new OverlayCursor(
             rowsBefore(span, order), OverlayCursor.keysOf(own, order), order, own::get);
-    return new Tracked(span, order, rows);
+    return new Tracked(span, askedFor, order, rows);
   }
 
   /** Makes the run depend on the whole span, and shows its rows without counting them as read. */
@@ -197,9 +207,30 @@ final class Footprint implements StoredReader {
     if (!validated) {
       return;
     }
-    Limits.require("the number of ranges read", ranges.size() + 1L, Limits.TRANSACTION_RANGES);
     ranges.add(read);
     asked.add(askedFor);
+    if (ranges.size() > Limits.TRANSACTION_RANGES) {
+      joinRanges();
+      Limits.require("the number of ranges read", ranges.size(), Limits.TRANSACTION_RANGES);
+    }
+  }
+
+  /**
+   * Depends on all that was asked for, which is more than was read and so is safe. The many probes
+   * of one search then count as one range.
+   */
+  private void joinRanges() {
+    asked.sort(Comparator.comparing(Span::from));
+    ranges.clear();
+    for (Span span : asked) {
+      if (ranges.isEmpty() || ranges.getLast().to().compareTo(span.from()) <= 0) {
+        ranges.add(span);
+      } else if (ranges.getLast().to().compareTo(span.to()) < 0) {
+        ranges.add(new Span(ranges.removeLast().from(), span.to()));
+      }
+    }
+    asked.clear();
+    asked.addAll(ranges);
   }
 
   /**
@@ -331,13 +362,15 @@ final class Footprint implements StoredReader {
   /** Records the part of a span that was really read: keys past the last row may change freely. */
   private final class Tracked implements Cursor {
     private final Span span;
+    private final Span askedFor;
     private final Order order;
     private final Cursor rows;
     private final boolean isIndex;
     private byte @Nullable [] last;
     private boolean exhausted;
 
-    Tracked(Span span, Order order, Cursor rows) {
+    Tracked(Span span, Span askedFor, Order order, Cursor rows) {
+      this.askedFor = askedFor;
       this.order = order;
       this.span = span;
       this.rows = rows;
@@ -374,11 +407,11 @@ final class Footprint implements StoredReader {
     public void close() {
       rows.close();
       if (exhausted) {
-        dependOn(span, span);
+        dependOn(span, askedFor);
       } else if (last != null && order == Order.REVERSE) {
-        dependOn(new Span(Bytes.wrap(last), span.to()), span);
+        dependOn(new Span(Bytes.wrap(last), span.to()), askedFor);
       } else if (last != null) {
-        dependOn(new Span(span.from(), Bytes.wrap(last).successor()), span);
+        dependOn(new Span(span.from(), Bytes.wrap(last).successor()), askedFor);
       }
     }
   }

@@ -28,24 +28,23 @@ record RequestAge(Duration retention) {
     boolean cancels = request.operation() instanceof Operation.Cancel;
     ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
     long dateMillis = RequestId.dateMillis(id);
+    // The stated time proves nothing, as a resend may state another. But it is all that speaks for
+    // an ID which release 0.1.0 forgot.
+    long firstMillis = request.firstAttemptMillis();
+    long oldestMillis = frozenFloor(snapshot);
     if (dateMillis != RequestId.UNDATED) {
       requireKept(dateMillis, nowMillis, snapshot, code);
-      return;
-    }
-    requireNotForgotten(request.caller(), snapshot, code);
-    // The stated time proves nothing, as a resend may state another. But it is all that speaks for
-    // an undated ID which release 0.1.0 forgot.
-    long firstMillis = request.firstAttemptMillis();
-    if (firstMillis > nowMillis + CLOCK_SKEW_MILLIS) {
-      throw TidemarkException.badRequest(
-          "the first attempt is dated in the future; check the client's clock");
+    } else {
+      requireNotForgotten(request.caller(), snapshot, code);
+      if (firstMillis > nowMillis + CLOCK_SKEW_MILLIS) {
+        throw TidemarkException.badRequest(
+            "the first attempt is dated in the future; check the client's clock");
+      }
+      oldestMillis = Math.max(oldestMillis, nowMillis - retention.toMillis());
     }
     if (cancels) {
-      requireAfterFrozenFloor(firstMillis, snapshot);
-      return;
-    }
-    long oldestMillis = Math.max(nowMillis - retention.toMillis(), frozenFloor(snapshot));
-    if (firstMillis != 0 && firstMillis <= oldestMillis) {
+      requireAfterFrozenFloor(id, firstMillis, snapshot);
+    } else if (firstMillis != 0 && firstMillis <= oldestMillis) {
       throw tooOld(ErrorCode.REQUEST_EXPIRED, "the first attempt", firstMillis, oldestMillis);
     }
   }
@@ -58,14 +57,18 @@ record RequestAge(Duration retention) {
       requireKept(dateMillis, nowMillis, snapshot, ErrorCode.TOO_OLD);
     } else {
       requireNotForgotten(caller, snapshot, ErrorCode.TOO_OLD);
-      requireAfterFrozenFloor(0, snapshot);
     }
+    requireAfterFrozenFloor(id, 0, snapshot);
   }
 
-  /** Only its first attempt, which is zero if not stated, can show that an ID was not forgotten. */
-  private static void requireAfterFrozenFloor(long firstMillis, Snapshot snapshot) {
+  /**
+   * Only its first attempt, which is zero if not stated, or the time in a UUID can show that an ID
+   * was not forgotten. A day meant nothing to 0.1.0, and may be a value date long after the
+   * request.
+   */
+  private static void requireAfterFrozenFloor(Bytes id, long firstMillis, Snapshot snapshot) {
     long floorMillis = frozenFloor(snapshot);
-    if (floorMillis > 0 && firstMillis <= floorMillis) {
+    if (floorMillis > 0 && firstMillis <= floorMillis && (firstMillis != 0 || !isUuid7(id))) {
       throw new TidemarkException(
           ErrorCode.TOO_OLD,
           "the request has not run since %s, and release 0.1.0 forgot earlier ones. If it was first sent later, state that time to cancel it"
@@ -84,6 +87,10 @@ record RequestAge(Duration retention) {
       throw TidemarkException.badRequest(
           "a request ID cannot start or end with a blank. If it was sent as a header, it may have taken effect without its blanks");
     }
+  }
+
+  private static boolean isUuid7(Bytes id) {
+    return RequestId.dateMillis(id) != RequestId.UNDATED && !id.asUtf8().contains("/");
   }
 
   private static boolean isBlank(int character) {

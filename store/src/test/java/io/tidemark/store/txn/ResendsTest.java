@@ -219,6 +219,39 @@ class ResendsTest {
   }
 
   @Test
+  void aDayInAnIdDoesNotShowThatTheFirstReleaseNeverSawIt(@TempDir Path folder) {
+    long now = System.currentTimeMillis();
+    leader.millis = now;
+    long floor = now - 2 * DAY;
+    try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
+      engine.raiseRequestFloor(floor);
+    }
+    Bytes id = Bytes.utf8(LocalDate.now(ZoneOffset.UTC).plusDays(3) + "/invoice");
+    var nothing = new Operation.Inline(_ -> {});
+    var cancel = new Operation.Cancel();
+    try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT);
+        Snapshot head = store.snapshot()) {
+      assertThat(
+              List.<ThrowingCallable>of(
+                  () -> store.execute(new Request(ANN, id, floor, nothing)),
+                  () -> leader.preparer.lookUp(head, ANN, id),
+                  () -> store.execute(new Request(ANN, id, 0, cancel)),
+                  () -> store.execute(new Request(ANN, id, floor, cancel)),
+                  () -> leader.preparer.lookUp(head, ANN, RequestId.uuid7(now, 0, 0))))
+          .map(call -> catchThrowableOfType(TidemarkException.class, call))
+          .doesNotContainNull()
+          .map(TidemarkException::code)
+          .containsExactly(
+              ErrorCode.REQUEST_EXPIRED,
+              ErrorCode.TOO_OLD,
+              ErrorCode.TOO_OLD,
+              ErrorCode.TOO_OLD,
+              ErrorCode.NOT_FOUND);
+      assertThat(store.execute(new Request(ANN, id, now, nothing)).duplicate()).isFalse();
+    }
+  }
+
+  @Test
   @KnownIssue("A resend of an ID that 0.1.0 forgot runs again unless it states its first attempt")
   void whatTheFirstReleaseForgotIsRefusedWithoutAStatedTimeToo(@TempDir Path folder) {
     try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
@@ -228,6 +261,19 @@ class ResendsTest {
     try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
       assertThat(catchThrowableOfType(TidemarkException.class, () -> store.execute(resend)))
           .isNotNull();
+    }
+  }
+
+  /** The store and the request are those of the test above, so no rule can pass both. */
+  @Test
+  void aNewUndatedIdRunsWhereTheFirstReleaseHasForgottenOthers(@TempDir Path folder) {
+    try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
+      engine.raiseRequestFloor(System.currentTimeMillis() - 2 * DAY);
+    }
+    var request = new Request(ANN, KEY, 0, new Operation.Inline(_ -> {}));
+    try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
+      assertThat(store.execute(request).duplicate()).isFalse();
+      assertThat(store.execute(request).duplicate()).isTrue();
     }
   }
 

@@ -47,6 +47,16 @@ class RoutesTest {
   }
 
   @Test
+  void aCancelCarriesItsFirstAttempt() {
+    var headers = RequestHeaders.of(HttpMethod.POST, "/", "tidemark-first-attempt-ms", "1234");
+    var cancel =
+        (Request) Routes.parse(new Target("/v1/request/r/cancel"), headers, ByteString.EMPTY);
+
+    assertThat(cancel.getWrite().getCancel()).isTrue();
+    assertThat(cancel.getWrite().getFirstAttemptMs()).isEqualTo(1234);
+  }
+
+  @Test
   void aScanStaysWithinItsPrefix() {
     Request scan = parse(HttpMethod.GET, "/v1/scan/t?prefix=b/&from=a&to=z&next=Yi94", "");
 

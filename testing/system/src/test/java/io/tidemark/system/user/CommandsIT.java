@@ -62,6 +62,10 @@ class CommandsIT {
         .isEqualToIgnoringNewLines("two\\x0a");
     assertThat(run("get", "notes", "k", "--at", first).out()).isEqualToIgnoringNewLines("one");
     assertThat(run("request", "never-sent").exit()).isEqualTo(3);
+    assertThat(
+            run("request", "never-sent", "--cancel", "--first-attempt", "2999-01-01T00:00:00Z")
+                .err())
+        .contains("dated in the future");
     assertThat(run("request", "never-sent", "--cancel").out()).startsWith("Cancelled by");
     assertThat(run("request", "never-sent", "--json").out()).contains("\"cancelled\":true");
     assertThat(run("tx", first).out()).isEqualToIgnoringNewLines(first + " Committed");

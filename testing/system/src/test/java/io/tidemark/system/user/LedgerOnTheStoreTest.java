@@ -7,7 +7,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Fund;
 import io.tidemark.ledger.Hold;
@@ -123,14 +122,19 @@ class LedgerOnTheStoreTest {
   }
 
   @Test
-  @KnownIssue(
-      "among many banks, a statement with a time is too large as a call, and works only as a query")
   void aStatementSinceATimeAnswersAsACallAmongManyBanks() {
     for (int bank = 0; bank < 300; bank++) {
       var _ = store.call(EmbeddedStore.OWNER, Ledger.OPEN, open("b" + bank + "/1", 0));
     }
-    var query = new Statements.Query("east/1", null, null, Instant.now(), null, null, null);
-    assertThat(answer(Ledger.STATEMENT, query)).contains("closing");
+    asAdmin(batch(new Batch.Call(Ledger.FUND, new Fund("east/1", 300, "EUR", null))));
+    for (int bank = 0; bank < 300; bank++) {
+      answer(Ledger.TRANSFER, new Transfer("east/1", "b" + bank + "/1", 1, "EUR", null));
+    }
+    for (Instant since : List.of(Instant.now(), Instant.now().plusSeconds(3600))) {
+      var query =
+          new Statements.Query("east/1", null, null, since, since.plusSeconds(60), null, null);
+      assertThat(answer(Ledger.STATEMENT, query)).contains("closing");
+    }
   }
 
   private static Open inCurrencies(String bank, int count) {
