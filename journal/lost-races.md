@@ -2,7 +2,7 @@
 
 **Decided:** losers run again in a row on an executor, with what they read reserved.
 **Still holds:** that, and validating point reads by value.
-**Superseded by:** [the retry storm](retry-storm.md), for who waits where and is woken when.
+**Superseded by:** [the retry storm](retry-storm.md), for who waits where and is woken when, and [long holds](bugs/slow-procedure-starves.md) for slow calls.
 
 **Problem.** Optimistic transactions on a hot key mostly lose, and retrying them makes it worse.
 Procedures must never report a conflict or starve, and the thread that orders them also sends

@@ -1,16 +1,21 @@
-# A procedure that takes over 250 ms cannot finish on keys that keep changing
+# A procedure that took over 250 ms could not finish on keys that keep changing
 
-Kind: crash or hang. State: open.
+Kind: crash or hang. State: fixed.
 
-**Found by** the project's own [journal](../lost-races.md), which also notes the other side: a wide rerun holds up the writers of what it reads.
+**Found by** the project's own [journal](../lost-races.md). The full check found it again on a starved machine, where an ordinary batch of the example's `MigrationTest` took that long on the embedded store.
 
-**How it showed.** Its reservation lapses, it loses again, and it gets `OVERLOADED` with the advice to make it smaller. It has no effect.
+**How it showed.** Its reservation lapsed, it lost again, and it got `OVERLOADED` with the advice to make it smaller, however often it was sent.
 
-**Cause.** A run is serializable only if nobody writes what it read until it gets its ID.
+**Cause.** A run is serializable only if nobody writes what it read until it gets its ID, and every reservation lapsed after 250 ms.
 
-**Fix.** None. Either those writers wait for as long as it runs, or it loses, so each of the two faults is the cure for the other. A reservation that grew with the run would let one member
-stop the payments on a settlement account for 5 s at a time. I kept 250 ms, and did not build that.
+**Fix.** Either those writers wait or the call loses; there is no third way. So a call whose last run took over 250 ms now keeps its reservation up to the time limit, and `LongHolds` rations that: a tenth of the
+time for an identity and half for all, after a first 2 s. A call past its ration is refused as before, and gets through later. The embedded store has one party, and no ration.
 
-**Test.** `LostRacesTest.aSlowTransactionFinishesOnAKeyThatKeepsChanging`, marked as a known issue. `aStuckRerunLosesItsReservation` and `aRerunHoldsUpOnlyThoseWhoWriteWhatItRead` bound the other side.
+Two slow calls are still refused on a node. One that only reads gets no long reservation, or a member's listing could stop payments; as a query it needs none. And a reservation ends once the writes
+since it began take half of the window's memory, as the window must keep them all.
 
-**Cost.** None.
+**Test.** `LostRacesTest.aSlowTransactionFinishesOnAKeyThatKeepsChanging`, three more beside it, and `SlowTransactionsTest` were seen to fail without the fix. Two others there hold the exceptions.
+
+**Cost.** The writers of what a slow call read can wait for 5 s, where it was 250 ms. Other keys' writers do not.
+
+**Tries and guesses.** My first ration allowed one hold and then a rest, on the embedded store too. That would have refused the second slow batch of a migration.

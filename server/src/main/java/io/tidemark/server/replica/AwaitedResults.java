@@ -5,10 +5,14 @@ import io.tidemark.api.Limits;
 /**
  * The results that one identity expects from the leader. A call that only the leader can run costs
  * a few bytes of credit, and may bring back a thousand times as many. A crowd of them would fill
- * the link that everybody's answers come by, so they wait in their own identity's queue instead.
+ * the leader's memory with {@link LargeAnswers}, so they wait in their own identity's queue
+ * instead.
  */
 final class AwaitedResults {
   private static final long MOST_BYTES = 1 << 20;
+
+  /** Small results say nothing of the next, so at most 256 are awaited: 16 MiB at the worst. */
+  private static final long LEAST_ESTIMATE_BYTES = 4 << 10;
 
   /** The estimate follows a larger result at once, and a smaller one by this part each time. */
   private static final int DECAY = 8;
@@ -31,6 +35,7 @@ final class AwaitedResults {
   }
 
   void received(long bytes) {
-    estimateBytes = Math.max(bytes, estimateBytes - estimateBytes / DECAY);
+    estimateBytes =
+        Math.max(Math.max(bytes, LEAST_ESTIMATE_BYTES), estimateBytes - estimateBytes / DECAY);
   }
 }

@@ -194,6 +194,7 @@ final class Offers {
             boot,
             offer.number,
             oldest(),
+            0,
             urgent,
             open.size(),
             flat,
@@ -237,6 +238,10 @@ final class Offers {
       }
     }
     returned.reversed().forEach(backlog::putBack);
+    if (message.term() == contact.term()
+        && message.answers().stream().anyMatch(LargeAnswers::isLarge)) {
+      send.accept(Proposal.confirmation(message.term(), boot, oldest(), message.serial()));
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.List;
  * @param boot drawn at random when the proposer starts
  * @param number counts the boot's proposals from one, through all terms
  * @param oldest the proposer has finished with every lower number, so the leader may forget them
+ * @param confirmed the serial of a message with {@link LargeAnswers} that has arrived, or zero
  * @param urgent whether somebody waits for the IDs themselves, and not only for their commit
  * @param count how many writes it holds
  * @param flat the writes as they cross a link, in the encoding of {@link
@@ -24,17 +25,22 @@ public record Proposal(
     long boot,
     long number,
     long oldest,
+    long confirmed,
     boolean urgent,
     int count,
     byte[] flat,
     List<Slot> slots) {
 
   static Proposal question(long term, long boot, long number, long oldest) {
-    return new Proposal(term, boot, number, oldest, true, 0, new byte[0], List.of());
+    return new Proposal(term, boot, number, oldest, 0, true, 0, new byte[0], List.of());
+  }
+
+  static Proposal confirmation(long term, long boot, long oldest, long serial) {
+    return new Proposal(term, boot, 0, oldest, serial, true, 0, new byte[0], List.of());
   }
 
   Proposal with(List<Slot> unpacked) {
-    return new Proposal(term, boot, number, oldest, urgent, count, flat, unpacked);
+    return new Proposal(term, boot, number, oldest, confirmed, urgent, count, flat, unpacked);
   }
 
   @Override

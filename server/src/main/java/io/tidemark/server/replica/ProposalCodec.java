@@ -23,6 +23,7 @@ public final class ProposalCodec {
         .setBoot(proposal.boot())
         .setNumber(proposal.number())
         .setOldest(proposal.oldest())
+        .setConfirmed(proposal.confirmed())
         .setUrgent(proposal.urgent())
         .setCount(proposal.count())
         .setWrites(UnsafeByteOperations.unsafeWrap(proposal.flat()))
@@ -35,6 +36,7 @@ public final class ProposalCodec {
         proposal.getBoot(),
         proposal.getNumber(),
         proposal.getOldest(),
+        proposal.getConfirmed(),
         proposal.getUrgent(),
         proposal.getCount(),
         proposal.getWrites().toByteArray(),

@@ -1,9 +1,9 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.api.Principal;
 import io.tidemark.server.replica.Sequenced.Answer;
 import io.tidemark.server.replica.Sequenced.Passed;
 import io.tidemark.store.txn.Outcome;
-import io.tidemark.store.txn.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * proposal whose writes all pass leaves one answer here, until the proposer says that it has it.
  */
 final class Receipts {
-  /** A message ends once it holds this much, as answers can carry large results. */
+  /** A message ends once it holds this much, besides its {@link LargeAnswers}. */
   private static final int MESSAGE_BYTES = 1 << 20;
 
   /** About what an answer takes without its result or text. */
@@ -31,12 +31,17 @@ final class Receipts {
   private final long boot;
   private final NavigableMap<Long, Receipt> receipts = new TreeMap<>();
   private final Queue<Receipt> withNews = new ArrayDeque<>();
+  private final LargeAnswers large = new LargeAnswers();
   private long oldest;
   private long newsSinceNanos = Long.MAX_VALUE;
 
   /** Whether there is something to say that should not wait for the next watermark. */
   private boolean asked;
 
+  /** Whether the proposer has asked for answers again since the last message. */
+  private boolean missesAnswers;
+
+  private boolean closed;
   private long serial;
   private long toldCredit;
   private long toldSeqno;
@@ -60,9 +65,11 @@ final class Receipts {
     while (!receipts.isEmpty() && receipts.firstKey() < oldest) {
       receipts.pollFirstEntry();
     }
+    large.confirm(proposal.confirmed());
     Receipt known = receipts.get(proposal.number());
     asked |= known != null || proposal.count() == 0;
     if (known != null) {
+      missesAnswers = true;
       known.told = 0;
       known.hasNews();
       return null;
@@ -76,6 +83,11 @@ final class Receipts {
     return receipt;
   }
 
+  /** The term is over. The proposer turns to the next leader, and confirms nothing more here. */
+  void close() {
+    closed = true;
+  }
+
   /**
    * The next message, if one is due. Packets limit a leader, so answers that nobody waits for go
    * with the next watermark.
@@ -84,18 +96,25 @@ final class Receipts {
     newsSinceNanos = withNews.isEmpty() ? Long.MAX_VALUE : Math.min(newsSinceNanos, nowNanos);
     boolean committedMore = toldSeqno < awaitedSeqno && toldSeqno < committedSeqno;
     boolean heldLong = newsSinceNanos <= nowNanos - LONGEST_HOLD_NANOS;
-    if (!asked && !committedMore && !heldLong && credit / 2 <= toldCredit) {
+    if (closed) {
+      large.stopWaiting();
+    } else if (missesAnswers) {
+      large.repeatOverdue(nowNanos);
+    }
+    missesAnswers = false;
+    if (!asked && !committedMore && !heldLong && !large.hasDue() && credit / 2 <= toldCredit) {
       return null;
     }
     List<Answer> answers = new ArrayList<>();
     for (long room = MESSAGE_BYTES; room > 0 && !withNews.isEmpty(); ) {
       room = withNews.element().tell(answers, room);
     }
+    large.tell(answers, ++serial, oldest, nowNanos);
     asked = !withNews.isEmpty();
     newsSinceNanos = Long.MAX_VALUE;
     toldCredit = credit;
     toldSeqno = committedSeqno;
-    return new Sequenced(term, boot, ++serial, credit, busyPercent, committedSeqno, answers);
+    return new Sequenced(term, boot, serial, credit, busyPercent, committedSeqno, answers);
   }
 
   /** The answers to one proposal, in the order in which they were decided. */
@@ -126,6 +145,15 @@ final class Receipts {
       await(seqno);
       asked |= urgent;
       hasNews();
+    }
+
+    void decide(int index, Principal identity, Outcome outcome) {
+      var answer = new Sequenced.Decided(number, index, outcome);
+      if (LargeAnswers.isLarge(answer)) {
+        large.add(identity, answer);
+      } else {
+        add(answer);
+      }
     }
 
     void add(Answer answer) {
@@ -168,13 +196,7 @@ final class Receipts {
       for (; told < answers.size() && room > 0; told++) {
         Answer answer = answers.get(told);
         message.add(answer);
-        room -= ANSWER_BYTES;
-        if (answer instanceof Sequenced.Decided(_, _, Outcome.Applied applied)
-            && applied.result() instanceof Result.Returned(var json)) {
-          room -= json.length();
-        } else if (answer instanceof Sequenced.Decided(_, _, Outcome.Refused(var error))) {
-          room -= error.getMessage().length();
-        }
+        room -= ANSWER_BYTES + LargeAnswers.bodyBytes(answer);
       }
       if (told == answers.size()) {
         listed = false;

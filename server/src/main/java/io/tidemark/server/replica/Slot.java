@@ -1,5 +1,6 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.api.Principal;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.txn.Operation;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One write of a proposal, at the leader. It is the token that comes back with the outcome. */
 public final class Slot {
+  final Principal caller;
+
   /** The run, unless nobody has made one yet and {@link #request} is set. */
   @Nullable Prepared<Slot> run;
 
@@ -27,11 +30,13 @@ public final class Slot {
   Receipts.@Nullable Receipt receipt;
   int index;
 
-  private Slot() {}
+  private Slot(Principal caller) {
+    this.caller = caller;
+  }
 
   /** Runs the request, or takes over the run that it carries. */
   static Slot prepare(Preparer preparer, Snapshot head, Request request, ReadTimer reads) {
-    var slot = new Slot();
+    var slot = new Slot(request.caller());
     slot.run = preparer.prepare(head, request, slot, reads);
     slot.proposed = slot.run.result();
     return slot;
@@ -51,7 +56,7 @@ public final class Slot {
     if (request.operation() instanceof Operation.Shipped) {
       return prepare(preparer, head, request, preparer.newReadTimer());
     }
-    var slot = new Slot();
+    var slot = new Slot(request.caller());
     slot.request = request;
     return slot;
   }

@@ -286,7 +286,7 @@ final class WritePath {
             receipt.pass(slot.index, applied.id().seqno());
         case Outcome.Applied applied -> {
           receipt.await(applied.id().seqno());
-          receipt.add(new Sequenced.Decided(receipt.number, slot.index, outcome));
+          receipt.decide(slot.index, slot.caller, outcome);
         }
         case Outcome.Refused _ when outcome == Preparer.RUN_IT_HERE -> {
           Why why = slot.proposed == null ? Why.FOREIGN : Why.STALE;
@@ -294,8 +294,7 @@ final class WritePath {
         }
         case Outcome.Refused(var error) when isNotTaken(error.code()) ->
             receipt.add(new Sequenced.Returned(receipt.number, slot.index, Why.NOT_TAKEN));
-        case Outcome.Refused _ ->
-            receipt.add(new Sequenced.Decided(receipt.number, slot.index, outcome));
+        case Outcome.Refused _ -> receipt.decide(slot.index, slot.caller, outcome);
       }
     }
 
@@ -328,6 +327,9 @@ final class WritePath {
       }
       long credit = credit();
       for (Receipts proposer : proposers.values()) {
+        if (closed) {
+          proposer.close();
+        }
         Sequenced news;
         while ((news = proposer.news(credit, busyPercent, committedSeqno, nowNanos)) != null) {
           environment.send(proposer.node(), news);

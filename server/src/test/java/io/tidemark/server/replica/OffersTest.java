@@ -9,7 +9,6 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.txn.Operation;
@@ -51,17 +50,18 @@ class OffersTest {
     backlog.beginTerm();
   }
 
-  private void queue(String bank, int calls) {
-    queue(bank, calls, false);
+  private Share queue(String bank, int calls) {
+    return queue(bank, calls, false);
   }
 
-  private void queue(String bank, int calls, boolean backedUp) {
+  private Share queue(String bank, int calls, boolean backedUp) {
     var share = new Share();
     var request =
         Request.of(new Principal(bank, Role.MEMBER), new Operation.Call("list", Bytes.EMPTY));
     for (int i = 0; i < calls; i++) {
       backlog.add(new Submission(new Call(request, backedUp), share, Submission.ANY_TERM, 0));
     }
+    return share;
   }
 
   /** Proposes all that may start, and returns how many that was. */
@@ -125,15 +125,29 @@ class OffersTest {
   }
 
   @Test
-  @KnownIssue("After many small results, one bank's burst of large ones can fill a slow link")
   void noRunOfSmallResultsLetsABankAskForMegabytesOfLargeOnes() {
-    queue("north", 4000);
+    Share north = queue("north", 4000);
     for (int round = 0; round < 2; round++) {
       propose();
       answerWith(10);
     }
+    for (int payments = 0; payments < 2000; payments++) {
+      north.raceWindow.onPassed();
+    }
 
     assertThat((long) propose() * Limits.RESULT_BYTES).isLessThanOrEqualTo(16 << 20);
+  }
+
+  @Test
+  void onlyAMessageWithLargeResultsIsConfirmed() {
+    queue("north", 20);
+    propose();
+    answerWith(Limits.RESULT_BYTES);
+    assertThat(sent.getLast().confirmed()).isEqualTo(1);
+
+    propose();
+    answerWith(10);
+    assertThat(sent.getLast().confirmed()).isZero();
   }
 
   @Test

@@ -70,6 +70,6 @@ class RehearsalTest {
         assertThat(Shipping.putRun(head, preparer.prepare(head, request, request), flat)).isTrue();
       }
     }
-    return new Proposal(HEAD.term(), 1, 1, 1, false, count, flat.toArray(), List.of());
+    return new Proposal(HEAD.term(), 1, 1, 1, 0, false, count, flat.toArray(), List.of());
   }
 }

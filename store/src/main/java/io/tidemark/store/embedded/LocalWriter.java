@@ -91,5 +91,10 @@ final class LocalWriter {
     public boolean commitsByItself() {
       return false;
     }
+
+    @Override
+    public boolean isShared() {
+      return false;
+    }
   }
 }

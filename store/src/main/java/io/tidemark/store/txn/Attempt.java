@@ -42,6 +42,12 @@ final class Attempt<T> {
   /** How long its last run took. */
   long runNanos;
 
+  /** Whether that run wrote anything. */
+  boolean wrote;
+
+  /** Whether it needed one of the {@link LongHolds}, and got none or had it taken away. */
+  boolean deniedLongHold;
+
   /** How often it lost although all ahead of it in its rerun got through. */
   int defeats;
 
@@ -82,6 +88,11 @@ final class Attempt<T> {
   /** Whether its last run took so long that it should share a rerun with nobody. */
   boolean isSlow() {
     return runNanos > Reservations.LATE_NANOS;
+  }
+
+  /** Whether its last run took longer than an ordinary reservation lasts. */
+  boolean outlastsReservation() {
+    return runNanos > Reservations.LAPSE_NANOS;
   }
 
   boolean wasDeferred() {

@@ -143,7 +143,7 @@ final class Lines<T> {
     List<Reservation<T>> slow = new ArrayList<>(out);
     slow.addAll(forming);
     slow.removeIf(other -> !other.isSlow());
-    return slow.size() < MAX_SLOW_RERUNS ? null : slow.getFirst();
+    return slow.size() < MAX_SLOW_RERUNS ? null : slow.get(slow.getFirst().isLong() ? 1 : 0);
   }
 
   /** Adds the call to a forming rerun, if all that it clashes with fit into one. */

@@ -49,6 +49,9 @@ final class Reservation<T> {
 
   long sentNanos;
 
+  /** How long after that it lapses. */
+  long lapseNanos = Reservations.LAPSE_NANOS;
+
   private final Set<StoredKey> reads = new HashSet<>();
   private final Set<StoredKey> writes = new HashSet<>();
   private final RangeSet<Bytes> ranges = TreeRangeSet.create();
@@ -97,6 +100,11 @@ final class Reservation<T> {
 
   boolean isSlow() {
     return calls.getFirst().isSlow();
+  }
+
+  /** Whether it is one of the {@link LongHolds}. */
+  boolean isLong() {
+    return lapseNanos > Reservations.LAPSE_NANOS;
   }
 
   void add(Attempt<T> call) {

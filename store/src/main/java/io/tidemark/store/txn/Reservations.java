@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The next round of reruns leaves when the last has returned and those parked behind it have had
  * their turn. It does not wait for a rerun that is late, and the reservation of one that is very
- * late lapses, so a slow procedure holds up only those who share its keys, and only for a moment.
+ * late lapses, so a slow procedure holds up only those who share its keys, and only for a moment. A
+ * call that is known to need longer may get one of the {@link LongHolds}.
  */
 final class Reservations<T> {
   /** A call that ran for longer than this is slow, and a rerun that is away longer is late. */
@@ -36,6 +37,7 @@ final class Reservations<T> {
   private static final long LEAST_ROOM_BYTES = 1 << 20;
 
   private final Store store;
+  private final boolean rationed;
   private final Consumer<Prepared<T>> turnAway;
   private final Lines<T> lines = new Lines<>(this::drawTicket);
   private final Woken<Prepared<T>> woken = new Woken<>();
@@ -46,10 +48,13 @@ final class Reservations<T> {
   /** The heap that waiters may take: half as much as the window. */
   private final long roomBytes;
 
+  private final LongHolds longHolds = new LongHolds();
+  private long nowNanos;
   private long waitingBytes;
   private long nextNumber;
 
-  Reservations(Store store, Consumer<Prepared<T>> turnAway) {
+  Reservations(Store store, boolean rationed, Consumer<Prepared<T>> turnAway) {
+    this.rationed = rationed;
     this.turnAway = turnAway;
     this.store = store;
     this.roomBytes = Math.max(LEAST_ROOM_BYTES, store.usage().limits().bytes() / 2);
@@ -107,6 +112,7 @@ final class Reservations<T> {
       }
       call.claim = claim;
       call.runNanos = prepared.runNanos;
+      call.wrote = prepared.accesses.stream().anyMatch(Access::isWrite);
       lines.add(call);
     }
   }
@@ -126,8 +132,17 @@ final class Reservations<T> {
 
   /** Ends the reservations of reruns that have been away for too long. */
   void lapse(long nowNanos) {
-    while (!out.isEmpty() && nowNanos - out.getFirst().sentNanos > LAPSE_NANOS) {
-      wakeAfter(out.removeFirst());
+    this.nowNanos = nowNanos;
+    for (int i = 0; i < out.size() && nowNanos - out.get(i).sentNanos > LAPSE_NANOS; ) {
+      Reservation<T> late = out.get(i);
+      // The window keeps every write since a reservation began, drained or not.
+      boolean crowds = late.isLong() && store.window().bytesAbove(late.sentSeqno) > roomBytes;
+      if (crowds || nowNanos - late.sentNanos > late.lapseNanos) {
+        late.calls.getFirst().deniedLongHold |= crowds;
+        wakeAfter(out.remove(i));
+      } else {
+        i++;
+      }
     }
   }
 
@@ -157,6 +172,7 @@ final class Reservations<T> {
       reservation.calls.forEach(call -> waitingBytes -= call.chargedBytes);
       reservation.sentSeqno = store.head().seqno();
       reservation.sentNanos = nowNanos;
+      lengthenIfSlow(reservation);
       out.add(reservation);
       reruns.add(new Rerun<>(store, reservation));
     }
@@ -176,7 +192,25 @@ final class Reservations<T> {
     return waiting;
   }
 
+  /** A client's call that only reads gets none: as a query it would need no reservation. */
+  private void lengthenIfSlow(Reservation<T> reservation) {
+    Attempt<T> call = reservation.calls.getFirst();
+    if (call.outlastsReservation()) {
+      call.deniedLongHold =
+          rationed
+              && !(call.wrote
+                  && longHolds.tryBegin(call.request.caller(), call.runNanos, nowNanos));
+      if (!call.deniedLongHold) {
+        reservation.lapseNanos = call.preparer.timeLimit().toNanos() + LAPSE_NANOS;
+      }
+    }
+  }
+
   private void wakeAfter(Reservation<T> ended) {
+    if (ended.isLong()) {
+      Attempt<T> call = ended.calls.getFirst();
+      longHolds.charge(call.request.caller(), nowNanos - ended.sentNanos - call.runNanos, nowNanos);
+    }
     woken.add(ended.writers);
     lines.wake(ended.lines);
     holdFloor();

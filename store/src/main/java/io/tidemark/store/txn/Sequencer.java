@@ -66,6 +66,11 @@ public final class Sequencer<T> {
     default boolean commitsByItself() {
       return true;
     }
+
+    /** Whether the callers are several parties, so that one must not hold up the others often. */
+    default boolean isShared() {
+      return true;
+    }
   }
 
   private final Store store;
@@ -92,7 +97,8 @@ public final class Sequencer<T> {
     this.output = output;
     this.batch = new OpenBatch(store, term);
     this.prefetcher = new Prefetcher(window);
-    this.reservations = new Reservations<>(store, prepared -> hold(prepared, crowded()));
+    this.reservations =
+        new Reservations<>(store, output.isShared(), prepared -> hold(prepared, crowded()));
     time.sequenced(window.latestMillis());
   }
 
@@ -365,7 +371,7 @@ public final class Sequencer<T> {
       hold(prepared, new Outcome.Refused(ClientTransactions.conflict(stale.bytes())));
     } else if (prepared.attempt.request.operation() instanceof Operation.Shipped) {
       hold(prepared, Preparer.RUN_IT_HERE);
-    } else if (prepared.attempt.defeats > 0 && prepared.runNanos > Reservations.LAPSE_NANOS) {
+    } else if (prepared.attempt.deniedLongHold && prepared.runNanos > Reservations.LAPSE_NANOS) {
       hold(prepared, tooSlow());
     } else {
       reservations.lost(prepared, stale);
@@ -420,7 +426,8 @@ public final class Sequencer<T> {
     return new Outcome.Refused(
         new TidemarkException(
             ErrorCode.OVERLOADED,
-            "the transaction runs too long to have busy keys held for it; make it smaller",
+            "the transaction runs too long to have busy keys held for it now; try again later,"
+                + " make it smaller, or make it a query if it only reads",
             Duration.ofSeconds(5),
             null));
   }

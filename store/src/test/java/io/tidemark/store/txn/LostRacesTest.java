@@ -7,11 +7,11 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.txn.Leader.Reply;
 import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,8 +21,9 @@ class LostRacesTest {
   private static final Table TABLE = Table.of("t", Table.Layout.LARGE);
   private static final Bytes HOT = Bytes.utf8("hot");
   private static final Bytes COLD = Bytes.utf8("cold");
+  private static final long SLOW_NANOS = 4 * Reservations.LAPSE_NANOS;
 
-  private final Leader leader = new Leader(new WindowLimits(1 << 20, 1 << 30, 16));
+  private Leader leader = new Leader(new WindowLimits(1 << 20, 1 << 30, 16));
 
   private Prepared<Reply> prepare(Consumer<Transaction> body) {
     return leader.prepare(new Operation.Inline(body));
@@ -97,7 +98,6 @@ class LostRacesTest {
   }
 
   @Test
-  @KnownIssue("A procedure that takes over 250 ms is refused while its keys keep changing")
   void aSlowTransactionFinishesOnAKeyThatKeepsChanging() {
     Reply slow =
         loseARace(
@@ -115,6 +115,95 @@ class LostRacesTest {
     }
 
     assertThat(slow.outcome).isInstanceOf(Outcome.Applied.class);
+  }
+
+  private void incrementSlowly(Transaction tx) {
+    increment(tx);
+    leader.nanos += SLOW_NANOS;
+  }
+
+  /** Runs the reruns while the hot key keeps changing. */
+  private void finishAmongRivals() {
+    while (!leader.reruns.isEmpty()) {
+      Rerun<Reply> rerun = leader.reruns.removeFirst();
+      rerun.run();
+      add(HOT);
+      leader.sequencer.resume(rerun);
+      leader.sequencer.flush(leader.nanos);
+    }
+  }
+
+  @Test
+  void aTransactionThatIsSlowOnlyFromItsSecondRunOnFinishesToo() {
+    var runs = new AtomicInteger();
+    Reply slow =
+        loseARace(
+            tx -> {
+              increment(tx);
+              leader.nanos += runs.incrementAndGet() == 1 ? 0 : SLOW_NANOS;
+            });
+
+    finishAmongRivals();
+
+    assertThat(slow.outcome).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void aSlowTransactionHoldsItsKeysNoLongerThanItMayRun() {
+    long limitNanos = TransactionOptions.DEFAULT.timeLimit().toNanos();
+    loseARace(this::incrementSlowly);
+    Reply rival = add(HOT);
+
+    leader.sequencer.flush(leader.nanos + limitNanos);
+    assertThat(rival.outcome).isNull();
+    leader.sequencer.flush(leader.nanos + limitNanos + Reservations.LAPSE_NANOS + 1);
+    assertThat(rival.outcome).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void oneIdentitysSlowTransactionsHoldKeysForATenthOfTheTime() {
+    long beganNanos = leader.nanos;
+    List<Reply> replies = new ArrayList<>();
+    while (leader.nanos - beganNanos < 100 * SLOW_NANOS) {
+      replies.add(loseARace(this::incrementSlowly));
+      finishAmongRivals();
+    }
+
+    assertThat(replies).allMatch(each -> each.outcome != null);
+    assertThat(replies.subList(0, 2)).allMatch(each -> each.outcome instanceof Outcome.Applied);
+    assertThat(replies)
+        .filteredOn(each -> each.outcome instanceof Outcome.Applied)
+        .hasSizeBetween(10, 13);
+  }
+
+  @Test
+  void aSlowTransactionLetsGoOnceTheWritesSinceItBeganTakeHalfOfTheWindow() {
+    leader = new Leader(new WindowLimits(1 << 20, 8 << 20, 16));
+    loseARace(this::incrementSlowly);
+    Reply rival = add(HOT);
+    for (int i = 0; i < 10; i++) {
+      leader.submit(prepare(tx -> tx.put(TABLE, COLD, Bytes.wrap(new byte[512 << 10]))));
+      leader.store.commit(leader.store.head());
+      leader.store.drain();
+    }
+
+    leader.sequencer.flush(leader.nanos + Reservations.LAPSE_NANOS + 1);
+
+    assertThat(rival.outcome).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void aSlowTransactionThatOnlyReadsHoldsNobodyUpForLong() {
+    loseARace(
+        tx -> {
+          read(tx, HOT);
+          leader.nanos += SLOW_NANOS;
+        });
+    Reply rival = add(HOT);
+
+    leader.sequencer.flush(leader.nanos + Reservations.LAPSE_NANOS + 1);
+
+    assertThat(rival.outcome).isInstanceOf(Outcome.Applied.class);
   }
 
   @Test
