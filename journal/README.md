@@ -14,6 +14,7 @@ independent testers are given.
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
 | [The log decides who counts](members-in-the-log.md) | Members are a log entry with generations, and what that does to the roll call |
 | [Lost disks](lost-disks.md) | A cluster whose disks are mostly lost waits, and is founded only once |
+| [The logbook](logbook.md) | A machine remembers what its data folder held, and so notices an old one after a reboot |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
 | [Waiting clients](waiting-clients.md) | Each event loop keeps its own, so a rollback wakes a few threads rather than 70,000 clients |

@@ -2,7 +2,7 @@
 
 **Decided:** a disk remembers whether it is intact; a roll call waits if most are not; only a one-time file from `init` excuses empty disks.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** on copies of the permit, [the logbook](logbook.md).
 
 ## The problem
 

@@ -22,12 +22,9 @@ Each has its page under [bugs](bugs/README.md).
 
 ## Leads that nobody has tried
 
-- A lone voter with an empty disk may rejoin from a removed machine's stale log.
 - A leader that has just started may use its own clock for 250 ms.
-- `member remove` may count a node that can never catch up.
 - A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
-- A late heartbeat after a checkpoint may make a sound follower withdraw.
 - `status` names no limit while a deadline is refused because clocks disagree.
 - The import may refuse a whole-number balance that a cell such as `12 Elm St` follows.
 - `engine/` as a link to another volume.

@@ -7,13 +7,16 @@ Kind: loss. State: partly fixed.
 **How it shows.** Within 14 days of `init`, all data folders are emptied, and the nodes' files are installed again from a copy made before the
 first start. The cluster takes writes on an empty ledger. One sound disk that has had a leader is enough to prevent it.
 
-**Fix.** Only a confirmed node leaves a witness, so a permit beside one is a copy, and is ignored. One machine that has not been rebooted now
-makes the whole cluster wait.
+**Fix.** Only a confirmed node leaves a witness or a [logbook](../logbook.md), so a permit beside either is a copy, and is ignored. One machine that has kept
+its system's volume makes the whole cluster wait, rebooted or not. So does an archive.
 
-**What stays open, and why.** Once all have also been rebooted, every file on every machine is as it was before the first start, which must succeed. A node may
-write nothing outside its data folder but the permit itself. Closing that takes a founding for which the administrator is online, and so a new step in setting up
-a cluster. It was not built.
+**What stays open, and why.** If every machine is installed afresh, and there is no archive, no byte that a node can read differs from the first start, which must succeed with no further step.
+The administrator's own folder may be such a copy too, so a founding that asked the administrator's machine would only move the question there. Only a person could answer it, by a new step in
+setting up every cluster, which would break every script that follows the manual of 0.1.0.
 
-**Tests.** `LostDisksTest.copiesOfTheFoundingPermitsFoundNothingBesideAWitness`, which fails without the fix, and `norAfterAReboot`, marked as a known issue.
+**Tests.** `LostDisksTest.copiesOfTheFoundingPermitsFoundNothingBesideAWitness`, `norAfterAReboot`, and on a real node `LostMajorityIT.norDoesOneWhoseMachineHasSeenItHoldMoreOrFoundTheCluster`.
+Each fails without its fix. `LostDisksTest.norOnMachinesThatAreAllInstalledAfresh` is marked as a known issue.
 
-**Cost.** None.
+**Cost.** A saved `init` folder founds a cluster only once in the same place.
+
+**Wrong guess.** This page said that a node may write nothing outside its data folder. The service has a cache folder.

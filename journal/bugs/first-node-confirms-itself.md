@@ -11,9 +11,11 @@ nobody, led a term of its own, and called Committed writes Invalid.
 
 **Fix.** A caller that is the only voter it knows of also awaits every other node in its log's list or in its configuration. `recover` can give them up.
 
-**Tests.** `GrownClusterTest`, whose three cases failed before the fix.
+If `node.toml` is as old as the disk, the machine's [logbook](../logbook.md) or the [birth mark](old-disks-on-a-majority.md) shows that the disk is old, and the node waits.
+
+**Tests.** `GrownClusterTest`. Its cases failed before their fixes, but for `norIfItsWholeMachineIsAsOld`, which is marked as a known issue.
 
 **Cost.** After a reboot, a lone voter waits for its non-voters, and for removed nodes that its `node.toml` still lists.
 
-**What is left.** If `node.toml` is as old as the disk, nothing on that machine knows of the others. A [copy of the files](old-disks-on-a-majority.md) is then
-still noticed, but an image of the whole machine is an old copy of the whole cluster as it then was.
+**What stays open, and why.** An image of the whole machine, from before any other was added, is an old copy of the whole cluster. Until another node reaches it, it is in the very state of a
+cluster of one after a power cut, which must serve. Waiting a while for callers would only move the loss to a longer partition.

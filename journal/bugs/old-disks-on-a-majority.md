@@ -4,22 +4,27 @@ Kind: loss. State: partly fixed.
 
 **Found by** the outside check of 0.1.0, with all three nodes set back by five seconds.
 
-**What is detected.** Any one sound disk that holds the commits saves them, since a roll call asks all voters and copies the best log. The
-cluster waits if the old disks are found out: by their witnesses, where the machines were not rebooted; by
-[peers that heard them hold more](../ordered-boots.md), as long as those peers run; or by an archive that is ahead.
+**What is detected.** Any one sound disk that holds the commits saves them, since a roll call asks all voters and copies the best log. Otherwise the cluster waits, if any of these shows the loss.
 
-**Fix, for copies of files.** `cp`, `tar`, `rsync` and their like cannot keep a file's time of creation. Each start leaves an empty file that is named after
-its own. A folder in which the two differ is a copy, and unless there is a witness to judge it, counts as lost until the node has caught up.
+| Evidence | Catches | Unless |
+| --- | --- | --- |
+| The witness | Any old disk | The machine was rebooted |
+| The [logbook](../logbook.md) | Any old data folder or volume | It was set back too, or the image is from the last 100 ms before a power cut |
+| The birth mark, an empty file that is named after its own time of creation | A copy of the files, also on another machine | 0.1.0 wrote it, or it is written in place by a tool that keeps links |
+| A node that has heard of a commit that no answer holds | Images of whole machines | That node has restarted since |
+| An archive that is ahead | Everything | There is none |
 
-**Why the rest cannot be.** Let a and b commit while c is down, and then reboot onto snapshots of their whole volumes from before that. Every byte that any
-node can read is what it would be had all three lost power when the snapshots were made, and that cluster must start by itself. Time does not help, as an
-outage can last as long. Only something outside can tell: an archive, a client that remembers an ID, or a counter in hardware. A copy also passes if it is
-written over the files of the very start that it was made in, or if the file system keeps no time of creation.
+The fourth was claimed before, and did not work. Peers remembered what each *boot* had held, and forgot it on hearing of the next. Each answer to a roll call now says how much its node knows to be committed.
 
-**Tests.** `LostMajorityIT.aNodeThatRebootsOntoACopyOfItsFolderDoesNotServeOnAsIfItLackedNothing`, and `BirthMarkTest`. Neither was run without the fix.
+**Why the rest cannot be.** Let a and b commit while c is down, and then reboot onto images of all their volumes from before that. Every byte that any
+node can read is what it would be had all three lost power when the images were made, and that cluster must start by itself. Time does not help, as an
+outage can last as long. So any rule that waits in the first case waits after every power cut. Only something outside can tell: an archive, or a logbook on storage that is not restored with the machine.
+
+**Tests.** `LostDisksTest.andWhenAMajorityRebootsOntoOldImagesOfItsDataVolumes` and `andOntoOldImagesOfWholeMachinesIfAnotherNodeHasHeardOfALaterCommit`, `BirthMarkTest`, and
+`LostMajorityIT.aNodeThatRebootsOntoACopyOfItsFolderDoesNotServeOnAsIfItLackedNothing`. Each was seen to fail without its fix.
 `LostDisksTest.andWhenNoWitnessIsLeftToShowIt` is the open case, marked as a known issue.
 
-**Cost.** A cluster whose folders were all copied to new machines, or a lone node, waits for `recover` although nothing is lost. One more sync at each start.
+**Cost.** A cluster whose folders were all copied to new machines, or a lone node, waits for `recover` although nothing is lost. One more sync at each start. One more field in a report, which earlier nodes ignore.
 
-**Wrong guesses.** This was first closed as impossible, by the argument above, which does not hold for copies of files. The inode's number or change time
-would tell too, but some file systems renumber at a mount, and a recursive `chown` moves the latter.
+**Wrong guesses.** This was twice closed as impossible, by the argument above, which holds neither for copies of files nor for images of the data volume alone. The inode's number or change time
+would tell a copy too, but some file systems renumber at a mount, and a recursive `chown` moves the latter.

@@ -36,7 +36,8 @@ One look-up of the node's host. The permit has a second line, and the data folde
 The first try spent the permit. `LogArchiveIT` showed that the restored node needs it: its vote does not count as intact
 until it is first confirmed.
 
-## What is left
+## A copy that was made before the restore
 
-After a plain `init` of nodes on loopback, one can still copy a node's folder, restore into the original and start the
-copy. That cannot be told from starting a new cluster; `init --from` can.
+That left one way, on loopback: copy a node's folder, restore into the original, and start the copy. It was called impossible to tell from a new cluster. But both are on one machine,
+so `restore` now leaves a note beside its [logbooks](../logbook.md), and that node's permit counts only with restored data. The cluster waits, and the node's log says why.
+`SetUpIT.aCopyOfANodesFilesFoundsNothingOnceTheOriginalHasBeenRestoredInto` failed without the note. Each user has a folder of notes, so a restore as another user is not seen.

@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.server.config.Address;
+import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.node.Node;
 import io.tidemark.store.engine.EngineOptions;
@@ -78,6 +79,7 @@ public final class Training {
       nodes.forEach(Node::close);
       for (NodeConfig config : configs) {
         Trees.delete(config.witness());
+        Trees.delete(Logbooks.here().fileOf(config));
       }
     }
   }

@@ -101,10 +101,7 @@ final class Contact {
 
   /** Whether its log is ahead of {@code last}, and has no place for the member. */
   boolean hasDropped(NodeId member, TxId last) {
-    return report != null
-        && report.last().compareTo(last) > 0
-        && report.founded()
-        && report.members().stream().noneMatch(list -> list.contains(member));
+    return report != null && report.hasDropped(member, last);
   }
 
   /** Whether it has only just returned, or has synced more lately. A full disk does neither. */

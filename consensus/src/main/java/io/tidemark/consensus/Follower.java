@@ -111,9 +111,10 @@ final class Follower implements Role {
     ackDue = true;
     rank = heartbeat.rank();
     leaderCommitted = Math.max(leaderCommitted, heartbeat.committed());
+    log.hearOfCommit(heartbeat.term(), heartbeat.committed());
     if (!aligned) {
       aligned = log.alignTo(heartbeat.anchor());
-      if (!aligned && log.hasCommittedBeyond(heartbeat.anchor())) {
+      if (!aligned && log.conflictsWith(heartbeat.anchor(), heartbeat.committed())) {
         state.withdraw(); // A leader has every commit, unless an operator gave it up.
       }
     }

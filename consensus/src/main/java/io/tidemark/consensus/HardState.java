@@ -235,6 +235,18 @@ final class HardState {
     confirmed = false;
   }
 
+  /**
+   * Keeps a commit that was made without this member. Its log will list it for ever, and would
+   * otherwise pass for the latest once the others have lost their disks.
+   */
+  void noteRemoval(TxId commit) {
+    Vote vote = disk.vote();
+    if (vote.intact() && vote.missed().equals(TxId.ZERO) && commit.seqno() > log.last().seqno()) {
+      disk.saveVote(vote.withMissed(commit));
+      host.note("has been removed or replaced");
+    }
+  }
+
   /** Backs the leader's lease: no vote for anybody until it has run out. */
   void promise(long now) {
     promisedUntil = now + promiseNanos;

@@ -103,6 +103,13 @@ final class Heartbeats {
     state.promise(now); // The leader is one of its own majority.
     count();
     long commitTrip = followers.majorityTrip(_ -> true, now);
+    // Whoever hears of a commit so hears who holds it, and can tell one that is set back.
+    for (Progress follower : followers.all()) {
+      if (follower.confirmed()) {
+        long held = Math.min(follower.durable(), announcedSeqno);
+        state.boots().hear(new Sighting(follower.node(), follower.boot(), held));
+      }
+    }
     List<Sighting> sightings = state.sightings();
     for (Progress follower : followers.all()) {
       var heartbeat =

@@ -54,7 +54,7 @@ final class Leader implements Role {
     replicator = new Replicator(settings, state, log, reads, host, followers);
     transfer =
         new LeaderTransfer(settings, state, log, roster, health, host, followers, pinned, now);
-    reconfiguration = new Reconfiguration(settings, term, log, followers, heartbeats, host);
+    reconfiguration = new Reconfiguration(settings, term, log, roster, followers, heartbeats, host);
     commitLag = new LagTimer(timing.heartbeat());
     progressedAt = now;
     appendFirstEntries();

@@ -4,6 +4,7 @@ import io.tidemark.log.Entry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -19,6 +20,7 @@ final class Reconfiguration {
   private final Timing timing;
   private final long term;
   private final ReplicatedLog log;
+  private final Roster roster;
   private final Followers followers;
   private final Heartbeats heartbeats;
   private final Host host;
@@ -27,6 +29,7 @@ final class Reconfiguration {
       Settings settings,
       long term,
       ReplicatedLog log,
+      Roster roster,
       Followers followers,
       Heartbeats heartbeats,
       Host host) {
@@ -35,6 +38,7 @@ final class Reconfiguration {
     timing = settings.timing();
     this.term = term;
     this.log = log;
+    this.roster = roster;
     this.followers = followers;
     this.heartbeats = heartbeats;
     this.host = host;
@@ -45,7 +49,11 @@ final class Reconfiguration {
     if (log.hasOutgoingVoter()) {
       // Only a committed change is followed by another, so this tells roll calls to let it go.
       if (mayChange()) {
+        List<NodeId> before = log.latestMemberships().getFirst().votersAndStaging();
         append(log.membership(), now);
+        before.stream()
+            .filter(node -> !log.membership().contains(node))
+            .forEach(node -> roster.dismiss(node, now));
       }
       return;
     }
@@ -86,6 +94,11 @@ final class Reconfiguration {
     Membership next = after(change, now);
     if (!next.equals(log.membership())) {
       requireWorkingMajority(next, now);
+      // One that is behind may be so for good, and no later change could be committed without it.
+      if (next.voters().size() < log.membership().voters().size()
+          && !hasMajorityWithin(timing.lease(), next, now)) {
+        return false;
+      }
       append(next, now);
     }
     return true;
@@ -135,15 +148,20 @@ final class Reconfiguration {
     if (!next.isVoter(self)) {
       throw new IllegalStateException(self.name() + " leads, and must hand over first");
     }
-    long working =
-        followers.all().stream()
-            .filter(follower -> next.isVoter(follower.node()) && follower.confirmed())
-            .filter(follower -> follower.heardWithin(timing.lease(), now) && !follower.stalled())
-            .count();
-    if (working + 1 < next.quorum()) {
+    if (!hasMajorityWithin(timing.backlog(), next, now)) {
       throw new IllegalArgumentException(
           "too few of %s are working to make a majority".formatted(next.voters()));
     }
+  }
+
+  /** Whether a majority of these voters answers, with disks that are at most so far behind. */
+  private boolean hasMajorityWithin(long nanos, Membership next, long now) {
+    long working =
+        followers.all().stream()
+            .filter(follower -> next.isVoter(follower.node()) && follower.keepsUp(nanos, now))
+            .filter(follower -> follower.heardWithin(timing.lease(), now) && !follower.stalled())
+            .count();
+    return working + 1 >= next.quorum();
   }
 
   private void append(Membership next, long now) {

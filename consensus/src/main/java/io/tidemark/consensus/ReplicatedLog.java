@@ -9,6 +9,7 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.MemberHistory;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -21,6 +22,7 @@ final class ReplicatedLog {
   private final Host host;
   private final Membership founders;
   private TxId committed;
+  private TxId knownCommit;
   private TxId incarnation;
   private MemberHistory examined = MemberHistory.EMPTY;
   private boolean outgoingVoter;
@@ -34,6 +36,7 @@ final class ReplicatedLog {
     Check.that(contains(committed), "the engine's position is in the log", committed, log.last());
     log.release(committed.seqno());
     this.committed = idAt(log.released());
+    knownCommit = log.heldEarlier();
   }
 
   TxId last() {
@@ -42,6 +45,18 @@ final class ReplicatedLog {
 
   TxId committed() {
     return committed;
+  }
+
+  /** By this term so much had been committed, whether or not this log has it. */
+  TxId knownCommit() {
+    return Collections.max(List.of(knownCommit, committed, log.vote().missed()));
+  }
+
+  void hearOfCommit(long term, long seqno) {
+    var news = new TxId(term, seqno);
+    if (news.compareTo(knownCommit) > 0) {
+      knownCommit = news;
+    }
   }
 
   /** Where this log's history was last restored, or null while it is empty and so fits any. */
@@ -170,10 +185,13 @@ final class ReplicatedLog {
     return keep.term() == theirs.term();
   }
 
-  /** Whether the anchor shows its author to lack something that is committed here. */
-  boolean hasCommittedBeyond(Anchor anchor) {
+  /**
+   * Whether this log and the anchor's author have committed different things. A leader that only
+   * lacks a commit may have been deposed before it.
+   */
+  boolean conflictsWith(Anchor anchor, long theirCommitted) {
     return last().term() <= anchor.term()
-        && mostInCommonWith(anchor.end()).seqno() < committed.seqno();
+        && mostInCommonWith(anchor.end()).seqno() < Math.min(committed.seqno(), theirCommitted);
   }
 
   private TxId mostInCommonWith(TxId theirs) {

@@ -284,6 +284,9 @@ final class Roles implements Transitions {
   }
 
   private void onReport(Report report, long now) {
+    if (report.hasDropped(settings.self(), log.last())) {
+      state.noteRemoval(report.knownCommit());
+    }
     if (isThisBoot(report.toBoot())) {
       roster.onReport(report, now);
       if (current instanceof RollCall rollCall) {

@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.DiskState;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
@@ -95,7 +96,21 @@ final class Roll {
   }
 
   long highestTerm() {
-    return answers.values().stream().mapToLong(Report::term).max().orElseThrow();
+    return Math.max(
+        knownCommit().term(),
+        answers.values().stream().mapToLong(Report::term).max().orElseThrow());
+  }
+
+  /** The most that any answer knows to have been committed. */
+  TxId knownCommit() {
+    return answers.values().stream().map(Report::knownCommit).max(TxId::compareTo).orElseThrow();
+  }
+
+  /** Whether even the best log lacks such a commit, and no recovery has given it up since. */
+  boolean lacks(TxId commit) {
+    return best.last().seqno() < commit.seqno()
+        && best.last().term() <= commit.term()
+        && highestTerm() < commit.term() + Recovery.TERM_JUMP;
   }
 
   /** The starts that have answered, of those that must. */

@@ -3,6 +3,7 @@ package io.tidemark.consensus;
 import static io.tidemark.consensus.Timing.NEVER;
 import static java.util.stream.Collectors.joining;
 
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.Hello;
 import io.tidemark.consensus.message.Message.Origin;
@@ -43,6 +44,10 @@ final class RollCall implements Role {
   private final Set<String> callers = new TreeSet<>();
 
   private @Nullable List<Origin> previousPass;
+
+  /** From earlier passes. Within one, an answer may know of a commit that came after the others. */
+  private TxId knownCommit = TxId.ZERO;
+
   private long passBeganAt;
   private long askedAt = NEVER;
   private @Nullable String obstacle;
@@ -115,7 +120,7 @@ final class RollCall implements Role {
             .filter(name -> !name.equals(settings.self().name()))
             .toList(),
         roll.absent().stream().map(NodeId::name).toList(),
-        roll.mayHaveLostACommit());
+        roll.mayHaveLostACommit() || roll.lacks(roll.knownCommit()));
   }
 
   @Override
@@ -153,6 +158,13 @@ final class RollCall implements Role {
 
   private void endPass(Roll roll, long now) {
     String found = roll.obstacle(state.isRecovering());
+    if (found == null && !state.isRecovering() && roll.lacks(knownCommit)) {
+      found =
+          ("an operator: no disk that answers has the Committed writes through %s. Put the right"
+                  + " disks back, restore a backup, or accept the loss with 'tidemark recover'")
+              .formatted(knownCommit);
+    }
+    knownCommit = roll.knownCommit();
     if (found != null && !found.equals(obstacle)) {
       host.note("waits for " + found);
     }

@@ -91,6 +91,11 @@ final class Roster {
     host.send(hello.from().member(), report(hello.from(), hello.stamp(), now));
   }
 
+  /** Tells a node that it has left, before its certificate is revoked and it can ask no more. */
+  void dismiss(NodeId node, long now) {
+    host.send(node.name(), report(new Origin(node, 0, null), NEVER, now));
+  }
+
   /** What this member says of itself. */
   Report report(Origin to, long stamp, long now) {
     return new Report(
@@ -99,6 +104,7 @@ final class Roster {
         stamp,
         state.term(),
         log.last(),
+        log.knownCommit(),
         state.durable().seqno(),
         state.confirmed(),
         state.diskState(),

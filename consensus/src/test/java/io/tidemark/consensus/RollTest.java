@@ -47,6 +47,7 @@ class RollTest {
         0,
         1,
         last,
+        TxId.ZERO,
         seqno,
         false,
         disk,

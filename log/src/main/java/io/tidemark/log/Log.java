@@ -61,6 +61,11 @@ public interface Log {
    */
   long released();
 
+  /**
+   * A commit that this machine's {@link Logbook} named at the start, and the log lacked; or 0.0.
+   */
+  TxId heldEarlier();
+
   /** Numbers the changes made so far. It grows with each append, truncation, vote and reset. */
   long ticket();
 

@@ -20,6 +20,7 @@ final class LogTail implements Log {
   private RecentEntries recent;
   private Vote vote;
   private long released;
+  private TxId heldEarlier = TxId.ZERO;
   private long ticket;
   private long appendedBytes;
 
@@ -146,6 +147,15 @@ final class LogTail implements Log {
   @Override
   public long released() {
     return released;
+  }
+
+  @Override
+  public TxId heldEarlier() {
+    return heldEarlier;
+  }
+
+  void heldEarlier(TxId commit) {
+    heldEarlier = commit;
   }
 
   @Override

@@ -107,6 +107,15 @@ public final class SegmentedLog implements AutoCloseable {
     }
   }
 
+  /** Does so if this machine has seen it hold more. */
+  public void distrustIfBehind(Logbook logbook) {
+    Optional<TxId> lost = logbook.missingFrom(tail);
+    if (lost.isPresent()) {
+      tail.heldEarlier(lost.get());
+      distrust();
+    }
+  }
+
   private void writeNow() {
     if (writer.step() != LogWriter.Step.SYNCED) {
       throw new DiskFullException("the log");

@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.TxId;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param votedFor a {@link NodeId} as text, or null if the vote is still free
  * @param intact whether the node has been confirmed on this disk, and no loss has been found since
  * @param boots the latest boot of each member that the node has heard of
+ * @param missed a commit from after the node's removal, which it will never get; or 0.0
  */
-public record Vote(long term, @Nullable String votedFor, boolean intact, Map<NodeId, Long> boots) {
+public record Vote(
+    long term, @Nullable String votedFor, boolean intact, Map<NodeId, Long> boots, TxId missed) {
   public static final Vote NONE = new Vote(0, null);
 
   private static final int NOBODY = -1;
@@ -26,7 +29,7 @@ public record Vote(long term, @Nullable String votedFor, boolean intact, Map<Nod
   }
 
   public Vote(long term, @Nullable String votedFor, boolean intact) {
-    this(term, votedFor, intact, Map.of());
+    this(term, votedFor, intact, Map.of(), TxId.ZERO);
   }
 
   /** A vote on a disk that is not known to be intact. */
@@ -35,18 +38,22 @@ public record Vote(long term, @Nullable String votedFor, boolean intact, Map<Nod
   }
 
   public Vote withIntact(boolean isIntact) {
-    return new Vote(term, votedFor, isIntact, boots);
+    return new Vote(term, votedFor, isIntact, boots, missed);
   }
 
   public Vote withBallot(long inTerm, @Nullable String node) {
-    return new Vote(inTerm, node, intact, boots);
+    return new Vote(inTerm, node, intact, boots, missed);
   }
 
   public Vote withBoots(Map<NodeId, Long> latest) {
-    return new Vote(term, votedFor, intact, latest);
+    return new Vote(term, votedFor, intact, latest, missed);
   }
 
-  /** Without {@code intact} and {@code boots}, which only the vote file holds. */
+  public Vote withMissed(TxId commit) {
+    return new Vote(term, votedFor, intact, boots, commit);
+  }
+
+  /** Only the term and the vote. The rest is in the vote file alone. */
   byte[] encode() {
     byte[] name = votedFor == null ? new byte[0] : votedFor.getBytes(UTF_8);
     var out = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + name.length);

@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -14,11 +15,14 @@ final class VoteFile {
   private static final Envelope FORMAT = new Envelope("TMVT", 1, 2, "vote file");
   private static final int MAX_BOOT_BYTES = 1 + 255 + Integer.BYTES + Long.BYTES;
 
+  /** Ends the boots of a node that has been removed. Any other's file is as it was without. */
+  private static final byte NO_NAME = 0;
+
   private VoteFile() {}
 
   static void write(Disk disk, Vote vote) {
     byte[] fields = vote.encode();
-    var body = ByteBuffer.allocate(fields.length + 1 + vote.boots().size() * MAX_BOOT_BYTES);
+    var body = ByteBuffer.allocate(fields.length + 1 + (vote.boots().size() + 1) * MAX_BOOT_BYTES);
     body.put(fields).put((byte) (vote.intact() ? 1 : 0));
     new TreeMap<>(vote.boots())
         .forEach(
@@ -26,6 +30,9 @@ final class VoteFile {
               byte[] name = node.name().getBytes(UTF_8);
               body.put((byte) name.length).put(name).putInt(node.generation()).putLong(boot);
             });
+    if (!vote.missed().equals(TxId.ZERO)) {
+      body.put(NO_NAME).putLong(vote.missed().term()).putLong(vote.missed().seqno());
+    }
     disk.replace(NAME, FORMAT.wrap(body.flip()));
   }
 
@@ -42,6 +49,10 @@ final class VoteFile {
     var boots = new TreeMap<NodeId, Long>();
     while (body.hasRemaining()) {
       byte[] name = new byte[Byte.toUnsignedInt(body.get())];
+      if (name.length == NO_NAME) {
+        vote = vote.withMissed(new TxId(body.getLong(), body.getLong()));
+        break;
+      }
       body.get(name);
       boots.put(new NodeId(new String(name, UTF_8), body.getInt()), body.getLong());
     }

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BirthMarkTest {
   @TempDir Path root;
@@ -42,9 +44,41 @@ class BirthMarkTest {
     assertThat(copy.showsACopy()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-a", "-r", "-rp"})
+  void soDoesAFolderThatACopyOfThisVeryStartIsWrittenOver(String how) throws Exception {
+    var original = new BirthMark(root.resolve("a"));
+    original.renew();
+    run("cp", how, "a", "copy");
+    var clock = new BirthMark(root.resolve("clock"));
+    clock.renew();
+    for (Path first = fileIn(clock); fileIn(clock).equals(first); ) {
+      clock.renew();
+    }
+    assertThat(original.showsACopy()).isFalse();
+
+    run("cp", how, "copy/.", "a");
+
+    assertThat(original.showsACopy()).isTrue();
+  }
+
+  @Test
+  void aChangeOfRightsMakesNoCopy() throws Exception {
+    var original = new BirthMark(root.resolve("a"));
+    original.renew();
+
+    run("chmod", "-R", "g+r", "a");
+
+    assertThat(original.showsACopy()).isFalse();
+  }
+
+  private void run(String... command) throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder(command).directory(root.toFile()).start().waitFor()).isZero();
+  }
+
   private static Path fileIn(BirthMark mark) throws IOException {
     try (var files = Files.list(mark.folder())) {
-      return files.findAny().orElseThrow();
+      return files.filter(file -> !Files.isSymbolicLink(file)).findAny().orElseThrow();
     }
   }
 }

@@ -6,12 +6,14 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.data.FormatException;
@@ -19,6 +21,7 @@ import io.tidemark.store.engine.EngineException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,7 +100,11 @@ public final class RestoreCommand implements Callable<Integer> {
     try {
       Restoration done =
           archive == null ? fromBackup(config, revoked) : fromArchive(archive, config, revoked);
-      permit.tieTo(ConfigFile.readAsWritten(files.getLast()).data());
+      Path data = ConfigFile.readAsWritten(files.getLast()).data();
+      permit.tieTo(data);
+      if (!data.isAbsolute()) {
+        voidCopiesOfThePermit(config);
+      }
       command
           .getOut()
           .printf(
@@ -108,6 +115,19 @@ public final class RestoreCommand implements Callable<Integer> {
       return 0;
     } catch (EngineException e) {
       throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Each copy of the node's files has a data folder of its own, which lacks the restore. */
+  private void voidCopiesOfThePermit(NodeConfig config) {
+    try {
+      Logbooks.here().noteRestore(config);
+    } catch (UncheckedIOException | DiskFullException e) {
+      requireNonNull(spec)
+          .commandLine()
+          .getErr()
+          .printf("Start no other copy of this node's files: %s%n", e.getMessage())
+          .flush();
     }
   }
 

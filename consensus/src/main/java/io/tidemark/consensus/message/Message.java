@@ -181,6 +181,7 @@ public sealed interface Message {
   /**
    * Answers a {@link Hello}.
    *
+   * @param knownCommit how much it knows to have been committed by that term, held or not
    * @param distanceNanos how far the member is from its nearest majority
    * @param members the last two lists in its log, the later last
    * @param founded false if its log has no list, and {@code members} is from its configuration
@@ -194,6 +195,7 @@ public sealed interface Message {
       long stamp,
       long term,
       TxId last,
+      TxId knownCommit,
       long durable,
       boolean confirmed,
       DiskState disk,
@@ -206,7 +208,14 @@ public sealed interface Message {
       boolean remembers,
       List<String> unreached,
       List<Sighting> sightings)
-      implements Control, Gossip {}
+      implements Control, Gossip {
+    /** Whether its log is ahead of a member's, which ends at {@code theirs}, and has dropped it. */
+    public boolean hasDropped(NodeId member, TxId theirs) {
+      return last.compareTo(theirs) > 0
+          && founded
+          && members.stream().noneMatch(list -> list.contains(member));
+    }
+  }
 
   /** After a roll call, asks for what lies between the sender's {@code last} and {@code target}. */
   record CopyRequest(Origin from, TxId target, TxId last) implements Control {}

@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The file by which {@code init} lets a node help to found its cluster, once. It lies beside the
@@ -22,6 +24,7 @@ import java.util.List;
  * is first confirmed. It also expires, since copies of it may be lying about.
  */
 public record FoundingPermit(Path file) {
+  private static final Logger LOG = LoggerFactory.getLogger(FoundingPermit.class);
   private static final Duration VALIDITY = Duration.ofDays(14);
   private static final String RESTORED = "restored";
 
@@ -52,6 +55,26 @@ public record FoundingPermit(Path file) {
         && Files.readAllLines(file).stream()
             .skip(1)
             .allMatch(mark -> Files.exists(ConfigFile.resolve(file, Path.of(mark))));
+  }
+
+  /** Whether it {@link #isValid}, and this machine does not know it for a copy of another. */
+  public boolean isValidFor(NodeConfig node, Logbooks machine) throws IOException {
+    if (!isValid()) {
+      return false;
+    }
+    if (!machine.open(node).isBlank()) {
+      LOG.warn("{} does not count: {} shows that this node has run", file, machine.fileOf(node));
+      return false;
+    }
+    if (machine.hasRestored(node) && !Files.exists(node.data().resolve(RESTORED))) {
+      LOG.warn(
+          "{} does not count: this node was restored into another folder than {}. Start it on that"
+              + " one, or empty this one and restore into it",
+          file,
+          node.data());
+      return false;
+    }
+    return true;
   }
 
   /** Whether it is there, unused and in date. Throws if so, but it could not be spent. */

@@ -13,6 +13,7 @@ import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.app.Suspects;
 import io.tidemark.server.archive.ArchiveService;
+import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.Front;
 import io.tidemark.server.front.operation.Revocations;
@@ -219,7 +220,7 @@ final class Assembly implements AutoCloseable {
         config.self().region(),
         Versions.SPOKEN.newest(),
         Membership.founders(config.memberNames()),
-        storage.permit().isValid());
+        storage.permit().isValidFor(config, Logbooks.here()));
   }
 
   private ReplicaService startReplica(

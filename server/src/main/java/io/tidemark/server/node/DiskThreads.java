@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The three threads that write to disk: the log's writer and trimmer, and the engine's drain. */
+/** The threads that write to disk: the log's writer and trimmer, the drain, and the logbook's. */
 final class DiskThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskThreads.class);
 
@@ -31,6 +31,7 @@ final class DiskThreads implements AutoCloseable {
   private final DutyLoop logWriter;
   private final DutyLoop logTrimmer;
   private final DutyLoop drain;
+  private final LogbookKeeper logbook;
 
   private volatile long followersNeedAfter;
   private long wokenTicket;
@@ -54,6 +55,7 @@ final class DiskThreads implements AutoCloseable {
     logWriter = new DutyLoop("log-writer", this::writeLog, onFailure);
     logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onFailure);
     drain = new DutyLoop("drain", this::drain, onFailure);
+    logbook = new LogbookKeeper(storage, core, onFailure);
   }
 
   void start() {
@@ -64,6 +66,7 @@ final class DiskThreads implements AutoCloseable {
     logWriter.start();
     logTrimmer.start();
     drain.start();
+    logbook.start();
   }
 
   /** Runs tasks between two drains, on the thread that may change the engine. */
@@ -76,6 +79,7 @@ final class DiskThreads implements AutoCloseable {
     drain.close();
     logTrimmer.close();
     logWriter.close();
+    logbook.close();
   }
 
   private void wakeWriter() {

@@ -5,10 +5,12 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.BirthMark;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.LogOptions;
+import io.tidemark.log.Logbook;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.InstalledPosition;
@@ -37,6 +39,7 @@ record Storage(
     SegmentedLog log,
     FlushedPosition flushedPosition,
     Witness witness,
+    Logbook logbook,
     FoundingPermit permit,
     boolean hasState)
     implements AutoCloseable {
@@ -90,8 +93,10 @@ record Storage(
       } else if (log.log().members().latest().isEmpty()) {
         folder.requireMembers(config.memberNames(), log.isIntact());
       }
-      var storage = new Storage(folder, engine, log, flushed, witness, permit, hasState);
+      Logbook logbook = Logbooks.here().open(config);
+      var storage = new Storage(folder, engine, log, flushed, witness, logbook, permit, hasState);
       storage.spendPermitIfConfirmed();
+      log.distrustIfBehind(logbook);
       storage.distrustACopy();
       return storage;
     } catch (RuntimeException e) {

@@ -251,6 +251,7 @@ public final class MessageCodec {
         .setStamp(m.stamp())
         .setTerm(m.term())
         .setLast(encode(m.last()))
+        .setKnownCommit(encode(m.knownCommit()))
         .setDurable(m.durable())
         .setConfirmed(m.confirmed())
         .setDisk(Peer.Report.DiskState.valueOf(m.disk().name()))
@@ -272,6 +273,7 @@ public final class MessageCodec {
         m.getStamp(),
         natural(m.getTerm()),
         decode(m.getLast()),
+        decode(m.getKnownCommit()),
         natural(m.getDurable()),
         m.getConfirmed(),
         DiskState.valueOf(m.getDisk().name()),

@@ -76,6 +76,7 @@ class MessageCodecTest {
               77,
               5,
               ID,
+              new TxId(5, 44),
               39,
               true,
               Message.DiskState.LOST,

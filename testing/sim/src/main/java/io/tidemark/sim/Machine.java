@@ -3,6 +3,7 @@ package io.tidemark.sim;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.Logbook;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
@@ -12,6 +13,7 @@ import io.tidemark.server.replica.Replica;
 import io.tidemark.store.app.Library;
 import io.tidemark.store.engine.MemoryEngine;
 import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class Machine {
   private Folder folder;
   private Folder backup;
   private @Nullable WitnessState witness;
+  private Logbook logbook = blankLogbook();
   private @Nullable Node node;
   private @Nullable Library jars;
   private @Nullable WitnessState outdatedWitness;
@@ -67,7 +70,18 @@ final class Machine {
 
   /** Whether it has its founding permit still. */
   boolean mayFound() {
-    return permit;
+    return permit && logbook.isBlank();
+  }
+
+  Logbook logbook() {
+    return logbook;
+  }
+
+  /** Does to the data folder alone what would otherwise befall the whole machine. */
+  void toTheDataOnly(Consumer<Machine> loss) {
+    Logbook kept = logbook;
+    loss.accept(this);
+    logbook = kept;
   }
 
   void grantPermit() {
@@ -285,6 +299,12 @@ final class Machine {
     world.trace(this, how);
     folder.disk().syncFolder();
     forgetful = true;
+    logbook = blankLogbook();
+  }
+
+  private static Logbook blankLogbook() {
+    var disk = new SimulatedDisk(new SplittableRandom(0));
+    return new Logbook(() -> disk, "logbook");
   }
 
   private Folder emptyFolder() {

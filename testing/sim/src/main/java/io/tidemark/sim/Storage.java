@@ -8,6 +8,7 @@ import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.LogWriter;
+import io.tidemark.log.Logbook;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.disk.DiskFullException;
@@ -56,6 +57,7 @@ final class Storage {
           SegmentedLog.open(
               folder.disk(), cluster.profile().log(), world.random(), position.seqno());
       opened.continueFrom(position, () -> Optional.of(folder.checkpoint()));
+      opened.distrustIfBehind(machine.logbook());
       return opened;
     } catch (DiskFullException full) {
       machine.fillDisk(false);
@@ -132,6 +134,7 @@ final class Storage {
   }
 
   private void drain() {
+    Logbook.heldIn(log()).ifPresent(machine.logbook()::note);
     if (!machine.engineStalled() && !replacing) {
       store.drain();
       if (world.chance(0.5)) {

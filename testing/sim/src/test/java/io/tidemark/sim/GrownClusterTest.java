@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.known.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,43 @@ class GrownClusterTest {
     assertThat(s.limitedBy(first)).contains("roll call from east-8", "east-9");
     s.healAndSettle();
     s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+
+  @Test
+  void norIfItsConfigurationIsAsOldAsItsDisk() {
+    first.backUp();
+    growToThreeVoters();
+    first.powerOff();
+    first.toTheDataOnly(Machine::restoreBackup);
+
+    assertThatItWaitsKnowingOfNoOthers();
+  }
+
+  @Test
+  @KnownIssue("an image of the whole first machine, from when it was the only node, serves alone")
+  void norIfItsWholeMachineIsAsOld() {
+    first.backUp();
+    growToThreeVoters();
+    first.powerOff();
+    first.restoreBackup();
+
+    assertThatItWaitsKnowingOfNoOthers();
+  }
+
+  private void growToThreeVoters() {
+    NEWCOMERS.forEach(s::add);
+    NEWCOMERS.forEach(name -> assertThat(s.change(PROMOTE, name)).isCompleted());
+    s.await("three voters", () -> s.cluster.history().members().voters().size() == 3);
+    s.commit(s.leader());
+  }
+
+  private void assertThatItWaitsKnowingOfNoOthers() {
+    s.isolate(first);
+    s.cluster.configure(Cluster.Files.STALE);
+    first.start();
+    s.run(ofSeconds(5));
+
+    assertThat(s.limitedBy(first)).contains("or are copies");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.message.Message;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -56,9 +57,47 @@ class LostDisksTest {
     assertThat(s.limitedBy(restored.getFirst())).contains("empty or damaged");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 2", "3, 3", "7, 4"})
+  void andWhenAMajorityRebootsOntoOldImagesOfItsDataVolumes(int voters, int lost) {
+    var s = new Scenario(voters);
+    List<Machine> restored = s.cluster.machines().subList(0, lost);
+    s.cluster.allBut(restored).forEach(Machine::powerOff);
+    restored.forEach(Machine::backUp);
+    s.commit(s.leader());
+    s.run(ofSeconds(1));
+    restored.forEach(Machine::powerOff);
+    restored.forEach(machine -> machine.toTheDataOnly(Machine::restoreBackup));
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThat(s.limitedBy(restored.getFirst())).contains("or are copies");
+  }
+
   @Test
-  @KnownIssue(
-      "a majority that reboots onto old images of its volumes serves on without its commits")
+  void andOntoOldImagesOfWholeMachinesIfAnotherNodeHasHeardOfALaterCommit() {
+    var s = new Scenario(3);
+    Machine lagging = s.allBut(s.leader()).getFirst();
+    List<Machine> restored = s.allBut(lagging);
+    restored.forEach(Machine::backUp);
+    s.cluster.setTap((_, to, message) -> !(to.equals(lagging) && message instanceof Message.Bulk));
+    s.commit(s.leader());
+    s.run(ofSeconds(1));
+    restored.forEach(Machine::powerOff);
+    restored.forEach(Machine::restoreBackup);
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThat(s.limitedBy(restored.getFirst())).contains("no disk that answers has");
+    assertThat(s.recover(restored.getFirst(), List.of()).orElseThrow().mayLoseCommits()).isTrue();
+  }
+
+  @Test
+  @KnownIssue("a majority that reboots onto old images of whole machines serves on without commits")
   void andWhenNoWitnessIsLeftToShowIt() {
     var s = new Scenario(3);
     s.cluster.machines().forEach(Machine::backUp);
@@ -74,20 +113,32 @@ class LostDisksTest {
 
   @Test
   void copiesOfTheFoundingPermitsFoundNothingBesideAWitness() {
-    assertThatCopiedPermitsFoundNothing(Machine::kill);
+    assertThatCopiedPermitsFoundNothing(Machine::wipe);
   }
 
   @Test
-  @KnownIssue(
-      "copies of all founding permits found a wiped and rebooted cluster again, for 14 days")
   void norAfterAReboot() {
-    assertThatCopiedPermitsFoundNothing(Machine::powerOff);
+    assertThatCopiedPermitsFoundNothing(
+        machine -> {
+          machine.powerOff();
+          machine.toTheDataOnly(Machine::wipe);
+        });
   }
 
-  private static void assertThatCopiedPermitsFoundNothing(Consumer<Machine> stop) {
+  @Test
+  @KnownIssue("copies of all founding permits found the cluster again on new machines, for 14 days")
+  void norOnMachinesThatAreAllInstalledAfresh() {
+    assertThatCopiedPermitsFoundNothing(
+        machine -> {
+          machine.powerOff();
+          machine.wipe();
+        });
+  }
+
+  private static void assertThatCopiedPermitsFoundNothing(Consumer<Machine> loss) {
     var s = new Scenario(3);
     s.commit(s.leader());
-    s.cluster.machines().forEach(stop.andThen(Machine::wipe).andThen(Machine::grantPermit));
+    s.cluster.machines().forEach(loss.andThen(Machine::grantPermit));
 
     s.cluster.heal(s.cluster.machines());
     s.run(ofSeconds(5));

@@ -1,5 +1,6 @@
 package io.tidemark.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +122,27 @@ class MovedMemberTest {
   }
 
   @Test
+  void norIfAPeerHasOnlyJustHeardOfTheCommit() {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    Machine resumed = s.allBut(leader).getFirst();
+    Machine behind = s.allBut(leader).getLast();
+    Machine.Image snapshot = resumed.image();
+    s.cluster.setTap(
+        (from, to, message) ->
+            from.equals(resumed)
+                ? message instanceof Message.Ack
+                : !(to.equals(behind) && message instanceof Message.Bulk));
+    s.commit(leader);
+    s.run(ofMillis(150));
+
+    resumed.goBackTo(snapshot);
+    s.cluster.setTap((_, _, _) -> true);
+
+    assertNoneLeads(s, resumed, List.of(behind));
+  }
+
+  @Test
   @KnownIssue("a resumed snapshot votes if no peer in reach has heard from it since it was taken")
   void norIfNoneHas() {
     var s = new Scenario(3);
@@ -134,6 +156,20 @@ class MovedMemberTest {
     resumed.goBackTo(snapshot);
 
     assertNoneLeads(s, resumed, List.of(behind));
+  }
+
+  /** Those two are in the same state as in that story, so no rule can stop one pair alone. */
+  @Test
+  void butIfItWasNeverSetBackTheyMustElect() {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    List<Machine> others = s.allBut(leader);
+    others.forEach(Machine::kill);
+
+    leader.kill();
+    s.cluster.heal(others);
+
+    s.commit(s.leaderAmong(others));
   }
 
   private static Machine leaderOtherThan(Scenario s, Machine machine) {

@@ -3,6 +3,7 @@ package io.tidemark.lab.cluster;
 import com.google.common.collect.Maps;
 import io.tidemark.admin.Await;
 import io.tidemark.consensus.Settings;
+import io.tidemark.server.config.Logbooks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -51,6 +52,11 @@ public final class NodeProcess {
     return configFile.resolveSibling("node.log");
   }
 
+  /** Where its machine keeps its logbook, which so goes when the cluster's folder does. */
+  public Path logbooks() {
+    return configFile.resolveSibling("logbooks");
+  }
+
   /** The node's disk, if the cluster was started with {@link ClusterOptions#faultyDisks}. */
   public Optional<FaultyDisk> disk() {
     return Optional.ofNullable(disk);
@@ -87,6 +93,7 @@ public final class NodeProcess {
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()));
       environment().forEach(builder.environment()::putIfAbsent);
+      builder.environment().put(Logbooks.VARIABLE, logbooks().toString());
       disk().ifPresent(faulty -> builder.environment().putAll(faulty.environment()));
       process = builder.start();
       paused = false;

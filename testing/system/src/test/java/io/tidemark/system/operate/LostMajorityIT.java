@@ -7,6 +7,7 @@ import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Nodes;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.RecoverRequest;
 import java.io.IOException;
@@ -69,6 +70,7 @@ class LostMajorityIT {
       String lost = shell.ok("tidemark put --dir c notes k second").strip().split(" ", -1)[0];
       cluster.powerOff("east-1");
       shell.ok("sh -c 'rm -r c/east-1/data && mv copy c/east-1/data'");
+      LocalCluster.delete(cluster.process("east-1").logbooks()); // As on another machine.
 
       // Nor does it forget that at its next start.
       for (int start = 0; start < 2; start++) {
@@ -79,6 +81,32 @@ class LostMajorityIT {
       shell.ok("tidemark recover --dir c --accept-risk east-1");
       shell.eventually(READ, "first");
       assertThat(shell.run("tidemark tx --dir c " + lost).output()).contains("LOST");
+    }
+  }
+
+  @Test
+  void norDoesOneWhoseMachineHasSeenItHoldMoreOrFoundTheCluster() throws IOException {
+    var shell = new Shell(folder);
+    List<String> only = List.of("east-1");
+    try (LocalCluster cluster =
+        LocalCluster.options().voters(1).small().folder(folder.resolve("c")).start()) {
+      cluster.process("east-1").pause();
+      shell.ok("cp -a c/east-1/data copy");
+      cluster.process("east-1").resume();
+      shell.ok("tidemark put --dir c notes k first");
+      cluster.process("east-1").stop();
+      cluster.powerOff("east-1");
+      // With no marks it passes for the original, like an image or a copy that 0.1.0 wrote.
+      shell.ok("sh -c 'rm -r c/east-1/data copy/log/born-* && mv copy c/east-1/data'");
+      cluster.start(only);
+      assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
+      shell.eventually("tidemark status --dir c", "or are copies");
+
+      cluster.powerOff("east-1");
+      FoundingPermit.beside(cluster.folder().configFile("east-1")).issue();
+      wipe(cluster, only);
+      assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
+      shell.eventually("tidemark status --dir c", "restore a backup");
     }
   }
 

@@ -115,6 +115,24 @@ class SetUpIT {
   }
 
   @Test
+  void aCopyOfANodesFilesFoundsNothingOnceTheOriginalHasBeenRestoredInto() throws IOException {
+    shell.ok("tidemark init --dir d east=127.0.0.1");
+    shell.ok("cp -r d/east-1 before");
+    shell.ok(RESTORE + "d/east-1/node.toml");
+    shell.ok("cp -r d/east-1 after");
+
+    assertThat(mayFound("before/node.toml")).isFalse();
+    assertThat(mayFound("after/node.toml")).isTrue();
+    shell.ok(RESTORE + "before/node.toml");
+    assertThat(mayFound("before/node.toml")).isTrue();
+  }
+
+  private boolean mayFound(String configFile) throws IOException {
+    Path file = folder.resolve(configFile);
+    return FoundingPermit.beside(file).isValidFor(ConfigFile.read(file), shell.logbooks());
+  }
+
+  @Test
   void eachRestoreStartsAboveTheTermsOfThoseBeforeItWheneverItsFolderWasMade() throws IOException {
     shell.ok("tidemark init --dir standby east=127.0.0.1");
     shell.ok("tidemark init --dir d east=127.0.0.1");

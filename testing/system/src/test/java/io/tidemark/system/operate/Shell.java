@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.Await;
 import io.tidemark.consensus.Settings;
 import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.server.config.Logbooks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -80,7 +81,12 @@ public record Shell(Path folder) {
         .put("TIDEMARK_JAVA_OPTIONS", "-Xms128m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1");
     // Their training would outlive the test.
     builder.environment().put("TIDEMARK_CACHE", "off");
+    builder.environment().put(Logbooks.VARIABLE, logbooks().folder().toString());
     return new Job(builder.start(), log);
+  }
+
+  public Logbooks logbooks() {
+    return new Logbooks(folder.resolve(".logbooks").toAbsolutePath());
   }
 
   public Result run(String command) throws IOException {

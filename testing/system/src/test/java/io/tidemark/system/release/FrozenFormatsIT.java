@@ -122,6 +122,7 @@ class FrozenFormatsIT {
           "tidemark restore '%s' %s/node.toml".formatted(frozen.resolve(Freezer.BACKUP), NODE);
       assertThat(new Shell(folder).run(restore).output()).contains("a cluster that has never run");
       FoundingPermit.beside(cluster.folder().configFile(NODE)).issue(); // As if init had just run.
+      LocalCluster.delete(cluster.process(NODE).logbooks());
       new Shell(folder).ok(restore);
       cluster.start(List.of(NODE));
 

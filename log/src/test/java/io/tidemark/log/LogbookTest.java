@@ -1,0 +1,80 @@
+package io.tidemark.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.disk.FileDisk;
+import io.tidemark.log.disk.SimulatedDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogbookTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @AutoClose
+  private final SegmentedLog files =
+      SegmentedLog.open(new SimulatedDisk(random), LogOptions.DEFAULT, random, 0);
+
+  private final Log log = files.log();
+
+  @TempDir Path root;
+
+  @Test
+  void onlyWhatIsCommittedAndSyncedOnAConfirmedDiskIsHeld() {
+    append(1);
+    append(1);
+    log.release(1);
+    files.writer().step();
+    assertThat(Logbook.heldIn(log)).isEmpty();
+
+    log.saveVote(log.vote().withIntact(true));
+    files.writer().step();
+    assertThat(Logbook.heldIn(log)).contains(new TxId(1, 1));
+
+    append(1);
+    log.release(3);
+    assertThat(Logbook.heldIn(log)).contains(new TxId(1, 2));
+  }
+
+  @Test
+  void theNextProcessFindsItAheadOfALogUntilThatHasTheCommitOrALaterTerm() {
+    append(1);
+    Logbook logbook = open();
+    logbook.note(new TxId(1, 1));
+    assertThat(open().missingFrom(log)).isEmpty();
+    logbook.note(new TxId(1, 5));
+    logbook.note(new TxId(1, 1));
+    assertThat(open().missingFrom(log)).contains(new TxId(1, 5));
+
+    append(1001);
+    assertThat(open().missingFrom(log)).isEmpty();
+  }
+
+  @Test
+  void aFolderThatCannotBeMadeOrGoesMissingCostsOnlyTheNotesMeanwhile() throws IOException {
+    Path folder = Files.createFile(root.resolve("books"));
+    Logbook logbook = open();
+    logbook.note(new TxId(1, 1));
+    assertThat(open().isBlank()).isTrue();
+
+    Files.delete(folder);
+    logbook.note(new TxId(1, 1));
+    Files.delete(folder.resolve("a"));
+    logbook.note(new TxId(1, 2));
+    logbook.note(new TxId(1, 2));
+    assertThat(open().isBlank()).isFalse();
+  }
+
+  private Logbook open() {
+    return new Logbook(() -> new FileDisk(root.resolve("books")), "a");
+  }
+
+  private void append(long term) {
+    log.append(new Entry(term, log.last().seqno() + 1, 1, Entry.Kind.DATA, new byte[1]));
+  }
+}
