@@ -39,7 +39,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
     <argLine>-Djqwik.reporting.onlyFailures=true -Djqwik.database=target/jqwik-database --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-    <clusters>0.125C</clusters>
+    <clusters>0.16C</clusters>
     <!-- Declines are stackless exceptions, made to be shared as constants. -->
     <errorprone>-Xplugin:ErrorProne -Xep:StaticAssignmentOfThrowable:OFF -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone>
   </properties>
@@ -306,7 +306,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- Each test class starts a cluster of its own, and one runs for every eight cores. -->
+          <!-- Each test class starts a cluster of its own, and one runs for about every six cores. -->
           <forkCount>${clusters}</forkCount>
           <reuseForks>false</reuseForks>
           <runOrder>alphabetical</runOrder>
