@@ -33,7 +33,8 @@ class State:
         """Adds to `floors` the least balance that each debit allows once all calls have run."""
         match procedure.removeprefix("ledger."):
             case "open":
-                self.balances.update({a["account"]: a["balance"] for a in arguments["accounts"]})
+                for account in arguments["accounts"]:
+                    self._move(account["account"], account["balance"])
             case "batch":
                 for call in arguments["calls"]:
                     self.run(call["procedure"], call["arguments"], floors)
@@ -70,11 +71,14 @@ class State:
 
 
 class Replay:
-    def __init__(self, writes: dict[TxId, Json]) -> None:
+    def __init__(self, writes: dict[TxId, Json], cycles: list[Json]) -> None:
+        """`cycles` are answers to `ledger.cycle`. They show whether an earlier run closed one."""
         self.order = sorted(writes)
         self.closes = {
             w["args"]["cycle"]: i for i, w in writes.items() if w["op"] == "ledger.close"
         }
+        first = str(min(self.closes.values(), default=None))
+        self.follows_a_cycle = any(c["txid"] == first and c.get("previous_txid") for c in cycles)
         self._states = [State()]
         for txid in self.order:
             self._states.append(self._states[-1].after(writes[txid]["op"], writes[txid]["args"]))
@@ -94,16 +98,17 @@ def check(facts: Facts, verdict: Verdict) -> None:
         for op in facts.of_kind["day"]
         if op.reply.get("status") == COMMITTED
     ]
-    replay = Replay({txid: op.ask for txid, op in answered})
+    queries = [op for op in facts.of_kind["day_query"] if op.ok and not op.reply["declined"]]
+    cycles = [op.reply["result"] for op in queries if op.ask["query"] == "ledger.cycle"]
+    replay = Replay({txid: op.ask for txid, op in answered}, cycles)
     for txid, op in answered:
         declines = replay.at(txid).declines
         holds = op.reply["result"]["declined"] in declines if op.reply["declined"] else not declines
         what = f"in ID order it gives {declines or 'success'}"
         verdict.expect(Promise.OPERATORS_DAY, holds, what, op)
-    for op in facts.of_kind["day_query"]:
-        if op.ok and not op.reply["declined"]:
-            promise, agrees = JUDGES[op.ask["query"]]
-            verdict.expect(promise, agrees(op, replay), "the replay gives another answer", op)
+    for op in queries:
+        promise, agrees = JUDGES[op.ask["query"]]
+        verdict.expect(promise, agrees(op, replay), "the replay gives another answer", op)
 
 
 def _balances(op: Op, replay: Replay) -> bool:
@@ -123,6 +128,8 @@ def _cycle(op: Op, replay: Replay) -> bool:
 def _statement(op: Op, replay: Replay) -> bool:
     bank, result = op.ask["args"]["bank"], op.reply["result"]
     start, end = replay.span(op.ask["args"]["cycle"])
+    if not replay.follows_a_cycle:
+        start = max(start, replay.order[0])  # A ledger's first cycle begins with the openings.
     due = [
         (str(txid), account, amount)
         for txid in replay.order
@@ -133,8 +140,7 @@ def _statement(op: Op, replay: Replay) -> bool:
     page = [(entry["txid"], entry["account"], entry["amount"]) for entry in result["entries"]]
     if result["more"]:
         return page == due[: len(page)]
-    edges = (max(start, replay.order[0]), end)  # Opening an account makes no entry.
-    balances = [{CURRENCY: sum(replay.at(txid).of_bank(bank).values())} for txid in edges]
+    balances = [{CURRENCY: sum(replay.at(txid).of_bank(bank).values())} for txid in (start, end)]
     return page == due and [result["opening"], result["closing"]] == balances
 
 

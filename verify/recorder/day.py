@@ -57,17 +57,28 @@ class Day:
         return self._write(*random.choice(choices))
 
     def question(self) -> Json:
-        bank = {"bank": self._banks[0]}
-        choices = [("ledger.balances", bank)]
+        choices: list[tuple[str, Json]] = [("ledger.balances", {"bank": self._banks[0]})]
         if self._closed:
-            cycle = bank | {"cycle": random.choice(self._closed[-3:])}
-            choices += [("ledger.cycle", cycle), ("ledger.statement", cycle | {"limit": 10_000})]
+            choices += self._about(random.choice(self._closed[-3:]))
         query, arguments = random.choice(choices)
         return {
             "query": query,
             "args": arguments,
             "view": random.choice(["committed", "linearizable"]),
         }
+
+    def last_questions(self) -> list[Json]:
+        """About each cycle that was closed, or may have been."""
+        doubtful = [w["args"]["cycle"] for w in self.doubtful if w["op"] == "ledger.close"]
+        return [
+            {"query": query, "args": arguments, "view": "linearizable"}
+            for name in self._closed + doubtful
+            for query, arguments in self._about(name)
+        ]
+
+    def _about(self, cycle: str) -> list[tuple[str, Json]]:
+        arguments = {"bank": self._banks[0], "cycle": cycle}
+        return [("ledger.cycle", arguments), ("ledger.statement", arguments | {"limit": 10_000})]
 
     def identity_for(self, write: Json) -> ssl.SSLContext:
         return self.identity if write.get("by_bank") else self.operator

@@ -33,6 +33,7 @@ class Settlement:
         self._spread(self._doubtful_writes(), self._resend)
         self._settle_writes()
         self._spread(self._workload.day.doubtful, self._resend_days)
+        self._spread(self._workload.day.last_questions(), self._ask_day)
         self._spread(list(self._knowledge.issued), self._settle_term)
         self._read_tallies()
         self._read_lapsed()
@@ -101,6 +102,11 @@ class Settlement:
             lambda: self._roam(own, own.write(write, "committed", "day")),
             lambda op: op.reply.get("status") == "Committed",
         )
+        own.close()
+
+    def _ask_day(self, members: Connection, question: Json) -> None:
+        own = Connection(self._context, members.node, self._workload.day.identity)
+        self._until(lambda: self._roam(own, own.query(question, "day_query")), lambda op: op.ok)
         own.close()
 
     def _cancel(self, connection: Connection, request: str) -> None:

@@ -92,6 +92,21 @@ class CheckerTest(unittest.TestCase):
         del self.story["day's statement"].reply["result"]["entries"][0]
         self.assert_breaks(Promise.CYCLES)
 
+    def test_a_later_cycle_lists_an_opening_balance_as_an_entry(self) -> None:
+        self.story["day's cycle"].reply["result"]["previous_txid"] = "1.1"
+        self.assert_breaks(Promise.CYCLES)
+        self.list_the_opening()
+        self.assertEqual(set(), judge(NODES, list(self.story.values())).broken())
+
+    def test_the_first_cycle_lists_an_opening_balance_as_an_entry(self) -> None:
+        self.list_the_opening()
+        self.assert_breaks(Promise.CYCLES)
+
+    def list_the_opening(self) -> None:
+        statement = self.story["day's statement"].reply["result"]
+        statement["entries"].insert(0, {"txid": "2.28", "account": "d/a", "amount": 10})
+        statement["opening"] = {"VFY": 0}
+
     def test_a_hold_never_lapses(self) -> None:
         self.story["lapsed"].reply["result"]["holds"] = []
         self.assert_breaks(Promise.HOLDS_LAPSE)

@@ -16,6 +16,8 @@ class OutsideCheckIT {
   /** Its fault would take half of the run. {@code LostMajorityIT} has it on real nodes. */
   private static final String LEFT_OUT = "lost-majority";
 
+  private static final Path RECORD = Path.of("target", "evidence", "outside", "record.jsonl.gz");
+
   @TempDir Path folder;
 
   @Test
@@ -27,8 +29,9 @@ class OutsideCheckIT {
             "tidemark demo --nodes 3 --accounts 200 --rate 100 --base-port " + Ports.find(9))) {
       demo.awaitOutput("Committed/s");
       shell.ok(
-          "env PYTHONPATH=%s python3 -B -m verify run .demo/cluster.json --seconds 70 --rounds 3 --digest --backups --faults cut-leader cut-and-pause wipe --excuse %s %s"
-              .formatted(Path.of("../..").toAbsolutePath(), RARE, LEFT_OUT));
+          "env PYTHONPATH=%s python3 -B -m verify run .demo/cluster.json --record %s --seconds 70 --rounds 3 --digest --backups --faults cut-leader cut-and-pause wipe --excuse %s %s"
+              .formatted(
+                  Path.of("../..").toAbsolutePath(), RECORD.toAbsolutePath(), RARE, LEFT_OUT));
     }
   }
 }

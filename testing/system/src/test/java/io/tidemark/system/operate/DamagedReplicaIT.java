@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -42,7 +43,6 @@ class DamagedReplicaIT {
       }
       cluster.start(List.of(NODE));
       cluster.nodes().awaitHealthy(cluster.file().names());
-      long beforeRepairNanos = System.nanoTime();
 
       shell.eventually(READ, value);
 
@@ -51,8 +51,16 @@ class DamagedReplicaIT {
       shell.eventually("tidemark compare --dir c", "They agree");
       assertThat(cluster.nodes().awaitStatus(NODE).getCounters().getUptimeMs())
           .as("its positions began again, so its status must show a restart")
-          .isLessThan(Duration.ofNanos(System.nanoTime() - beforeRepairNanos).toMillis());
+          .isLessThan(Duration.between(damageMet(cluster), Instant.now()).toMillis());
     }
+  }
+
+  private static Instant damageMet(LocalCluster cluster) throws IOException {
+    return Files.readAllLines(cluster.process(NODE).log()).stream()
+        .filter(line -> line.contains("A read has met damage"))
+        .map(line -> Instant.parse(line.substring(0, line.indexOf(' '))))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
