@@ -5,7 +5,8 @@ a question about another write, on any read with `after`, or for a read that nob
 
 **An ID goes only when it is Committed, or a caller has been told of it.** Failing one read for each of 60,000 lost writes would
 be useless. A term loses a suffix of its log, so the notice names the client's *first* lost write of a term and speaks for
-the later ones. Any other news, such as a status reply, speaks for one ID, and clears a term only if that was its one loss.
+the later ones. A read that fails for the ID in its `after` speaks for that one ID, and clears a term only if that was its one loss. A status
+reply [clears nothing](bugs/status-reply-takes-the-notice.md).
 
 **A node checks the reply, and does not rewrite the request.** It used to add an `after`. There is room for only one, which is
 why a caller's own `after` switched the rule off. No waiting is needed: a node says Pending only once it shows the write, so a later
@@ -17,7 +18,7 @@ read there can lack it only through a rollback.
 | --- | --- |
 | The Java client | Itself, across nodes. Its writes carry `ahead_of_reads`, so the node keeps no record and it is not told twice |
 | A session | Its connection |
-| HTTPS and unary gRPC | The connection, and also the identity on that node, as a pool reads on any of its connections |
+| HTTPS and unary gRPC | The connection. As a pool reads on any of its connections, also the certificate at its address, and the identity, both [on the node's disk](bugs/restart-forgets-a-notice.md) |
 
 The identity's notice goes to its first current read without `after`, which may be another program's. The connection
 that wrote is told as well. Reads with `after` are spared the identity's notice: the manual has always told pools to pass it,

@@ -43,4 +43,4 @@ The time of the log's last entry would be a floor, but says nothing of a hold th
 
 ## What is left
 
-In that state transactions are still dated by the slower clock. Refusing `now()` too would stop every payment.
+[Payments can still be dated by the slower clock](slow-clock-dates-payments.md) in that state.

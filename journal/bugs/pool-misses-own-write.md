@@ -11,7 +11,13 @@ Kind: wrong answer. State: partly fixed.
 **Fix.** For HTTPS and unary calls it also remembers them [for each identity](../own-writes.md). The first current read without
 `after` is told, on whatever connection.
 
-What remains: a node cannot tell two programs of one identity apart, so either may get that notice, and it forgets at a restart. A
+It now also keeps them [through a restart](restart-forgets-a-notice.md), and for each certificate and client address. So a program on
+another machine, or with a certificate of its own, no longer uses up the writer's notice: `PooledWritesTest.aProgramElsewhereDoesNotUseUpTheWritersNotice`.
+That test needs the new class, so it was not run on the old code.
+
+**What remains, and why no fix exists.** Take a lost write, and then two reads on new connections with the same certificate and address. If one
+program sent both, the second must succeed, as the notice says. If another sent the first, the second must fail. The node gets the same bytes either
+way. `PooledWritesTest.norDoesOneWithTheSameCertificateAndAddress` is the known issue. A notice whose reply is lost on the way is the same case. A
 proxy that spreads requests over nodes is outside the promise, which is for one node. All three need `after`.
 
 **Test.** `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`. On the old code that test fails at an earlier line. A

@@ -9,7 +9,7 @@ lacked A, with 200. It still did at 9bd4e92.
 
 **Cause.** The node kept only each term's newest ID, and dropped it when a reply called that one Invalid.
 
-**Fix.** [One rule](../own-writes.md) keeps every unsettled ID. A status reply clears a term only if that ID was its one loss.
+**Fix.** [One rule](../own-writes.md) keeps every unsettled ID. A status reply now [clears nothing](status-reply-takes-the-notice.md).
 
 **Test.** `OwnWritesTest`, and `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`. On the old code that test fails
 at an earlier line. A tester's script showed this case there.

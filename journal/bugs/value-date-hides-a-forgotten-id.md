@@ -4,7 +4,7 @@ Kind: wrong answer. State: fixed.
 
 **Found by** a model testing the clients across an upgrade.
 
-**How it showed.** Release 0.1.0 ran and forgot a payment with an ID such as `2030-02-03/invoice`, whose day was a value date. After the upgrade its resend ran again, though it stated its first
+**How it showed.** Release 0.1.0 ran and forgot a payment with an ID such as `2030-02-03/invoice`, whose day was a value date, or just ended after the sweep's edge. After the upgrade its resend ran again, though it stated its first
 attempt. Its look-up said "has not run", and its cancel "cancelled". I reproduced it in-process.
 
 **Cause.** An ID that starts with a day was judged by that day alone. To 0.1.0 it was any other text.
@@ -14,3 +14,5 @@ attempt. Its look-up said "has not run", and its cancel "cancelled". I reproduce
 **Test.** `ResendsTest.aDayInAnIdDoesNotShowThatTheFirstReleaseNeverSawIt`, seen to fail without the fix.
 
 **Cost.** On such a cluster, the look-up of an ID with a day that has not run is `TOO_OLD` in place of 404, and its cancel needs the first attempt, as for [undated IDs](forgotten-id-is-called-absent.md).
+
+The example gateway cancels a refused payment and knows no first attempt, so there it stops at that line with the node's message. It cannot know that an earlier run did not pay.

@@ -200,10 +200,12 @@ def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
     """A read that names no version fails only for a write that its node has called Pending.
 
     The write's own connection is told once, and so is one other of the same identity, which may be
-    of the same pool. Only current reads are told. Tallies are another identity's.
+    of the same pool. Only current reads are told. Tallies are another identity's. An old disk that
+    is put back may hold a notice that has been given since, and gives it once more.
     """
     untold: dict[int, set[TxId | None]] = defaultdict(set)
     pending: dict[tuple[str, TxId | None], list[Op]] = defaultdict(list)
+    told: dict[tuple[str, TxId | None], Op] = {}
     for op in facts.ops:
         unheard = op.http == NO_REPLY and op.ask.get("wait") == "pending"
         said_pending = op.ok and op.reply.get("status") == PENDING
@@ -220,6 +222,12 @@ def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
             verdict.require(Promise.TOLD_OF_ROLLBACK, current, "its view cannot be undone", op)
             if txid in untold[op.connection]:
                 untold[op.connection].remove(txid)
+                continue
+            before, told[op.node, txid] = told.get((op.node, txid)), op
+            if before and any(
+                op.node in fault.ask.get("lost_disk", []) and before.end < fault.start < op.end
+                for fault in facts.of_kind["fault"]
+            ):
                 continue
             # If no reply has this ID, it may be that of a write whose reply was lost.
             writes = pending.get((op.node, txid), pending[op.node, None])

@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnWrites {
   /** A term loses all of its writes from some point on, so the first speaks for the rest. */
-  private record Loss(TxId first, boolean alone, @Nullable TidemarkException cause) {
+  private record Loss(TxId first, TxId last, @Nullable TidemarkException cause) {
     Loss and(Loss other) {
       Loss earlier = first.compareTo(other.first) <= 0 ? this : other;
-      return new Loss(earlier.first, alone && first.equals(other.first), earlier.cause);
+      return new Loss(
+          earlier.first, last.compareTo(other.last) < 0 ? other.last : last, earlier.cause);
     }
   }
 
@@ -46,16 +47,26 @@ public final class OwnWrites {
 
   /** The ID is Invalid. It need not be one of the client's. */
   public void invalid(TxId id) {
-    lose(new Loss(id, true, null));
+    lose(new Loss(id, id, null));
   }
 
   /** The ID will never have a status, as after a restore. A read reports this error for it. */
   public void unanswerable(TxId id, TidemarkException error) {
-    lose(new Loss(id, true, error));
+    lose(new Loss(id, id, error));
   }
 
   public @Nullable TxId oldestUnsettled() {
     return unsettled.isEmpty() ? null : unsettled.first();
+  }
+
+  /** The IDs that, given to {@link #pending} and settled anew, are owed the same notices. */
+  public NavigableSet<TxId> open() {
+    NavigableSet<TxId> ids = new TreeSet<>(unsettled);
+    for (Loss loss : untoldByTerm.values()) {
+      ids.add(loss.first);
+      ids.add(loss.last);
+    }
+    return ids;
   }
 
   /** What a committed read must include. */
@@ -114,7 +125,7 @@ public final class OwnWrites {
   /** A caller has been told that this one ID is Invalid, which says nothing of others. */
   public void toldInvalid(TxId id) {
     unsettled.remove(id);
-    untoldByTerm.remove(id.term(), new Loss(id, true, null));
+    untoldByTerm.remove(id.term(), new Loss(id, id, null));
   }
 
   private void lose(Loss loss) {

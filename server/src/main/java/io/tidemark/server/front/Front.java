@@ -5,6 +5,7 @@ import com.linecorp.armeria.server.ServerBuilder;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.forward.Forwarder;
@@ -20,6 +21,7 @@ import io.tidemark.server.front.operation.Tally;
 import io.tidemark.server.front.port.ClientPort;
 import io.tidemark.server.front.request.Gate;
 import io.tidemark.server.front.request.Mailbox;
+import io.tidemark.server.front.request.PooledWrites;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.metrics.PendingAge;
 import io.tidemark.server.metrics.Probes;
@@ -28,6 +30,7 @@ import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.wire.v1.Leadership;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +59,8 @@ public final class Front implements AutoCloseable {
   private final EventLoopGroup loops;
   private final ScheduledExecutorService chores =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().name("chore-", 0).factory());
+  private final ExecutorService saver =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("pending").factory());
   private final FeedTicker feedTicker;
   private final Admission admission;
   private final NodeStatuses statuses;
@@ -97,7 +102,9 @@ public final class Front implements AutoCloseable {
     forwardedTo.complete(operations);
     sessions = new Sessions(parts.config(), replica, operations, parts.sources().revocations());
 
-    var gate = new Gate(parts.tls(), admission, operations::check, replica::standing);
+    var pooled =
+        new PooledWrites(replica::standing, new FileDisk(parts.config().get().data()), saver);
+    var gate = new Gate(parts.tls(), admission, operations::check, pooled);
     ServerBuilder server = ClientPort.builder(listen.client(), parts.tls(), loops);
     new GrpcApi(operations, sessions).addTo(server, gate);
     new HttpApi(operations, replica).addTo(server, gate);
@@ -141,6 +148,7 @@ public final class Front implements AutoCloseable {
     chores.close();
     admission.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    saver.close();
   }
 
   private long connections() {

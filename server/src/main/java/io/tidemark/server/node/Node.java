@@ -143,6 +143,7 @@ public final class Node implements AutoCloseable {
 
           @Override
           public Assembly startOn(Storage storage) throws IOException {
+            clock.recall(LoggedTime.read(storage.log()));
             return new Assembly(config, tls, applications, clock, storage, Node.this::failed);
           }
         };

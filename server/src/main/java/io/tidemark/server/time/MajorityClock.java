@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -52,12 +53,18 @@ public final class MajorityClock implements InstantSource {
   private volatile boolean hasAgreed;
   private volatile Duration doubt = ChronoUnit.FOREVER.getDuration();
   private boolean everClear;
+  private long loggedMillis;
 
   /** Takes the machine's own wall clock, and a monotonic one that counts suspended time. */
   public MajorityClock(InstantSource wall, LongSupplier nanos) {
     this.wall = wall;
     this.nanos = nanos;
     this.agreed = new Reading(wall.millis(), nanos.getAsLong());
+  }
+
+  /** Takes the time of the log's last transaction. A clock that is behind that is a wrong one. */
+  public synchronized void recall(long millis) {
+    loggedMillis = millis;
   }
 
   /** What this node reports: its own wall clock, uncorrected. */
@@ -121,11 +128,16 @@ public final class MajorityClock implements InstantSource {
     long highest = times[quorum - 1];
     // With every report these two are the median. Among a bare majority either may be the wrong
     // clock, so the time goes on as it was for as long as it lies between them.
+    long earliest =
+        Arrays.stream(times, times.length - quorum, quorum)
+            .filter(time -> time >= loggedMillis - AGREEMENT_MILLIS)
+            .findFirst()
+            .orElse(reached);
     agreed =
-        new Reading(everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : reached, now);
+        new Reading(everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : earliest, now);
     hasAgreed = true;
-    everClear |= highest - reached <= AGREEMENT_MILLIS;
-    doubt = Duration.ofMillis(everClear ? 0 : highest - reached);
+    everClear |= highest - earliest <= AGREEMENT_MILLIS;
+    doubt = Duration.ofMillis(everClear ? 0 : highest - earliest);
     supported = highest - reached <= DISAGREEMENT_MILLIS;
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.server.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -87,6 +88,43 @@ class MajorityClockTest {
     clock.hear("c", trueMillis, clock.stamp());
     clock.update("a", VOTERS);
     assertThat(clock.doubt()).isZero();
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "0, -1"})
+  void aClockThatIsBehindTheLogIsTheWrongOneOfABareMajority(long ownDays, long peerDays) {
+    ownError = ownDays * DAY;
+    clock.recall(trueMillis - 60_000);
+    for (int round = 0; round < 3; round++) {
+      clock.hear("b", trueMillis + peerDays * DAY, clock.stamp());
+      clock.update("a", VOTERS);
+      trueMillis += 250;
+      assertThat(clock.millis()).isEqualTo(trueMillis);
+      assertThat(clock.doubt()).isZero();
+    }
+  }
+
+  @Test
+  void theLogDoesNotSpeakForAFastClockOrAgainstAMajority() {
+    clock.recall(trueMillis - 60_000);
+    clock.hear("b", trueMillis + DAY, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+    assertThat(clock.doubt()).isEqualTo(Duration.ofDays(1));
+
+    clock.recall(trueMillis + DAY);
+    clock.hear("c", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  @KnownIssue("a bare majority goes by a clock that is slow by less than the cluster was idle")
+  void norDoesASlowClockWinAfterALongerStop() {
+    clock.recall(trueMillis - 2 * DAY);
+    clock.hear("b", trueMillis - DAY, clock.stamp());
+    clock.update("a", VOTERS);
     assertThat(clock.millis()).isEqualTo(trueMillis);
   }
 

@@ -11,21 +11,17 @@ import io.netty.channel.Channel;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
-import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.OwnWrites;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
@@ -53,22 +49,20 @@ public final class Gate {
   }
 
   /** What is kept for one connection. */
-  private record Client(Caller caller, PendingWrites inSessions, PendingWrites inSingles) {}
+  private record Client(Caller caller, String source, OwnWrites own) {}
 
   private final NodeTls tls;
   private final Admission admission;
   private final Consumer<Caller> check;
-  private final Supplier<Standing> standing;
+  private final PooledWrites pooled;
   private final Map<EventExecutor, Mailbox> mailboxes = new ConcurrentHashMap<>();
-  private final Map<Principal, OwnWrites> byIdentity = new ConcurrentHashMap<>();
 
   /** {@code check} throws for a caller that is not welcome. */
-  public Gate(
-      NodeTls tls, Admission admission, Consumer<Caller> check, Supplier<Standing> standing) {
+  public Gate(NodeTls tls, Admission admission, Consumer<Caller> check, PooledWrites pooled) {
     this.tls = tls;
     this.admission = admission;
     this.check = check;
-    this.standing = standing;
+    this.pooled = pooled;
   }
 
   /** The visit of a call that has passed the gate. */
@@ -128,9 +122,10 @@ public final class Gate {
     Channel connection = Objects.requireNonNull(context.log().partial().channel());
     Attribute<Client> known = connection.attr(CLIENT);
     if (known.get() == null) {
-      known.set(newClient(identify(context)));
+      known.set(newClient(context));
     }
-    Caller caller = known.get().caller();
+    Client client = known.get();
+    Caller caller = client.caller();
     FairBudget.Share calls = caller.account().calls();
     boolean hasRoom = calls.hasRoomFor(1);
     if (!calls.hasRoomFor(-UNTAKEN_REFUSALS)) {
@@ -140,7 +135,9 @@ public final class Gate {
         new Visit(
             caller,
             mailboxes.computeIfAbsent(context.eventLoop().withoutContext(), Mailbox::new),
-            protocol.streamsRequests(context) ? known.get().inSessions() : known.get().inSingles(),
+            protocol.streamsRequests(context)
+                ? pooled.ofSession(client.own())
+                : pooled.ofSingle(client.own(), caller.principal(), client.source()),
             protocol.streamsRequests(context));
     context.setAttr(VISIT, visit);
     var _ = context.log().whenComplete().thenRun(visit::end);
@@ -153,13 +150,10 @@ public final class Gate {
     return visit;
   }
 
-  private Client newClient(Caller caller) {
-    var own = new OwnWrites();
-    OwnWrites shared = byIdentity.computeIfAbsent(caller.principal(), _ -> new OwnWrites());
-    return new Client(
-        caller,
-        new PendingWrites(standing, List.of(own)),
-        new PendingWrites(standing, List.of(own, shared)));
+  private Client newClient(ServiceRequestContext context) {
+    Caller caller = identify(context);
+    String address = context.remoteAddress().getAddress().getHostAddress();
+    return new Client(caller, caller.serial() + '@' + address, new OwnWrites());
   }
 
   private Caller identify(ServiceRequestContext context) {

@@ -8,6 +8,8 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.TxReply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -24,6 +26,9 @@ public final class SingleRequest extends Origin {
   private volatile @Nullable TxId issued;
   private @Nullable Future<?> deadline;
   private long delayNanos;
+
+  /** Complete once a reply may leave: a Pending write is on record for a restart, or Committed. */
+  private CompletableFuture<Void> remembered = CompletableFuture.completedFuture(null);
 
   private SingleRequest(Visit visit) {
     super(visit.caller(), visit.mailbox());
@@ -44,11 +49,19 @@ public final class SingleRequest extends Origin {
 
   @Override
   public void reply(Reply reply) {
+    visit.replied(reply);
+    visit.holdOutput(reply.getSerializedSize());
+    if (remembered.isDone()) {
+      send(reply);
+    } else {
+      var _ = remembered.thenRun(() -> mailbox().post(() -> send(reply)));
+    }
+  }
+
+  private void send(Reply reply) {
     if (deadline != null) {
       deadline.cancel(false);
     }
-    visit.replied(reply);
-    visit.holdOutput(reply.getSerializedSize());
     if (delayNanos == 0) {
       answer.complete(reply);
     } else {
@@ -63,7 +76,14 @@ public final class SingleRequest extends Origin {
 
   @Override
   public void answeredPending(TxId id) {
-    visit.answeredPending(id);
+    remembered = visit.answeredPending(id).copy();
+  }
+
+  @Override
+  public void settled(TxReply status) {
+    if (status.getStatus() == Status.STATUS_COMMITTED) {
+      remembered.complete(null);
+    }
   }
 
   @Override

@@ -98,6 +98,35 @@ class CutOffIT {
     }
   }
 
+  @Test
+  void theNoticeOfALostWriteOutlastsARestartOfItsNode(Rig rig) throws Exception {
+    var bank = rig.member("restarted");
+    String path = "/v1/kv/notices/restarted/k";
+    String old;
+    Answer lost;
+    do { // The leader issues IDs only while its lease lasts, which a busy machine can miss.
+      rig.cluster.network().heal();
+      rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+      old = rig.leader();
+      Https writer = rig.https(old, bank);
+      writer.put(path, "before").ok();
+      rig.cluster.network().partition(List.of(old));
+      lost = writer.put(path + "?wait=pending", "lost");
+    } while (lost.code() != 200);
+
+    rig.cluster.process(old).kill();
+    rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
+    rig.cluster.network().heal();
+    rig.cluster.start(List.of(old));
+    rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+
+    Https reader = rig.https(old, bank);
+    Answer told = await().atMost(PATIENCE).until(() -> reader.get(path), got -> got.code() != 503);
+    assertThat(told.code()).isEqualTo(409);
+    assertThat(told.text("txid")).isEqualTo(lost.text("txid"));
+    assertThat(reader.get(path).ok().value()).isEqualTo("before");
+  }
+
   /** False, with nothing judged, if the cut-off leader did not take all of the writes. */
   private static boolean judgeLostWrites(Rig rig, String name) throws Exception {
     String old = rig.leader();

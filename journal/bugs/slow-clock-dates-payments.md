@@ -1,0 +1,19 @@
+# Two nodes that started beside one slow clock refused clients' request IDs, and dated payments an hour early
+
+Kind: wrong answer. State: partly fixed.
+
+**Found by** a model testing the clients on three real nodes, one of them down and one with a clock an hour slow.
+
+**How it showed.** A write with its own request ID got `BAD_REQUEST`, "the first attempt is dated in the future". A payment was dated an hour before its predecessor, so a listing since its time lacked it for good.
+
+**Cause.** A bare majority that [starts in disagreement](one-slow-clock-moves-time.md) goes by the slower clock, and only deadlines allowed for the doubt.
+
+**Fix.** A node reads the time of its log's last transaction when it starts. A clock that is behind that is the wrong one, so the other decides, and there is no doubt. Where doubt remains, a first attempt within it is accepted.
+
+**Test.** `DeadlinesTest.aFirstAttemptBetweenClocksThatDisagreeIsNotInTheFuture`, seen to fail without the fix. `MajorityClockTest.aClockThatIsBehindTheLogIsTheWrongOneOfABareMajority` needs the new method, so it was not.
+
+**Cost.** A start reads up to 256 entries more.
+
+**What is left.** A clock that is slow by less than the time since the last write passes. Dates then stay in order, but are early until a third clock is heard.
+`MajorityClockTest.norDoesASlowClockWinAfterALongerStop` is the known issue. No rule can pick the right clock: the nodes see the same two clocks and the same log if the other one is fast. They could refuse every
+payment instead, but then one wrong clock would stop a connected majority.

@@ -1,0 +1,138 @@
+package io.tidemark.server.front.request;
+
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.log.disk.Disk;
+import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.wire.OwnWrites;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Pending writes of single requests, whose clients may read on any connection, and after a
+ * restart. They are kept for the identity, and for the <em>source</em>: a certificate at an
+ * address, which is as near as a node can come to telling programs apart. Thread-safe.
+ */
+public final class PooledWrites {
+  /** Past this, an identity's longest unused source is left with the identity's notice. */
+  static final int MOST_SOURCES = 256;
+
+  private static final String ANY_SOURCE = "*";
+
+  /** One identity's. */
+  private static final class Pool {
+    private final OwnWrites shared = new OwnWrites();
+    private final SequencedMap<String, OwnWrites> bySource = new LinkedHashMap<>(4, 0.75f, true);
+
+    /** The newest ID from before this start. Set only while the file is read. */
+    private TxId recalled = TxId.ZERO;
+
+    synchronized OwnWrites of(String source) {
+      if (source.equals(ANY_SOURCE)) {
+        return shared;
+      }
+      OwnWrites own = bySource.computeIfAbsent(source, _ -> new OwnWrites());
+      if (bySource.size() > MOST_SOURCES) {
+        bySource.pollFirstEntry();
+      }
+      return own;
+    }
+
+    synchronized Map<String, OwnWrites> all() {
+      Map<String, OwnWrites> all = new LinkedHashMap<>(bySource);
+      all.put(ANY_SOURCE, shared);
+      return all;
+    }
+  }
+
+  private final Supplier<Standing> standing;
+  private final PendingFile file;
+  private final Executor saver;
+  private final Map<Principal, Pool> pools = new ConcurrentHashMap<>();
+  private @Nullable CompletableFuture<Void> nextSave;
+
+  /**
+   * Recalls an earlier start's writes. {@code saver} has one thread, and gets one task at a time.
+   */
+  public PooledWrites(Supplier<Standing> standing, Disk dataFolder, Executor saver) {
+    this.standing = standing;
+    this.file = new PendingFile(dataFolder);
+    this.saver = saver;
+    file.text().lines().forEach(line -> recall(List.of(line.split(" ", -1))));
+  }
+
+  /** The writes that a single request's read must include. The source has no blank. */
+  PendingWrites ofSingle(OwnWrites connection, Principal identity, String source) {
+    Pool pool = pool(identity);
+    return new PendingWrites(
+        standing, List.of(connection, pool.of(source), pool.shared), pool.recalled, this::saveSoon);
+  }
+
+  /** A session ends with its connection, so nothing of it is kept here. */
+  PendingWrites ofSession(OwnWrites connection) {
+    return new PendingWrites(
+        standing, List.of(connection), TxId.ZERO, () -> CompletableFuture.completedFuture(null));
+  }
+
+  private Pool pool(Principal identity) {
+    return pools.computeIfAbsent(identity, _ -> new Pool());
+  }
+
+  private void recall(List<String> words) {
+    Pool pool = pool(new Principal(words.get(0), Role.valueOf(words.get(1))));
+    for (String word : words.subList(3, words.size())) {
+      TxId id = TxId.parse(word);
+      pool.of(words.get(2)).pending(id);
+      pool.recalled = id.compareTo(pool.recalled) > 0 ? id : pool.recalled;
+    }
+  }
+
+  /** Completes once all changes so far are on disk, and never if that is full. */
+  private synchronized CompletableFuture<Void> saveSoon() {
+    if (nextSave != null) {
+      return nextSave;
+    }
+    var saved = new CompletableFuture<Void>();
+    nextSave = saved;
+    saver.execute(() -> save(saved));
+    return saved;
+  }
+
+  private void save(CompletableFuture<Void> saved) {
+    synchronized (this) {
+      nextSave = null;
+    }
+    var text = new StringBuilder();
+    pools.forEach(
+        (identity, pool) ->
+            pool.all().forEach((source, own) -> text.append(line(identity, source, own))));
+    try {
+      file.write(text.toString());
+      saved.complete(null);
+    } catch (DiskFullException _) {
+      // Their replies wait for the commit instead.
+    }
+  }
+
+  private String line(Principal identity, String source, OwnWrites own) {
+    List<String> ids = new ArrayList<>();
+    synchronized (own) {
+      PendingWrites.settle(own, standing.get());
+      own.open().forEach(id -> ids.add(id.toString()));
+    }
+    return ids.isEmpty()
+        ? ""
+        : String.join(" ", identity.name(), identity.role().name(), source, String.join(" ", ids))
+            + "\n";
+  }
+}

@@ -1,0 +1,195 @@
+package io.tidemark.server.front.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.wire.OwnWrites;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ReadOptions;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.TxReply;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Each request comes on a new connection. Term 1 ends at 1.10, so its later IDs are lost. */
+class PooledWritesTest {
+  private static final Principal BANK = new Principal("bank", Role.MEMBER);
+  private static final String HERE = "1@10.0.0.1";
+  private static final String THERE = "1@10.0.0.2";
+  private static final TermHistory FIRST = TermHistory.EMPTY.with(1, 1);
+
+  private final Queue<Runnable> saves = new ArrayDeque<>();
+  private SimulatedDisk disk = new SimulatedDisk(new Random(1));
+  private Standing standing = at(FIRST, "1.5", "1.20");
+  private PooledWrites pooled = start();
+
+  @Test
+  void aNoticeOutlastsPowerCutsUntilItIsGiven() {
+    write("1.8", "1.12", "1.14");
+    restart();
+    rollBack();
+    write("2.15");
+    restart();
+
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(read(HERE)).isEqualTo("ok");
+    restart();
+    assertThat(read(HERE)).isEqualTo("ok");
+  }
+
+  @Test
+  void newsOfOneLossHidesNoOtherAfterARestart() {
+    write("1.12", "1.14");
+    rollBack();
+    write("2.15");
+    restart();
+
+    var failure = Wire.failure(Standing.rolledBack(TxId.parse("1.12")));
+    request(HERE).observe(Reply.newBuilder().setFailure(failure).build());
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+  }
+
+  @Test
+  void aQuestionAboutTheStatusLeavesTheNotice() {
+    write("1.12");
+    rollBack();
+    var invalid =
+        TxReply.newBuilder()
+            .setTxid(Wire.version(TxId.parse("1.12")))
+            .setStatus(Status.STATUS_INVALID);
+    request(HERE).observe(Reply.newBuilder().setTx(invalid).build());
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+  }
+
+  @Test
+  void aRestartedNodeDoesNotAnswerUntilItHasTheWriteAgain() {
+    write("1.8");
+    restart();
+    standing = at(FIRST, "1.5", "1.7");
+    assertThat(read(HERE)).startsWith("UNAVAILABLE");
+    standing = at(FIRST, "1.5", "1.8");
+    assertThat(read(HERE)).isEqualTo("ok");
+  }
+
+  @Test
+  void pendingMayBeSaidOnlyOnceItIsOnDisk() {
+    disk.setFull(true);
+    var unsaved = request(HERE).add(TxId.parse("1.12"));
+    runSaves();
+    assertThat(unsaved).isNotDone();
+
+    disk.setFull(false);
+    var saved = request(HERE).add(TxId.parse("1.13"));
+    assertThat(saved).isNotDone();
+    runSaves();
+    assertThat(saved).isDone();
+  }
+
+  @Test
+  void aCrashInTheMiddleOfASaveLosesNoEarlierOne() {
+    for (int seed = 0; seed < 60; seed++) {
+      disk = new SimulatedDisk(new Random(seed));
+      standing = at(FIRST, "1.5", "1.20");
+      pooled = start();
+      write("1.12");
+      disk.failAfter(seed % 6);
+      try {
+        write("1.13", "1.14", "1.15");
+      } catch (UncheckedIOException _) {
+        // The power has gone.
+      }
+      restart();
+      rollBack();
+      assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+      saves.clear();
+    }
+  }
+
+  @Test
+  void aProgramElsewhereDoesNotUseUpTheWritersNotice() {
+    write("1.12");
+    rollBack();
+    assertThat(read(THERE)).isEqualTo("ROLLED_BACK 1.12");
+    restart();
+
+    assertThat(read(THERE)).isEqualTo("ok");
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(read(HERE)).isEqualTo("ok");
+  }
+
+  @Test
+  void aSourceThatIsCrowdedOutStillHasTheIdentitysNotice() {
+    write("1.12");
+    for (int i = 0; i < PooledWrites.MOST_SOURCES; i++) {
+      assertThat(read("1@10.0.1." + i)).isEqualTo("ok");
+    }
+    rollBack();
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+  }
+
+  @Test
+  @KnownIssue("a program can take the notice of another with the same certificate and address")
+  void norDoesOneWithTheSameCertificateAndAddress() {
+    write("1.12");
+    rollBack();
+    var _ = read(HERE);
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+  }
+
+  private PooledWrites start() {
+    return new PooledWrites(() -> standing, disk, saves::add);
+  }
+
+  private void restart() {
+    runSaves();
+    disk.crash();
+    pooled = start();
+  }
+
+  private void rollBack() {
+    standing = at(FIRST.with(2, 11), "2.11", "2.20");
+  }
+
+  private void write(String... ids) {
+    for (String id : ids) {
+      var saved = request(HERE).add(TxId.parse(id));
+      runSaves();
+      assertThat(saved).isDone();
+    }
+  }
+
+  private void runSaves() {
+    while (!saves.isEmpty()) {
+      saves.remove().run();
+    }
+  }
+
+  private String read(String source) {
+    try {
+      request(source).requireIn(standing.applied(), ReadOptions.getDefaultInstance(), true);
+      return "ok";
+    } catch (TidemarkException e) {
+      return e.code() + " " + e.version().orElse(TxId.ZERO);
+    }
+  }
+
+  private PendingWrites request(String source) {
+    return pooled.ofSingle(new OwnWrites(), BANK, source);
+  }
+
+  private static Standing at(TermHistory terms, String committed, String applied) {
+    TxId end = TxId.parse(applied);
+    return new Standing(end.term(), "a", false, true, end, TxId.parse(committed), terms, end, 0);
+  }
+}
