@@ -44,6 +44,7 @@ final class Balancer {
   private static final int LEADER_LOAD = 60;
 
   private final Nodes nodes;
+  private final SecondOpinions secondOpinions;
   private final String region;
   private final Alarm alarm;
   private final Lateness lateness;
@@ -65,8 +66,15 @@ final class Balancer {
   private long askedAtNanos;
   private long askFartherAtNanos;
 
-  Balancer(Nodes nodes, String region, Alarm alarm, Lateness lateness, RandomGenerator random) {
+  Balancer(
+      Nodes nodes,
+      SecondOpinions secondOpinions,
+      String region,
+      Alarm alarm,
+      Lateness lateness,
+      RandomGenerator random) {
     this.nodes = nodes;
+    this.secondOpinions = secondOpinions;
     this.region = region;
     this.alarm = alarm;
     this.lateness = lateness;
@@ -80,7 +88,7 @@ final class Balancer {
       firstGreetedAtNanos = Math.min(firstGreetedAtNanos, alarm.now());
       heardEnough =
           best.stream().map(Link::name).distinct().count() > 1
-              || nodes.links().stream().noneMatch(Link::isUntried)
+              || (nodes.links().stream().noneMatch(Link::isUntried) && !secondOpinions.areAwaited())
               || alarm.isDue(firstGreetedAtNanos + SECOND_NODE_NANOS);
     }
     narrow(best, inTouch);

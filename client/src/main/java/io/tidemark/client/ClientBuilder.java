@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientBuilder {
   private final Map<String, URI> nodes = new LinkedHashMap<>();
   private final List<URI> seeds = new ArrayList<>();
+  private final List<URI> secondOpinions = new ArrayList<>();
   private @Nullable SslContext tls;
   private @Nullable Transport transport;
   private @Nullable Environment environment;
@@ -74,6 +75,16 @@ public final class ClientBuilder {
   @CanIgnoreReturnValue
   public ClientBuilder node(String name, String url) {
     nodes.put(Names.require("node", name), parse(url));
+    return this;
+  }
+
+  /**
+   * A node that gets no request, and is dialled only to hear whether the others are revoked. It is
+   * for a client that must keep to one {@link #node}.
+   */
+  @CanIgnoreReturnValue
+  public ClientBuilder secondOpinion(String url) {
+    secondOpinions.add(parse(url));
     return this;
   }
 
@@ -151,6 +162,7 @@ public final class ClientBuilder {
         new Settings(
             new LinkedHashMap<>(nodes),
             List.copyOf(seeds),
+            List.copyOf(secondOpinions),
             region,
             clusterId,
             leastIncarnation,

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The client's picture of the cluster: a link to each member, and who leads. */
 final class Nodes {
+  private static final String LEFT_OVER =
+      "the node is left over from before the cluster was restored";
   private static final TidemarkException REVOKED =
       TidemarkException.unavailable("the node's certificate is revoked");
 
@@ -88,29 +90,33 @@ final class Nodes {
 
   /** Checks a node's greeting and, if the client was given seeds, follows its list of members. */
   void welcome(Link greeter, Welcome welcome) {
-    if (!clusterId.isEmpty() && !clusterId.equals(welcome.getClusterId())) {
-      throw TidemarkException.forbidden(
-          "the node belongs to cluster %s, not %s".formatted(welcome.getClusterId(), clusterId));
-    }
-    var leftOver = "the node is left over from before the cluster was restored";
-    if (welcome.getIncarnation() < leastIncarnation) {
-      throw TidemarkException.forbidden(leftOver + "; stop it");
-    }
-    leaveRevoked(greeter, welcome);
+    hearOfRevoked(greeter, welcome);
     if (welcome.getIncarnation() < incarnation) {
-      throw TidemarkException.unavailable(leftOver);
+      throw TidemarkException.unavailable(LEFT_OVER);
     }
     if (welcome.getIncarnation() > incarnation) {
       incarnation = welcome.getIncarnation();
       links.stream()
           .filter(link -> link.isConnected() && !link.equals(greeter))
           .toList()
-          .forEach(link -> link.drop(TidemarkException.unavailable(leftOver)));
+          .forEach(link -> link.drop(TidemarkException.unavailable(LEFT_OVER)));
     }
     clusterId = welcome.getClusterId();
     if (discovers) {
       follow(greeter, addresses(welcome));
     }
+  }
+
+  /** Leaves the nodes that a greeting shows to be revoked. Throws to refuse the greeter. */
+  void hearOfRevoked(Link greeter, Welcome welcome) {
+    if (!clusterId.isEmpty() && !clusterId.equals(welcome.getClusterId())) {
+      throw TidemarkException.forbidden(
+          "the node belongs to cluster %s, not %s".formatted(welcome.getClusterId(), clusterId));
+    }
+    if (welcome.getIncarnation() < leastIncarnation) {
+      throw TidemarkException.forbidden(LEFT_OVER + "; stop it");
+    }
+    leaveRevoked(greeter, welcome);
   }
 
   /** What a revoked node said of the leader or of a restore is forgotten with it. */

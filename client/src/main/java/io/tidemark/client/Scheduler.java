@@ -30,6 +30,7 @@ final class Scheduler implements Link.Owner {
   private final Alarm alarm;
   private final Lateness lateness = new Lateness();
   private final Nodes nodes;
+  private final SecondOpinions secondOpinions;
   private final Balancer balancer;
   private final Retries retries;
   private final Backlog writes = new Backlog();
@@ -49,7 +50,10 @@ final class Scheduler implements Link.Owner {
     alarm = new Alarm(environment, this::step);
     nodes =
         new Nodes(settings, (name, url) -> new Link(name, url, environment, alarm, lateness, this));
-    balancer = new Balancer(nodes, settings.region(), alarm, lateness, environment.random());
+    secondOpinions = new SecondOpinions(settings, environment, alarm, nodes, this::step);
+    balancer =
+        new Balancer(
+            nodes, secondOpinions, settings.region(), alarm, lateness, environment.random());
     retries = new Retries(alarm, environment.random());
   }
 
@@ -79,6 +83,7 @@ final class Scheduler implements Link.Owner {
       return;
     }
     nodes.links().forEach(Link::check);
+    secondOpinions.check();
     balancer.update();
     int connected = 0;
     for (Link link : nodes.links()) {
@@ -107,6 +112,7 @@ final class Scheduler implements Link.Owner {
     closed = true;
     alarm.stop();
     nodes.links().forEach(Link::close);
+    secondOpinions.close();
     connections = 0;
     for (Operation<?> operation : unfinished(any -> true)) {
       fail(operation, TidemarkException.unavailable("the client is closed"));

@@ -9,6 +9,7 @@ import java.util.Map;
 record Settings(
     Map<String, URI> nodes,
     List<URI> seeds,
+    List<URI> secondOpinions,
     String region,
     String clusterId,
     long leastIncarnation,

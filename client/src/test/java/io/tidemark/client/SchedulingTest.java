@@ -9,6 +9,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.ModelCluster.Node;
+import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -398,6 +399,47 @@ class SchedulingTest {
     cluster.run(5000);
     assertThat(outcome).isCompleted();
     assertThat(rogue.requests).isEmpty();
+  }
+
+  @Test
+  void aClientThatKeepsToOneNodeHearsFromAnotherThatItIsRevoked() {
+    Node rogue = near.getFirst();
+    far.revoked = List.of(rogue.name);
+    client = keepingTo(rogue, far);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(5000);
+    assertThat(succeeded(outcome)).isFalse();
+    assertThat(rogue.requests).isEmpty();
+    assertThat(far.requests).isEmpty();
+  }
+
+  @Test
+  void itNeedsNoSecondOpinionThatDoesNotCome() {
+    far.freeze();
+    client = keepingTo(near.getFirst(), far);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(1200);
+    assertThat(outcome).isCompleted();
+  }
+
+  private TidemarkClient keepingTo(Node only, Node other) {
+    var builder = TidemarkClient.builder().environment(cluster);
+    return builder.node(only.name, only.url).secondOpinion(other.url).build();
+  }
+
+  @Test
+  @KnownIssue("a client that can reach no other node believes a revoked one")
+  void aRevokedNodeIsNotBelievedThoughNoOtherAnswers() {
+    Node rogue = near.getFirst();
+    Stream.of(leader, far, near.getLast()).forEach(node -> node.revoked = List.of(rogue.name));
+    Stream.of(leader, far, near.getLast()).forEach(Node::freeze);
+    client = cluster.client().build();
+
+    var outcome = client.writeAsync(put());
+    cluster.run(5000);
+    assertThat(succeeded(outcome)).isFalse();
   }
 
   @Test

@@ -28,7 +28,7 @@ final class Connection {
       description = "Use this identity's certificate from that folder. Default: the admin's.")
   @Nullable String identity;
 
-  @Option(names = "--node", description = "Talk to this node only.")
+  @Option(names = "--node", description = "Send requests to this node only.")
   @Nullable String node;
 
   @Option(
@@ -70,8 +70,14 @@ final class Connection {
     }
     Inventory cluster = folder.cluster();
     KeyFiles files = keyFiles(cluster);
-    for (Inventory.Node each : node == null ? cluster.nodes() : List.of(cluster.node(node))) {
-      builder.node(each.name(), each.url().toString());
+    List<? extends Inventory.Node> used =
+        node == null ? cluster.nodes() : List.of(cluster.node(node));
+    for (Inventory.Node each : cluster.nodes()) {
+      if (used.contains(each)) {
+        builder.node(each.name(), each.url().toString());
+      } else {
+        builder.secondOpinion(each.url().toString());
+      }
     }
     builder.clusterId(cluster.cluster()).incarnation(cluster.incarnation());
     return build(builder, Path.of(cluster.ca()), Path.of(files.cert()), Path.of(files.key()));

@@ -1,0 +1,59 @@
+package io.tidemark.client;
+
+import io.tidemark.wire.v1.Leadership;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Welcome;
+import java.util.List;
+
+/** Links to nodes that get no request. Their greetings say which other nodes are revoked. */
+final class SecondOpinions implements Link.Owner {
+  private final Nodes nodes;
+  private final Runnable step;
+  private final List<Link> links;
+
+  SecondOpinions(
+      Settings settings, Environment environment, Alarm alarm, Nodes nodes, Runnable step) {
+    this.nodes = nodes;
+    this.step = step;
+    var lateness = new Lateness();
+    links =
+        settings.secondOpinions().stream()
+            .map(url -> new Link("", url, environment, alarm, lateness, this))
+            .toList();
+  }
+
+  /** Whether none has greeted, and one still may. */
+  boolean areAwaited() {
+    return links.stream().noneMatch(Link::isConnected) && links.stream().anyMatch(Link::isUntried);
+  }
+
+  void check() {
+    links.forEach(Link::check);
+  }
+
+  void close() {
+    links.forEach(Link::close);
+  }
+
+  @Override
+  public void welcomed(Link link, Welcome welcome) {
+    nodes.hearOfRevoked(link, welcome);
+  }
+
+  @Override
+  public void step() {
+    step.run();
+  }
+
+  @Override
+  public void heard(Leadership leadership) {}
+
+  @Override
+  public void replied(Link link, Operation<?> operation, int tag, Reply reply) {}
+
+  @Override
+  public void punctual() {}
+
+  @Override
+  public void abandoned(Link link, Operation<?> operation) {}
+}
