@@ -52,7 +52,8 @@ public interface Reader {
 
   /**
    * Where to look up what the caller may read. For a query that is the newest committed state,
-   * whichever version it reads. For anything else it is this reader.
+   * whichever version it reads. In a client's call, a look-up that a Pending write has changed ends
+   * the call with {@code UNAVAILABLE}. For anything else it is this reader.
    */
   default Reader rights() {
     return this;

@@ -8,6 +8,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.Rights;
 import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Versioned;
@@ -106,8 +107,7 @@ final class ClientTransactions {
           "%s may not read %s of table %s".formatted(caller.name(), key, table));
     }
     if (!rule.allows(caller, key, rights.committed())) {
-      throw TidemarkException.unavailable(
-          "the rights of %s are being changed; try again".formatted(caller.name()));
+      throw Rights.beingChanged(caller);
     }
   }
 }

@@ -19,6 +19,8 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Retirement;
+import io.tidemark.store.Rights;
+import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredReader;
 import io.tidemark.store.StoredTable;
@@ -31,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,8 +64,9 @@ final class Draft implements StoredTransaction {
   private final long nowMillis;
   private final long startNanos;
   private final Footprint footprint;
+  private final boolean hasForecast;
   private final Thread thread = Thread.currentThread();
-  private Reader rights = this;
+  private @Nullable Reader rights;
   private @Nullable Catalog catalog;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
@@ -98,6 +102,7 @@ final class Draft implements StoredTransaction {
     this.nowMillis = attempt.millis;
     this.startNanos = options.nanoClock().getAsLong();
     this.footprint = new Footprint(snapshot, reads, forecast, this::step);
+    this.hasForecast = !forecast.isEmpty();
     this.requestId = request.requestId();
   }
 
@@ -107,6 +112,9 @@ final class Draft implements StoredTransaction {
 
   @Override
   public Reader rights() {
+    if (rights == null) {
+      rights = request.isFromClient() ? new CommittedRights() : this;
+    }
     return rights;
   }
 
@@ -455,5 +463,25 @@ final class Draft implements StoredTransaction {
       failure = error;
     }
     return error;
+  }
+
+  /** A client is told its result while that is Pending, so no right that may be undone counts. */
+  private final class CommittedRights extends Rights {
+    @Override
+    protected <T> T agreed(Function<Reader, T> lookUp) {
+      T found = lookUp.apply(Draft.this);
+      try {
+        var head = new RuleReader(catalogs, snapshot);
+        T committed = reads.time(() -> lookUp.apply(head.committed()));
+        // Without a forecast, only the run's own writes set what it found apart from the head.
+        if (!found.equals(committed)
+            && (hasForecast || !committed.equals(reads.time(() -> lookUp.apply(head))))) {
+          throw beingChanged(caller());
+        }
+        return found;
+      } catch (RuntimeException e) {
+        throw failed(e);
+      }
+    }
   }
 }

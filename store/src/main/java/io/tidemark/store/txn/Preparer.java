@@ -12,7 +12,9 @@ import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalogs;
+import io.tidemark.store.Rights;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.RequestKeys;
@@ -279,6 +281,7 @@ public final class Preparer {
       }
       age.requireNew(request, request.requestId(), attempt.millis, snapshot);
     }
+    requireNotRevoked(request, draft);
     if (record.isCancellation()) {
       return new Ending.Ran(Result.CANCELLED, record);
     }
@@ -337,6 +340,16 @@ public final class Preparer {
     Bytes result = Json.write(returned);
     Limits.require("the result's size", result.length(), limit);
     return new Result.Returned(result);
+  }
+
+  /** Revocations are settings, so a run that has missed one is made again. */
+  private static void requireNotRevoked(Request request, Reader state) {
+    String name = request.caller().name();
+    if (request.isFromClient()
+        && (state.isRevoked(name)
+            || state.get(Table.REVOKED, Bytes.utf8(request.serial())) != null)) {
+      throw Rights.revoked(request.caller());
+    }
   }
 
   private static void requireWriter(Request request) {

@@ -10,12 +10,31 @@ import org.jspecify.annotations.Nullable;
  * @param requestId the caller's name for the request, which makes it take effect once however often
  *     it is sent; null if every attempt is to take effect
  * @param firstAttemptMillis the caller's wall clock at its first attempt, or zero if it did not say
+ * @param serial that of the client's certificate; empty for a caller within the process
  */
 public record Request(
-    Principal caller, @Nullable Bytes requestId, long firstAttemptMillis, Operation operation) {
+    Principal caller,
+    @Nullable Bytes requestId,
+    long firstAttemptMillis,
+    Operation operation,
+    String serial) {
+  public Request(
+      Principal caller, @Nullable Bytes requestId, long firstAttemptMillis, Operation operation) {
+    this(caller, requestId, firstAttemptMillis, operation, "");
+  }
 
   /** A request without an ID. */
   public static Request of(Principal caller, Operation operation) {
     return new Request(caller, null, 0, operation);
+  }
+
+  /** The same, from the holder of a certificate. */
+  public Request certified(String bySerial) {
+    return new Request(caller, requestId, firstAttemptMillis, operation, bySerial);
+  }
+
+  /** Whether its caller is outside the process, and so may be revoked or be told too much. */
+  boolean isFromClient() {
+    return !serial.isEmpty();
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.txn.Access.Dependence;
@@ -51,6 +52,7 @@ record Shipment(
   /** A fetched value that takes more stays behind. The log could make no use of it either. */
   private static final int MOST_FETCHED_BYTES = 96;
 
+  private static final int WITH_CALL = 2;
   private static final byte[] NOTHING = new byte[0];
   private static final int DEPENDENCE = 3;
   private static final int FETCHED = 4;
@@ -113,7 +115,12 @@ record Shipment(
             ? new Result.Returned(Bytes.wrap(bytes(in)))
             : new Result.Declined(text(in));
     RequestRecord record = RequestRecord.readFrom(in, caller, wallMillis);
-    Request call = in.getByte() == 0 ? null : call(in, caller);
+    Request call =
+        switch (in.getByte()) {
+          case 0 -> null;
+          case WITH_CALL -> call(in, caller);
+          default -> throw new FormatException("a shipped call has an unknown form");
+        };
     int count = in.getLength();
     List<Access> accesses = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
@@ -132,9 +139,10 @@ record Shipment(
   private void putCall(ByteWriter out) {
     if (call != null && call.operation() instanceof Operation.Call(var procedure, var arguments)) {
       Bytes requestId = call.requestId();
-      put(out.putByte(1), (requestId == null ? Bytes.EMPTY : requestId).array());
+      put(out.putByte(WITH_CALL), (requestId == null ? Bytes.EMPTY : requestId).array());
       put(out.putNumber(call.firstAttemptMillis()), procedure);
       put(out, arguments.array());
+      put(out, call.serial());
     } else {
       out.putByte(0);
     }
@@ -146,7 +154,8 @@ record Shipment(
         caller,
         requestId.isEmpty() ? null : requestId,
         in.getNumber(),
-        new Operation.Call(text(in), Bytes.wrap(bytes(in))));
+        new Operation.Call(text(in), Bytes.wrap(bytes(in))),
+        text(in));
   }
 
   private static byte[] argumentsOf(@Nullable Request call) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Each is either a run that the sender has made, or the request itself.
  *
  * <pre>
- * write     = role, caller's name, request ID, first attempt, operation
+ * write     = role, caller's name, [serial], request ID, first attempt, operation
  * operation = SHIPPED, sized {@link Shipment}
  *           | CALL, procedure, arguments
  *           | COMMIT, reads, ranges, mutations
@@ -43,6 +43,9 @@ public final class Shipping {
   private static final int DELETE = 1;
   private static final int ADD = 2;
 
+  /** Added to the role if a serial number follows the name. */
+  private static final int CERTIFIED = 64;
+
   private static final List<Role> ROLES = List.of(Role.values());
 
   private Shipping() {}
@@ -54,7 +57,7 @@ public final class Shipping {
    */
   public static boolean putRun(Snapshot snapshot, Prepared<?> prepared, ByteWriter out) {
     int start = out.size();
-    putSender(out, prepared.attempt.request.caller(), null, 0);
+    putSender(out, prepared.attempt.request.caller(), "", null, 0);
     int runStart = out.putByte(SHIPPED).beginSized();
     if (!prepared.attempt.preparer.ship(snapshot, prepared, out)) {
       out.truncate(start);
@@ -65,15 +68,25 @@ public final class Shipping {
   }
 
   private static void putSender(
-      ByteWriter out, Principal caller, @Nullable Bytes requestId, long firstAttemptMillis) {
-    put(out.putByte(ROLES.indexOf(caller.role())), caller.name());
+      ByteWriter out,
+      Principal caller,
+      String serial,
+      @Nullable Bytes requestId,
+      long firstAttemptMillis) {
+    put(
+        out.putByte(ROLES.indexOf(caller.role()) + (serial.isEmpty() ? 0 : CERTIFIED)),
+        caller.name());
+    if (!serial.isEmpty()) {
+      put(out, serial);
+    }
     putOptional(out, requestId);
     out.putNumber(firstAttemptMillis);
   }
 
   /** Appends the request, or throws if it is code that exists only in this process. */
   public static void putRequest(Request request, ByteWriter out) {
-    putSender(out, request.caller(), request.requestId(), request.firstAttemptMillis());
+    putSender(
+        out, request.caller(), request.serial(), request.requestId(), request.firstAttemptMillis());
     switch (request.operation()) {
       case Operation.Shipped(Bytes run) -> put(out.putByte(SHIPPED), run);
       case Operation.Call(String procedure, Bytes arguments) -> {
@@ -94,8 +107,9 @@ public final class Shipping {
 
   /** Reads the next write. A run comes back as an {@link Operation.Shipped}. */
   public static Request get(ByteReader in) {
-    Role role = ROLES.get(in.getByte());
-    var caller = new Principal(text(in), role);
+    int role = in.getByte();
+    var caller = new Principal(text(in), ROLES.get(role & ~CERTIFIED));
+    String serial = (role & CERTIFIED) == 0 ? "" : text(in);
     Bytes requestId = optional(in);
     long firstAttemptMillis = in.getNumber();
     Operation operation =
@@ -109,7 +123,7 @@ public final class Shipping {
           case CANCEL -> new Operation.Cancel();
           default -> throw new FormatException("a write has an unknown kind of operation");
         };
-    return new Request(caller, requestId, firstAttemptMillis, operation);
+    return new Request(caller, requestId, firstAttemptMillis, operation, serial);
   }
 
   /**

@@ -12,10 +12,10 @@ import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.server.front.request.Caller;
+import io.tidemark.store.Rights;
 import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -93,13 +93,8 @@ final class Access implements Reader, AutoCloseable {
           "%s may not read %s %s in %s%s".formatted(caller.name(), what, key, where, hint));
     }
     if (!allowsInData(rule, key)) {
-      throw beingChanged();
+      throw Rights.beingChanged(caller);
     }
-  }
-
-  private TidemarkException beingChanged() {
-    return TidemarkException.unavailable(
-        "the rights of %s are being changed; try again".formatted(caller.name()));
   }
 
   TxId watermark() {
@@ -108,31 +103,16 @@ final class Access implements Reader, AutoCloseable {
 
   /** The rights at the watermark, for a query. Throws if its data is newer, and has others. */
   Reader agreed() {
-    return new Reader() {
+    return new Rights() {
       @Override
-      public @Nullable Bytes get(Table table, Bytes key) {
-        return inBoth(state -> Optional.ofNullable(state.get(table, key))).orElse(null);
-      }
-
-      @Override
-      public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
-        return inBoth(state -> state.scan(table, range, order, limit));
-      }
-
-      @Override
-      public List<Row> scanIndex(
-          Table table, Index index, KeyRange keys, Order order, @Nullable Row after, int limit) {
-        return inBoth(state -> state.scanIndex(table, index, keys, order, after, limit));
+      protected <T> T agreed(Function<Reader, T> lookUp) {
+        T found = lookUp.apply(Access.this);
+        if (uncommitted != null && !found.equals(lookUp.apply(Access.this.rights(uncommitted)))) {
+          throw beingChanged(caller);
+        }
+        return found;
       }
     };
-  }
-
-  private <T> T inBoth(Function<Reader, T> read) {
-    T found = read.apply(this);
-    if (uncommitted != null && !found.equals(read.apply(rights(uncommitted)))) {
-      throw beingChanged();
-    }
-    return found;
   }
 
   private boolean allowsInData(ReadRule rule, Bytes key) {

@@ -88,7 +88,7 @@ final class Administration {
   CompletableFuture<AdminReply> revoke(Origin origin, Request request) {
     Caller caller = origin.caller();
     Mutation row = revocation(caller, request.getRevoke());
-    return OwnWrite.commit(replica, caller.principal(), List.of(row))
+    return OwnWrite.commit(replica, caller.principal(), caller.serial(), List.of(row))
         .thenApplyAsync(
             id -> {
               LOG.info("{} revoked {} at {}", caller.principal().name(), row.key(), id);

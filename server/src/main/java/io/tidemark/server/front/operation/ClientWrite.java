@@ -48,7 +48,8 @@ final class ClientWrite implements Write {
     WriteRequest write = message.getWrite();
     this.origin = origin;
     this.tag = message.getTag();
-    this.request = WriteRequests.parse(origin.caller().principal(), write);
+    this.request =
+        WriteRequests.parse(origin.caller().principal(), write).certified(origin.caller().serial());
     this.aheadOfReads = write.getAheadOfReads();
     this.bytes = bytes;
     this.tally = tally;

@@ -15,6 +15,7 @@ import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.store.Rights;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.FeedPage;
@@ -73,7 +74,7 @@ public final class Operations {
       throw TidemarkException.forbidden("a node's certificate is for other nodes only");
     }
     if (revocations.isRevoked(principal, caller.serial())) {
-      throw Revocations.refusal(principal);
+      throw Rights.revoked(principal);
     }
     if (System.currentTimeMillis() > caller.expiryMillis()) {
       throw TidemarkException.forbidden("the certificate of " + principal.name() + " has expired");
@@ -193,8 +194,8 @@ public final class Operations {
       }
       case CHANGE_MEMBER -> {
         requireAdmin(caller);
-        yield administration
-            .changeMember(caller, request.getChangeMember())
+        yield Tasks.run(Tasks.now(), caller.account().readers(), () -> stillAdmitted(caller))
+            .thenCompose(admin -> administration.changeMember(admin, request.getChangeMember()))
             .thenApply(reply::setAdmin);
       }
       case RECOVER -> {
@@ -208,6 +209,12 @@ public final class Operations {
       case WRITE, OPERATION_NOT_SET ->
           throw TidemarkException.badRequest("the request has no operation that this node knows");
     };
+  }
+
+  /** Unlike {@link #check}, this goes by the watermark of now, and may read the store. */
+  private Caller stillAdmitted(Caller caller) {
+    Access.toCommitted(caller, sources).close();
+    return caller;
   }
 
   private static void requireReadsEverything(Caller caller) {

@@ -16,9 +16,13 @@ import java.util.concurrent.CompletableFuture;
 /** A write to the server's own tables. */
 record OwnWrite(Request request, CompletableFuture<TxId> committed) implements Write {
 
-  static CompletableFuture<TxId> commit(ReplicaService replica, Principal by, List<Mutation> rows) {
+  /** The serial number is that of whoever asked, or empty. */
+  static CompletableFuture<TxId> commit(
+      ReplicaService replica, Principal by, String serial, List<Mutation> rows) {
     var write =
-        new OwnWrite(Request.of(by, new Operation.ServerWrite(rows)), new CompletableFuture<>());
+        new OwnWrite(
+            Request.of(by, new Operation.ServerWrite(rows)).certified(serial),
+            new CompletableFuture<>());
     replica.submit(List.of(write));
     return write.committed();
   }

@@ -12,6 +12,7 @@ import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.store.Rights;
 import io.tidemark.store.Snapshot;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.RecoverRequest;
@@ -140,7 +141,7 @@ final class Recoveries {
     var keys = new HashSet<String>();
     for (String key : request.getRevokedList()) {
       if (Revocations.keysOf(caller).contains(key)) {
-        throw Revocations.refusal(caller.principal());
+        throw Rights.revoked(caller.principal());
       }
       RevokeRequest.Builder one =
           key.startsWith(Revocations.NAME_PREFIX)

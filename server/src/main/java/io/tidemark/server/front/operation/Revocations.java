@@ -10,6 +10,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.Rights;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.txn.Mutation;
@@ -111,7 +112,7 @@ public final class Revocations {
   void check(Caller caller, TxId version, Supplier<Snapshot> state, TxId watermark) {
     long knownSeqno = throughSeqno;
     if (isRevoked(caller.principal(), caller.serial())) {
-      throw refusal(caller.principal());
+      throw Rights.revoked(caller.principal());
     }
     if (version.seqno() <= knownSeqno
         || state.get().settingsSince() <= knownSeqno
@@ -122,7 +123,7 @@ public final class Revocations {
       Row row = state.get().row(catalog.table(TABLE), Bytes.utf8(key));
       if (row != null) {
         throw row.version().seqno() <= watermark.seqno()
-            ? refusal(caller.principal())
+            ? Rights.revoked(caller.principal())
             : TidemarkException.unavailable("this certificate is being revoked");
       }
     }
@@ -139,10 +140,6 @@ public final class Revocations {
   /** The keys of the rows that would shut this caller out. */
   static List<String> keysOf(Caller caller) {
     return List.of(caller.serial(), NAME_PREFIX + caller.principal().name());
-  }
-
-  static TidemarkException refusal(Principal revoked) {
-    return TidemarkException.forbidden("the certificate of " + revoked.name() + " is revoked");
   }
 
   static Mutation ofSerial(String serial, Principal by) {

@@ -38,7 +38,10 @@ public final class Revoker {
     if (!lost.isEmpty()) {
       inFlight =
           OwnWrite.commit(
-                  replica, self, lost.stream().map(key -> Revocations.ofSerial(key, self)).toList())
+                  replica,
+                  self,
+                  "",
+                  lost.stream().map(key -> Revocations.ofSerial(key, self)).toList())
               .thenAcceptAsync(id -> LOG.warn("Revoked again at {}, after a loss: {}", id, lost));
     }
   }
