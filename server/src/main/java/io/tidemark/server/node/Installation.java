@@ -14,6 +14,11 @@ import org.slf4j.LoggerFactory;
 record Installation(Storage storage, Store store, CoreThread core, Executor drain) {
   private static final Logger LOG = LoggerFactory.getLogger(Installation.class);
 
+  boolean mayTake(LogPosition position, boolean isVouchedFor)
+      throws ExecutionException, InterruptedException {
+    return core.ask(replica -> replica.mayTake(position, isVouchedFor)).get();
+  }
+
   void install(Path folder, LogPosition position)
       throws IOException, ExecutionException, InterruptedException {
     var swap = core.ask(replica -> new CheckpointInstall(replica, store, core, drain)).get();

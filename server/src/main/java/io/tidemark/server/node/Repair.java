@@ -102,12 +102,21 @@ final class Repair implements Transfers.Installer {
   }
 
   @Override
+  public void vet(LogPosition position, boolean isVouchedFor)
+      throws IOException, ExecutionException, InterruptedException {
+    if (!installation.mayTake(position, isVouchedFor)) {
+      throw new IOException(position.id() + " is not known to be of this node's history");
+    }
+  }
+
+  @Override
   public void install(Path folder, LogPosition position)
       throws IOException, ExecutionException, InterruptedException {
     // Its files were checked as they came. One that cannot be opened is refused here.
     if (!Checkpoints.headOf(folder).position().equals(position.id())) {
       throw new IOException("the checkpoint is not at " + position.id());
     }
+    vet(position, true); // The log has grown during the copy.
     wantsRoom = false;
     if (!storage.needsRepair()) {
       installation.install(folder, position);

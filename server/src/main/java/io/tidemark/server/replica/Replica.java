@@ -145,6 +145,21 @@ public final class Replica {
   }
 
   /**
+   * Whether a checkpoint is known to be of the history that this node follows. A member that a
+   * recovery gave up has one that it takes for committed, and that is not.
+   *
+   * @param isVouchedFor whether it is from the member whose log this node copies
+   */
+  public boolean mayTake(LogPosition checkpoint, boolean isVouchedFor) {
+    long last = log.last().seqno();
+    long common = Math.min(checkpoint.seqno(), last);
+    return checkpoint.terms().termAt(common) == log.terms().termAt(common)
+        && (checkpoint.seqno() <= last
+            || isVouchedFor
+            || checkpoint.id().term() >= consensus.term());
+  }
+
+  /**
    * Stops using the store so that its engine can be replaced by a fetched checkpoint, unless the
    * log has reached that position meanwhile.
    *

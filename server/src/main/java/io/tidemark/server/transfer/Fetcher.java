@@ -79,7 +79,7 @@ final class Fetcher {
       return;
     }
     try {
-      fetch(source, throughSeqno, installer);
+      fetch(source, source.equals(leader), throughSeqno, installer);
     } catch (IOException | ExecutionException | RuntimeException e) {
       failures.merge(
           source, e instanceof Incoming.DamagedFileException ? PATIENCE : 1, Integer::sum);
@@ -102,7 +102,8 @@ final class Fetcher {
     return sources.isEmpty() ? null : sources.getFirst();
   }
 
-  private void fetch(String source, long throughSeqno, Transfers.Installer installer)
+  private void fetch(
+      String source, boolean isLeader, long throughSeqno, Transfers.Installer installer)
       throws IOException, ExecutionException, InterruptedException {
     long resumeId =
         Incoming.manifestIn(folders)
@@ -111,6 +112,13 @@ final class Fetcher {
             .orElse(0L);
     var manifest = Manifest.decode(neighbours.ask(source, new Request.Offer(resumeId)).get());
     LogPosition position = manifest.position();
+    try {
+      installer.vet(position, isLeader || manifest.id() == resumeId);
+    } catch (IOException e) {
+      var _ = neighbours.ask(source, new Request.Done());
+      unfinishedSource = null;
+      throw e;
+    }
     var incoming = new Incoming(folders, manifest);
     long shortfall = incoming.shortfallBytes(installer.reserveBytes());
     if (shortfall > 0 && shortfall <= installer.spareBytes()) {

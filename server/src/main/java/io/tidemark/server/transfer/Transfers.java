@@ -36,6 +36,14 @@ public final class Transfers implements AutoCloseable {
     void install(Path folder, LogPosition position)
         throws IOException, ExecutionException, InterruptedException;
 
+    /**
+     * Throws unless a checkpoint at this position may be fetched.
+     *
+     * @param isVouchedFor whether it is the leader's, or its copy has been allowed to begin
+     */
+    default void vet(LogPosition position, boolean isVouchedFor)
+        throws IOException, ExecutionException, InterruptedException {}
+
     /** How much disk a checkpoint must leave free. */
     default long reserveBytes() {
       return 0;

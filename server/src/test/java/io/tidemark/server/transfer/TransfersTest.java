@@ -170,6 +170,33 @@ class TransfersTest {
   }
 
   @Test
+  void nothingIsFetchedOfACheckpointThatOnlyTheLeaderCouldVouchFor() throws IOException {
+    start("e1", machine("e1").commit(2, 10).commit(1005, 10));
+    Member givenUp = start("w1", machine("w1").commit(2, 30));
+    Member behind = startBehind("e1", "w1");
+
+    catchUp(
+        behind,
+        10,
+        new Transfers.Installer() {
+          @Override
+          public void vet(LogPosition position, boolean isVouchedFor) throws IOException {
+            if (!isVouchedFor) {
+              throw new IOException("of another history");
+            }
+          }
+
+          @Override
+          public void install(Path folder, LogPosition position) {
+            installed.complete(position);
+          }
+        });
+
+    assertThat(installed.join().id().term()).isEqualTo(1005);
+    assertThat(givenUp.sentBytes()).isLessThan(10_000);
+  }
+
+  @Test
   void aSourceThatGaveABadCheckpointIsPassedOver() throws IOException {
     Member leader = start("e1", machine("e1").commit(2, 20));
     start("w1", machine("w1").commit(2, 15));

@@ -10,6 +10,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.known.KnownIssue;
+import io.tidemark.log.LogPosition;
 import io.tidemark.server.replica.Standing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,55 @@ class LossyRecoverTest {
     assertThat(leader.running().replica().report().failuresSurvivable()).isZero();
     assertThat(first.running().standing().status(id, 0)).isNull();
     assertThat(s.limitedBy(first)).contains("needs an empty data folder");
+  }
+
+  @Test
+  void noNodeTakesTheStateOfAMemberThatWasGivenUp() {
+    Machine away = followers.getFirst();
+    away.kill();
+    s.commit(first);
+    LogPosition givenUp = positionOf(first, s.commit(first));
+    first.kill();
+    s.cluster.machines().forEach(s.cluster.contract()::ignore);
+    followers.getLast().wipe();
+    loseWhatIsOnItsWay();
+    s.cluster.heal(followers);
+    recover(followers);
+    Machine leader = s.leaderAmong(followers);
+    Machine other = s.allBut(first, leader).getFirst();
+    LogPosition current = positionOf(leader, leader.running().standing().committed());
+
+    assertThat(leader.running().replica().mayTake(givenUp, true)).as("a log that forks").isFalse();
+    assertThat(leader.running().replica().mayTake(current, false)).isTrue();
+
+    other.wipe();
+    s.cluster.setTap((_, _, message) -> !(message instanceof Message.Bulk));
+    s.cluster.heal(followers);
+    s.await("its leader", () -> other.running().standing().leader() != null);
+    assertThat(other.running().replica().mayTake(givenUp, false)).as("an empty log").isFalse();
+    assertThat(other.running().replica().mayTake(current, false)).isTrue();
+  }
+
+  /** The twin of the known issue: this disk holds the same, and the write was Committed. */
+  @Test
+  void aCommitSurvivesThoughTheDiskThatIsLeftKnewItOnlyAsPending() {
+    s.cluster.setTap((_, to, _) -> !to.equals(first));
+    TxId id = requireNonNull(s.write(first).id());
+    s.await("its sync", () -> first.running().storage().log().durable().equals(id));
+    s.await(
+        "its arrival",
+        () -> followers.stream().anyMatch(f -> f.running().standing().applied().equals(id)));
+    assertThat(first.running().standing().finalStatus(id)).isNull();
+    first.kill();
+    s.cluster.setTap((_, _, _) -> true);
+    assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.COMMITTED);
+
+    assertThat(recoverFrom(first).finalStatus(id)).isEqualTo(TxStatus.COMMITTED);
+  }
+
+  private LogPosition positionOf(Machine machine, TxId id) {
+    s.await("its sync", () -> machine.running().storage().log().durable().seqno() >= id.seqno());
+    return machine.running().storage().log().positionAt(id.seqno()).orElseThrow();
   }
 
   /** Leaves a write on the first leader's disk alone, and stops all three. */
