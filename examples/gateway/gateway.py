@@ -16,6 +16,7 @@ import ssl
 import sys
 import time
 from collections import Counter
+from collections.abc import Iterable
 from typing import Any
 from urllib.parse import quote, urlsplit
 
@@ -31,13 +32,15 @@ class Gateway:
         )
         self._node = next(self._nodes)
 
-    def pay(self, request_id: str, transfer: Json) -> Json:
-        """Returns the Committed outcome, which may be a decline."""
+    def pay(self, request_id: str, transfer: Json) -> Json | None:
+        """Returns the Committed outcome, which may be a decline, or None if it is forgotten."""
         reply = self._post("call/ledger.transfer", transfer, {"Idempotency-Key": request_id})
         if "error" in reply and reply["error"] != "REQUEST_ID_REUSED":
             # A refusal speaks only for its own attempt. An earlier one may have paid, or yet may.
             print(f"{request_id}: {reply['message']}", file=sys.stderr)
             reply = self._post(f"request/{quote(request_id, safe='')}/cancel", None, {})
+            if reply.get("error") == "TOO_OLD":
+                return None
         return require(reply)
 
     def statement(self, account: str, since: str | None) -> Json:
@@ -125,25 +128,31 @@ def main() -> None:
     arguments = parser.parse_args()
     tls = ssl.create_default_context(cafile=arguments.ca)
     tls.load_cert_chain(arguments.cert, arguments.key)
-    gateway = Gateway(arguments.url.split(","), tls)
+    pay_all(Gateway(arguments.url.split(","), tls), sys.stdin, arguments.account, arguments.since)
 
+
+def pay_all(gateway: Gateway, lines: Iterable[str], account: str, since: str | None) -> None:
     sent: dict[str, int] = {}
     txids: set[str] = set()
-    for number, line in enumerate(sys.stdin, 1):
+    doubts: list[str] = []
+    for number, line in enumerate(lines, 1):
         if not line.strip():
             continue
         try:
-            request_id, transfer = parse(line, arguments.account)
+            request_id, transfer = parse(line, account)
         except ValueError as error:
             sys.exit(f"line {number} was not sent: {error}")
         outcome = gateway.pay(request_id, transfer)
+        if outcome is None:
+            doubts.append(f"{request_id} was refused; see the statement for any earlier attempt")
+            continue
         sent[request_id] = 0 if outcome["declined"] else transfer["amount"]
         txids.add(outcome["txid"])
         verdict = outcome["result"]["declined"] if outcome["declined"] else "paid"
         print(request_id, outcome["txid"], verdict, flush=True)
 
-    statement = gateway.statement(arguments.account, arguments.since)
-    if found := differences(statement, sent, txids):
+    statement = gateway.statement(account, since)
+    if found := doubts + differences(statement, sent, txids):
         sys.exit("\n".join(found))
     print(f"reconciled {len(statement['entries'])} entries; closing balance {statement['closing']}")
 

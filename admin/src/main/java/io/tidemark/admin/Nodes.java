@@ -26,6 +26,7 @@ import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -37,8 +38,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -131,7 +134,7 @@ public final class Nodes implements AutoCloseable {
   /** The leader of the highest term among these nodes, if one of them leads and takes writes. */
   public Optional<String> leader(Collection<String> among) {
     return statuses(among).values().stream()
-        .filter(status -> status.getRole().equals("leader") && status.getWritable())
+        .filter(Nodes::leads)
         .max(Comparator.comparingLong(NodeStatus::getTerm))
         .map(NodeStatus::getNode);
   }
@@ -210,12 +213,41 @@ public final class Nodes implements AutoCloseable {
         "a leader",
         ADMIN_DEADLINE,
         () -> {
-          Optional<String> leader = leader(names());
+          Optional<String> leader = rightfulLeader();
           if (leader.isEmpty()) {
             names().forEach(this::requireNotRefused);
           }
           return leader;
         });
+  }
+
+  /**
+   * A machine that was shut out can lead a cluster of its own at any term. So this is the leader
+   * that most follow, of those whose certificate the cluster's folder has not revoked.
+   */
+  private Optional<String> rightfulLeader() {
+    Collection<NodeStatus> all = statuses(names()).values();
+    ToLongFunction<NodeStatus> followers =
+        leader -> all.stream().filter(each -> each.getLeader().equals(leader.getNode())).count();
+    return all.stream()
+        .filter(status -> leads(status) && !mayBeRevoked(status.getNode()))
+        .max(Comparator.comparingLong(followers).thenComparingLong(NodeStatus::getTerm))
+        .map(NodeStatus::getNode);
+  }
+
+  private static boolean leads(NodeStatus status) {
+    return status.getRole().equals("leader") && status.getWritable();
+  }
+
+  private boolean mayBeRevoked(String node) {
+    try {
+      Path folder = Path.of(cluster.get().ca()).resolveSibling("..");
+      Set<String> revoked = ClusterFolder.revokedIn(folder);
+      return !revoked.isEmpty()
+          && presented(node).map(shown -> revoked.contains(shown.serial())).orElse(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void requireNotRefused(String node) {

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,8 +59,8 @@ class RetirementIT {
     try (var cluster = options.archive(folder.resolve("archive").toUri(), null).start();
         var admin = connect(cluster, new Principal("admin", Role.ADMIN));
         var north = connect(cluster, new Principal("north", Role.MEMBER))) {
-      admin.write(
-          call(Ledger.OPEN, Map.of("accounts", List.of(account("north/a"), account("south/b")))));
+      var accounts = Map.of("accounts", List.of(account("north/a"), account("south/b")));
+      TxId opened = admin.write(call(Ledger.OPEN, accounts)).id();
       Write first = payment(7, "first");
       TxId firstId = north.write(first).id();
       List<TxId> ids = new ArrayList<>(List.of(firstId));
@@ -154,9 +155,11 @@ class RetirementIT {
 
       // The nodes still have the whole log, which must not stand in for the archive.
       Files.move(folder.resolve("archive"), folder.resolve("away"));
-      assertThat(shell.run("tidemark archive check --dir c --timeout 3").output())
-          .contains("cannot read now")
-          .doesNotContain("Period 0, ");
+      String checked = shell.run("tidemark archive check --dir c --timeout 3").output();
+      assertThat(checked).contains("cannot read now");
+      assertThat(Pattern.compile("Period \\d+, through (\\S+),").matcher(checked).results())
+          .as("only a period with no rows needs no archive")
+          .allMatch(period -> TxId.parse(period.group(1)).compareTo(opened) < 0);
     }
   }
 
