@@ -16,11 +16,10 @@ It lists afresh each time and remembers nothing, so an archive that is emptied l
 would have deleted anyway holds nothing back.
 
 **Tests.** `LostArchiveIT` loses the folder of a real node. Before the fix the horizon passed the entry (2.222 against 1.3).
-`ArchiveTest.nothingMayRetireBeyondAHoleThatOnlyACopyOfTheStateBridges` and `theRecordRetiresAcrossARestoreOnlyIfTheArchiveHasTheEarlierLog` have the cases.
+`UnbrokenLogTest` has the cases.
 
-**Cost.** A cluster whose archive has a hole retires nothing from there on, so its disks grow as those of 0.1.0 did. That includes a cluster that
-had trimmed its log before it got an archive. The leader lists the unretired chunks for at most a twentieth of the time.
+**Cost.** A cluster whose archive had a hole retired nothing from there on, until [the hole's rows were stored](late-archive-retires-nothing.md). The leader lists the unretired chunks for at most a twentieth of the time.
 
 **What else was weighed.** Keeping the periods in the hole and retiring later ones would end that cost. But "retired" is one prefix in the horizon, in the engine's
 expiry of whole files, in the audit and in every reader that starts its feed at 0.0. Writing the missing rows to the archive as objects of their own would be a
-new format. Neither was tried. A survey that extends its last result is cheaper, but misses chunks that vanish behind it.
+new format. The second came later. A survey that extends its last result is cheaper, but misses chunks that vanish behind it.

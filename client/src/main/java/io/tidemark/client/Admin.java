@@ -7,6 +7,7 @@ import io.tidemark.wire.v1.ArchiveSyncRequest;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
+import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Request;
@@ -98,9 +99,13 @@ public final class Admin {
     return dispatcher.await(digestAsync(node, at, dispatcher.timeout()));
   }
 
-  /** A feed that is read from the archive alone, and is {@code TOO_OLD} at a hole in that. */
+  /**
+   * A feed of appended rows that is read from the archive alone, and is {@code TOO_OLD} at a hole
+   * in that.
+   */
   public Feed archivedFeed(TxId after, List<String> tables) {
-    return new Feed(dispatcher, after, tables, true);
+    var wanted = FeedRequest.newBuilder().setFromArchive(true).setAppendsOnly(true);
+    return new Feed(dispatcher, after, wanted.addAllTables(tables));
   }
 
   /** Waits until a Committed ID is in the archive, and returns how far that reaches. */

@@ -46,10 +46,10 @@ public final class Feed implements AutoCloseable {
   private int failures;
   private long failingSinceNanos;
 
-  Feed(Dispatcher dispatcher, TxId after, List<String> tables, boolean fromArchive) {
+  Feed(Dispatcher dispatcher, TxId after, FeedRequest.Builder wanted) {
     this.dispatcher = dispatcher;
     this.position = after;
-    this.wanted = FeedRequest.newBuilder().addAllTables(tables).setFromArchive(fromArchive).build();
+    this.wanted = wanted.build();
   }
 
   /** Everything up to this version has been returned. Keep it, to resume from later. */

@@ -12,6 +12,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Commit;
+import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.TxRequest;
@@ -218,7 +219,17 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Follows the changes committed after a version, in the given tables or, if none, in all. */
   public Feed feed(TxId after, List<String> tables) {
-    return new Feed(dispatcher, after, tables, false);
+    return new Feed(dispatcher, after, FeedRequest.newBuilder().addAllTables(tables));
+  }
+
+  /**
+   * A {@link #feed} for those who need only the rows appended to record tables, which the archive
+   * has even where it lacks the log. What its retention gave up before {@code since} is passed
+   * over.
+   */
+  public Feed appends(TxId after, List<String> tables, Instant since) {
+    var wanted = FeedRequest.newBuilder().setAppendsOnly(true).addAllTables(tables);
+    return new Feed(dispatcher, after, wanted.setSinceMs(Math.max(0, since.toEpochMilli())));
   }
 
   /** The status of any transaction, from a node that can vouch for it. */

@@ -14,6 +14,7 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,7 @@ record TableReader(TidemarkClient client, Snapshot snapshot, Manifest.Scope scop
     if (after.seqno() >= through) {
       return;
     }
-    try (Feed feed = client.feed(after, List.of(table))) {
+    try (Feed feed = client.appends(after, List.of(table), Instant.EPOCH)) {
       while (feed.position().seqno() < through) {
         for (Change change : feed.poll(FEED_POLL)) {
           Bytes key = change.key();

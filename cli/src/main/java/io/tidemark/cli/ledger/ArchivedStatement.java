@@ -17,10 +17,12 @@ import io.tidemark.ledger.Queries;
 import io.tidemark.ledger.RecordOwner;
 import io.tidemark.ledger.Statements;
 import io.tidemark.ledger.Tables;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import me.tongfei.progressbar.ProgressBar;
@@ -35,6 +37,7 @@ final class ArchivedStatement {
   private final TidemarkClient client;
   private final Snapshot snapshot;
   private final String bank;
+  private final Instant since;
   private final Consumer<Entry> listed;
   private final @Nullable TxId after;
   private final Statements.Archived statement;
@@ -48,6 +51,7 @@ final class ArchivedStatement {
     this.snapshot = snapshot;
     this.listed = listed;
     bank = query.owner();
+    since = Objects.requireNonNullElse(query.since(), Instant.EPOCH);
     Cycles.Closed cycle =
         query.cycle() == null
             ? null
@@ -68,7 +72,13 @@ final class ArchivedStatement {
     TxId from = after == null ? TxId.ZERO : after;
     var _ =
         RetiredRows.read(
-            client, Entry.TABLES, from, through, progress.apply(through.seqno()), this::gather);
+            client,
+            Entry.TABLES,
+            from,
+            through,
+            since,
+            progress.apply(through.seqno()),
+            this::gather);
     endTransaction();
     return statement.rest(from.seqno() > through.seqno() ? from : through);
   }

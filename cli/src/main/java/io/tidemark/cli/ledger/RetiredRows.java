@@ -10,6 +10,7 @@ import io.tidemark.client.Change;
 import io.tidemark.client.Feed;
 import io.tidemark.client.TidemarkClient;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -28,10 +29,23 @@ final class RetiredRows {
       ProgressBar progress,
       BiConsumer<Table, Row> action)
       throws InterruptedException {
+    return read(client, tables, after, through, Instant.EPOCH, progress, action);
+  }
+
+  /** The same, where rows from before a time may be missing. */
+  static long read(
+      TidemarkClient client,
+      List<Table> tables,
+      TxId after,
+      TxId through,
+      Instant since,
+      ProgressBar progress,
+      BiConsumer<Table, Row> action)
+      throws InterruptedException {
     Map<String, Table> byName = tables.stream().collect(toMap(Table::name, table -> table));
     long rows = 0;
     try (progress;
-        Feed feed = client.feed(after, List.copyOf(byName.keySet()))) {
+        Feed feed = client.appends(after, List.copyOf(byName.keySet()), since)) {
       while (feed.position().seqno() < through.seqno()) {
         for (Change change : feed.poll(Duration.ofSeconds(1))) {
           // The rows that release 0.1.0 put are never retired, so the scan had them.

@@ -41,6 +41,7 @@ final class ArchiveCheck extends ClientCommand {
   /** From best to worst. */
   private enum Finding {
     MATCHES("matches its hash", Exit.OK),
+    GIVEN_UP("is older than the archive's retention", Exit.OK),
     GONE("is not in the archive", Exit.FAILED),
     DIFFERS("DOES NOT MATCH its hash", Exit.UNHEALTHY);
 
@@ -90,7 +91,7 @@ final class ArchiveCheck extends ClientCommand {
       if (e.code() != ErrorCode.TOO_OLD) {
         throw e;
       }
-      return Finding.GONE;
+      return e.version().isPresent() ? Finding.GIVEN_UP : Finding.GONE;
     }
   }
 

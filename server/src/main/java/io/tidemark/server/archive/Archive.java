@@ -6,6 +6,7 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,6 +23,7 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * CLUSTER/INCARNATION/log/BILLIONS/MILLIONS/LAST-FIRST   a {@link LogChunk}
+ * CLUSTER/INCARNATION/appends/BILLIONS/MILLIONS/LAST-FIRST  an {@link AppendsChunk}, for a hole
  * CLUSTER/INCARNATION/checked/last                       the {@link Receipt}
  * CLUSTER/INCARNATION/pieces/NODE/HASH                   a part of a file of the state
  * CLUSTER/INCARNATION/state/SEQNO-TERM-NODE              a {@link StateCopy}, which lists pieces
@@ -28,8 +31,11 @@ import java.util.regex.Pattern;
  * </pre>
  *
  * Chunks sort by their last sequence number, so one listing finds the chunk that holds any other.
+ *
+ * @param chunks the folder that the methods for chunks mean
  */
-public record Archive(ObjectStore store, ArchiveKey key, String cluster, long incarnation) {
+public record Archive(
+    ObjectStore store, ArchiveKey key, String cluster, long incarnation, String chunks) {
   private static final int PAGE = 1000;
   private static final int FEW = 16;
   private static final long LAST_SEQNO = 999_999_999_999_999_999L;
@@ -39,6 +45,10 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
   /** The sequence numbers that a chunk's name claims, both included. */
   record Span(long first, long last) {}
 
+  public Archive(ObjectStore store, ArchiveKey key, String cluster, long incarnation) {
+    this(store, key, cluster, incarnation, "log");
+  }
+
   /** Contacts nothing yet. Close its {@link #store} afterwards. */
   public static Archive open(URI url, Path keyFile, NodeConfig node) throws IOException {
     ObjectStore store = ObjectStore.open(url, node.cluster());
@@ -47,7 +57,12 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
 
   /** The same archive, at the objects of another incarnation. */
   Archive in(long other) {
-    return new Archive(store, key, cluster, other);
+    return new Archive(store, key, cluster, other, chunks);
+  }
+
+  /** The same archive, at the chunks that have only appended rows. */
+  Archive appends() {
+    return new Archive(store, key, cluster, incarnation, "appends");
   }
 
   /** The incarnations that have written here, oldest first. */
@@ -119,12 +134,17 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
 
   /** How far the chunks' names go on after a sequence number without a hole. */
   long reachAfter(long seqno) throws IOException {
+    return reachAfter(seqno, Long.MAX_VALUE);
+  }
+
+  /** The same, where it is enough to know that they reach a limit. */
+  long reachAfter(long seqno, long limit) throws IOException {
     for (long reached = seqno; ; ) {
       long before = reached;
       for (Span span : chunksFrom(reached + 1, PAGE)) {
         reached = span.first() <= reached + 1 ? span.last() : reached;
       }
-      if (reached == before) {
+      if (reached == before || reached >= limit) {
         return reached;
       }
     }
@@ -187,6 +207,19 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
     put(revocationName(rowKey), row.put(value.array(), 0, value.length()).toArray());
   }
 
+  /** Saves it again if it is damaged or gone. */
+  void mendRevocation(Bytes rowKey, Bytes value, Consumer<IOException> onDamage)
+      throws IOException {
+    try {
+      var _ = get(revocationName(rowKey));
+    } catch (DamagedObjectException e) {
+      onDamage.accept(e);
+      putRevocation(rowKey, value);
+    } catch (NoSuchFileException _) {
+      putRevocation(rowKey, value);
+    }
+  }
+
   String revocationName(Bytes rowKey) {
     return revocationFolder() + key.nameOf(rowKey.array());
   }
@@ -199,8 +232,16 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
   public Map<Bytes, Bytes> revocations() throws IOException {
     Map<Bytes, Bytes> rows = new TreeMap<>();
     for (String name : listAll(revocationFolder())) {
-      var in = new ByteReader(get(name));
-      rows.put(Bytes.wrap(in.getBytes(in.getLength())), Bytes.wrap(in.getBytes(in.remaining())));
+      try {
+        var in = new ByteReader(get(name));
+        rows.put(Bytes.wrap(in.getBytes(in.getLength())), Bytes.wrap(in.getBytes(in.remaining())));
+      } catch (DamagedObjectException e) {
+        throw new IOException(
+            e.getMessage()
+                + ". If the key is right, delete that object, restore, and then repeat the revocations"
+                + " that were made after the restored point",
+            e);
+      }
     }
     return rows;
   }
@@ -213,7 +254,7 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
   }
 
   private List<Span> chunksFrom(long seqno, int limit) throws IOException {
-    return store.list(folder("log"), endingAt(seqno), limit).stream()
+    return store.list(folder(chunks), endingAt(seqno), limit).stream()
         .flatMap(name -> spanOf(name).stream())
         .toList();
   }
@@ -227,7 +268,7 @@ public record Archive(ObjectStore store, ArchiveKey key, String cluster, long in
   }
 
   private String endingAt(long seqno) {
-    return folder("log")
+    return folder(chunks)
         + String.format(
             Locale.ROOT, "%09d/%03d/%018d", seqno / 1_000_000_000, seqno / 1_000_000 % 1000, seqno);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -78,13 +79,17 @@ final class ArchiveHealth {
     }
   }
 
-  synchronized void damaged(IOException found) {
-    if (!damage.equals(found.getMessage())) {
+  /** Says whether it is other damage than the last. */
+  @CanIgnoreReturnValue
+  synchronized boolean damaged(IOException found) {
+    boolean isNew = !damage.equals(found.getMessage());
+    if (isNew) {
       damage = String.valueOf(found.getMessage());
       LOG.error("In the archive, {}", damage);
     }
     damagedObjects++;
     damageNanos = System.nanoTime();
+    return isNew;
   }
 
   synchronized boolean isSilent() {

@@ -39,10 +39,10 @@ public interface ArchiveService extends AutoCloseable {
 
   /**
    * How far the record after a sequence number may leave the nodes: a restore can reach that point,
-   * and the archive has all the log on the way. The leader asks again and again, and the answer may
-   * at first be too low.
+   * and all rows on the way have just been read from the archive. The leader asks again and again,
+   * with how far it would retire, and the answer may at first be too low.
    */
-  long retirableAfter(long seqno);
+  long retirableAfter(long seqno, long due);
 
   /** Whether this node wrote the archive's last chunk. */
   boolean isWriter();
@@ -51,10 +51,16 @@ public interface ArchiveService extends AutoCloseable {
   boolean agreesWith(TermHistory terms, TxId committed);
 
   /** The committed log from as far back as this node or the archive has it. */
-  LogReader log(Supplier<TermHistory> terms);
+  default LogReader log(Supplier<TermHistory> terms) {
+    return log(terms, Reading.WHOLE);
+  }
 
-  /** The committed log as the archive alone has it now. A read in a hole is {@code TOO_OLD}. */
-  LogReader archivedLog(Supplier<TermHistory> terms);
+  /** The same, for a reader with other needs. */
+  LogReader log(Supplier<TermHistory> terms, Reading reading);
+
+  default LogReader archivedLog(Supplier<TermHistory> terms) {
+    return log(terms, new Reading(true, true, 0));
+  }
 
   /** Has a Committed ID archived at once. Completes when that is done, or fails within seconds. */
   CompletableFuture<TxId> sync(TxId through);

@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import io.tidemark.api.TxId;
 import io.tidemark.log.Entry;
 import io.tidemark.log.TermHistory;
@@ -27,7 +28,7 @@ final class ArchivedLog {
   private static final long CACHED_BYTES = 64 << 20;
   private static final int PREFETCHED = 6;
 
-  private record Place(long incarnation, Archive.Span span) {
+  private record Place(Archive part, Archive.Span span) {
     boolean holds(long seqno) {
       return span.first() <= seqno && seqno <= span.last();
     }
@@ -49,15 +50,27 @@ final class ArchivedLog {
     this.onDamage = onDamage;
   }
 
-  /** The part of the archive that holds a term's entries. */
-  Archive of(long term) throws IOException {
+  private List<Long> incarnations() throws IOException {
     List<Long> known = incarnations;
     if (known == null) {
-      known = archive.incarnations();
+      known =
+          Stream.concat(archive.incarnations().stream(), Stream.of(archive.incarnation()))
+              .distinct()
+              .toList();
       incarnations = known;
     }
+    return known;
+  }
+
+  /** Where appended rows may lie: with whichever incarnation has met the hole. */
+  List<Archive> appends() throws IOException {
+    return incarnations().reversed().stream().map(archive.appends()::in).toList();
+  }
+
+  /** The part of the archive that holds a term's entries. */
+  Archive of(long term) throws IOException {
     return archive.in(
-        Stream.concat(known.stream(), Stream.of(archive.incarnation()))
+        incarnations().stream()
             .filter(incarnation -> incarnation <= term)
             .max(Comparator.naturalOrder())
             .orElse(0L));
@@ -71,8 +84,35 @@ final class ArchivedLog {
     if (terms.isRestoreAt(seqno + 1)) {
       return markAfter(terms, seqno);
     }
+    return read(of(terms.termAt(seqno + 1)), terms, seqno, maxBytes);
+  }
+
+  /** The same, but where the log is lacking, entries may have only their appended rows. */
+  List<Entry> readAppends(TermHistory terms, long seqno, int maxBytes) throws IOException {
+    if (!markAfter(terms, seqno).isEmpty()) {
+      return markAfter(terms, seqno);
+    }
+    DamagedObjectException damage = null;
+    for (Archive part : Iterables.concat(List.of(of(terms.termAt(seqno + 1))), appends())) {
+      try {
+        List<Entry> entries = read(part, terms, seqno, maxBytes);
+        if (!entries.isEmpty()) {
+          return entries;
+        }
+      } catch (DamagedObjectException e) {
+        damage = e;
+      }
+    }
+    if (damage != null) {
+      throw damage;
+    }
+    return List.of();
+  }
+
+  private List<Entry> read(Archive part, TermHistory terms, long seqno, int maxBytes)
+      throws IOException {
     long term = terms.termAt(seqno + 1);
-    LogChunk chunk = chunkWith(new TxId(term, seqno + 1)).orElse(null);
+    LogChunk chunk = chunkWith(part, new TxId(term, seqno + 1)).orElse(null);
     if (chunk == null) {
       return List.of();
     }
@@ -104,7 +144,10 @@ final class ArchivedLog {
 
   /** A chunk in which this ID is a transaction's. */
   Optional<LogChunk> chunkWith(TxId id) throws IOException {
-    Archive part = of(id.term());
+    return chunkWith(of(id.term()), id);
+  }
+
+  private Optional<LogChunk> chunkWith(Archive part, TxId id) throws IOException {
     long seqno = id.seqno();
     LogChunk chunk = cachedPlace(part, seqno).map(chunks::getIfPresent).orElse(null);
     return Optional.ofNullable(chunk != null ? chunk : fetch(part, seqno))
@@ -124,8 +167,7 @@ final class ArchivedLog {
               return Optional.<LogChunk>empty(); // It is tried again if it is needed.
             }
           },
-          (span, chunk) ->
-              chunk.ifPresent(one -> chunks.put(new Place(part.incarnation(), span), one)));
+          (span, chunk) -> chunk.ifPresent(one -> chunks.put(new Place(part, span), one)));
     }
   }
 
@@ -150,7 +192,7 @@ final class ArchivedLog {
 
   private Optional<Place> cachedPlace(Archive part, long seqno) {
     return chunks.asMap().keySet().stream()
-        .filter(place -> place.incarnation() == part.incarnation() && place.holds(seqno))
+        .filter(place -> place.part().equals(part) && place.holds(seqno))
         .findAny();
   }
 
@@ -160,7 +202,7 @@ final class ArchivedLog {
       if (span.first() <= seqno) {
         try {
           LogChunk chunk = part.get(span);
-          chunks.put(new Place(part.incarnation(), span), chunk);
+          chunks.put(new Place(part, span), chunk);
           return chunk;
         } catch (DamagedObjectException e) {
           onDamage.accept(e);

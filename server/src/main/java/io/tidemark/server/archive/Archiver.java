@@ -13,12 +13,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,10 @@ public final class Archiver {
   private static final long TURN_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long HOLE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long SCRUB_NANOS_PER_BYTE = 1_000;
+  private static final long RECHECK_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A check lists all that a restore needs, so the writer rests this many times as long. */
+  private static final int RECHECK_REST = 20;
 
   /** What the archiver needs to know of its node. */
   public interface Host {
@@ -51,6 +57,9 @@ public final class Archiver {
 
     /** Reports an object that could not be read. */
     void damaged(IOException damage);
+
+    /** The retention may have deleted the log through this sequence number. */
+    long givenUpThrough() throws IOException;
   }
 
   /**
@@ -99,6 +108,16 @@ public final class Archiver {
   private long scrubbedSeqno;
   private long scrubDueNanos;
 
+  /** Chunks that the scrub has found damaged, and this node's log could not supply. */
+  private final Set<Span> rotten = new HashSet<>();
+
+  private final AtomicBoolean isCheckWanted = new AtomicBoolean();
+  private final AtomicLong checks = new AtomicLong();
+  private long checkDueNanos;
+
+  /** A restore to the present needs the log after this, as of the last check. */
+  private long restoreStart = Long.MAX_VALUE;
+
   /**
    * Goes on from what an earlier start found.
    *
@@ -116,6 +135,7 @@ public final class Archiver {
     checkedAfter = through.seqno();
     waitingSinceNanos = host.nowNanos();
     scrubDueNanos = waitingSinceNanos;
+    checkDueNanos = waitingSinceNanos;
   }
 
   /** Any thread. */
@@ -126,6 +146,16 @@ public final class Archiver {
   /** Any thread. Has the log through a sequence number written at once, whoever's turn it is. */
   public void hurry(long seqno) {
     wantedSeqno.accumulateAndGet(seqno, Math::max);
+  }
+
+  /** Any thread. Has the next step find out afresh whether the archive is restorable. */
+  public void askForCheck() {
+    isCheckWanted.set(true);
+  }
+
+  /** Any thread. How many times that has been found out. */
+  public long checks() {
+    return checks.get();
   }
 
   /** Does what is due, and says whether more may be due at once. */
@@ -148,7 +178,9 @@ public final class Archiver {
     } else {
       moved = !leavesToOthers(next.getFirst()) && follow(worthReading(next));
     }
-    if (!progress.restorable()) {
+    if (isCheckWanted.getAndSet(false)
+        || !progress.restorable()
+        || (progress.writing() && host.nowNanos() - checkDueNanos >= 0)) {
       checkRestorable();
     }
     if (!moved && progress.writing()) {
@@ -157,15 +189,10 @@ public final class Archiver {
     return moved;
   }
 
-  /** Chunks before the first one listed may have left by the retention, if a copy covers them. */
+  /** Chunks before the first one listed may have left by the retention. */
   private boolean holds(List<Span> listed, long seqno) throws IOException {
     return listed.stream().anyMatch(span -> span.first() <= seqno)
-        || (!listed.isEmpty() && skipToCopy(listed.getFirst().first() - 1));
-  }
-
-  private boolean skipToCopy(long seqno) throws IOException {
-    return seqno <= committedSeqno()
-        && StateCopy.list(archive).stream().anyMatch(copy -> copy.position().seqno() >= seqno);
+        || (!listed.isEmpty() && listed.getFirst().first() - 1 <= host.givenUpThrough());
   }
 
   private void startOver() {
@@ -362,12 +389,12 @@ public final class Archiver {
     }
   }
 
-  /** Reads again, slowly, the chunks that this node's log could still repair. */
+  /** Reads again, slowly, the chunks that this node's log could repair or a restore needs. */
   private void scrub() throws IOException {
     if (host.nowNanos() - scrubDueNanos < 0) {
       return;
     }
-    long from = Math.max(scrubbedSeqno, log.base().seqno());
+    long from = Math.max(scrubbedSeqno, Math.min(restoreStart, log.base().seqno()));
     Span span =
         archive.chunksFrom(from + 1).stream()
             .filter(listed -> listed.last() <= progress.through().seqno())
@@ -378,28 +405,48 @@ public final class Archiver {
       return;
     }
     scrubbedSeqno = span.last();
-    if (span.first() > from + 1 && !skipToCopy(span.first() - 1)) {
+    long lacking = span.first() - 1;
+    if (lacking > Math.max(from, log.base().seqno()) && lacking > host.givenUpThrough()) {
       startOver();
       throw new IOException("it has lost a chunk that it held, which is being written again");
     }
     Optional<LogChunk> chunk = readOrReport(span);
     if (chunk.isEmpty()) {
       repair(span);
+      if (unreadable.contains(span)) {
+        rotten.add(span);
+      }
     }
     scrubDueNanos = host.nowNanos() + SCRUB_NANOS_PER_BYTE * chunk.map(LogChunk::bytes).orElse(0);
   }
 
   private void checkRestorable() throws IOException {
+    long startNanos = host.nowNanos();
     Progress now = progress;
-    long start =
+    long through = now.through().seqno();
+    List<StateCopy.Listed> copies =
         StateCopy.list(archive).stream()
-            .mapToLong(copy -> copy.position().seqno())
-            .filter(seqno -> seqno <= now.through().seqno())
-            .max()
-            .orElse(0);
-    if (archive.reachAfter(start) >= now.through().seqno() && areWholeBeforeOwnLog(start)) {
-      progress = new Progress(now.through(), true, now.writing(), now.millis(), now.bytes());
+            .filter(copy -> copy.position().seqno() <= through)
+            .toList();
+    long start = copies.isEmpty() ? 0 : copies.getLast().position().seqno();
+    List<StateCopy.Listed> newest =
+        copies.stream().filter(copy -> copy.position().seqno() == start).toList();
+    boolean restorable =
+        archive.reachAfter(start) >= through
+            && (newest.isEmpty() || StateCopy.anyIsComplete(archive, newest))
+            && (now.restorable() || areWholeBeforeOwnLog(start))
+            && isRotMended(start);
+    if (now.restorable() && !restorable) {
+      host.damaged(
+          new IOException(
+              "an object that a restore to %s needs is gone or damaged. A new copy of the state replaces it"
+                  .formatted(now.through())));
     }
+    progress = new Progress(now.through(), restorable, now.writing(), now.millis(), now.bytes());
+    restoreStart = start;
+    checks.incrementAndGet();
+    long endNanos = host.nowNanos();
+    checkDueNanos = endNanos + Math.max(RECHECK_NANOS, RECHECK_REST * (endNanos - startNanos));
   }
 
   /**
@@ -407,8 +454,23 @@ public final class Archiver {
    * without anybody's knowing yet.
    */
   private boolean areWholeBeforeOwnLog(long afterSeqno) throws IOException {
-    long seqno = log.base().seqno();
-    for (int i = 0; i < CHUNKS_AT_ONCE && seqno > afterSeqno; i++) {
+    return areWhole(afterSeqno, log.base().seqno(), CHUNKS_AT_ONCE);
+  }
+
+  private boolean isRotMended(long afterSeqno) throws IOException {
+    for (Span span : List.copyOf(rotten)) {
+      if (!areWhole(Math.max(afterSeqno, span.first() - 1), span.last(), Integer.MAX_VALUE)) {
+        return false;
+      }
+      rotten.remove(span);
+    }
+    return true;
+  }
+
+  /** Reads back from the end, at most so many chunks. */
+  private boolean areWhole(long after, long through, int mostChunks) throws IOException {
+    long seqno = through;
+    for (int i = 0; i < mostChunks && seqno > after; i++) {
       Span whole = wholeChunkWith(seqno);
       if (whole == null) {
         return false;

@@ -38,7 +38,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,9 +57,11 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   private static final String LOG_JOB = "taking the log";
   private static final String STATE_JOB = "taking the state";
-  private static final String SURVEY_JOB = "listing its log";
+  private static final String SURVEY_JOB = "reading what is due to retire";
+  private static final String REVOCATIONS_JOB = "reading the revocations";
+  private static final Duration REVOCATIONS_PAUSE = Duration.ofMinutes(1);
 
-  /** A survey lists all the log that is not retired, so it rests this many times as long. */
+  /** A job that only checks rests this many times as long as it took. */
   private static final int SURVEY_REST = 20;
 
   private final NodeConfig config;
@@ -71,12 +72,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final ArchiveHealth health;
   private final Bookmark bookmark;
   private final ArchivedLog archived;
+  private final Retention retention;
   private final UnbrokenLog unbroken;
   private final Archiver archiver;
   private final StateCopier copier;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory());
   private final Semaphore wake = new Semaphore(0);
+  private final Semaphore wakeRevocations = new Semaphore(0);
   private final Set<String> savedRevocations = new HashSet<>();
   private final long startNanos = System.nanoTime();
   private volatile @Nullable ReplicaService replica;
@@ -86,9 +89,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   private volatile @Nullable String contradiction;
   private volatile long revocationsSeqno;
-
-  /** Counts the steps in which the archive was found to hold what it is thought to. */
-  private final AtomicLong looks = new AtomicLong();
 
   LiveArchive(
       NodeConfig config, ArchiveConfig settings, Engine engine, LogReader log, LongSupplier clock)
@@ -101,9 +101,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     health = new ArchiveHealth(settings.delay());
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
-    archived = new ArchivedLog(archive, health::damaged);
+    archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
-    unbroken = new UnbrokenLog(archive, archived, settings.retention(), lasting);
+    retention = new Retention(archive, settings.retention(), lasting);
+    unbroken = new UnbrokenLog(archive, retention, engine, clock, health::damaged);
     TxId through = bookmark.read().orElse(log.base());
     archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
     Trees.delete(folder.resolve("state"));
@@ -126,6 +127,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     threads.execute(() -> repeat(LOG_JOB, () -> takeLog(revocations), wake));
     threads.execute(() -> repeat(STATE_JOB, this::takeState, new Semaphore(0)));
     threads.execute(() -> repeat(SURVEY_JOB, this::survey, new Semaphore(0)));
+    threads.execute(
+        () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), wakeRevocations));
   }
 
   private Instant lastingTime(Engine engine) {
@@ -174,9 +177,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       }
       saveRevocations(revocations.get());
       revocationsSeqno = standing.committed().seqno();
-      boolean more = archiver.step();
-      looks.incrementAndGet();
-      if (more) {
+      if (archiver.step()) {
         return Duration.ZERO;
       }
       return archivedSeqno() < standing.committed().seqno() ? BUSY_PAUSE : IDLE_PAUSE;
@@ -205,8 +206,21 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private Duration survey() throws IOException {
     long start = System.nanoTime();
     Standing standing = standing();
-    unbroken.survey(standing.terms(), standing.leading() ? archivedSeqno() : 0);
-    return BUSY_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
+    return unbroken.survey(standing.terms(), standing.leading() ? archivedSeqno() : 0)
+        ? Duration.ZERO
+        : BUSY_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
+  }
+
+  /** Every restore needs them all, and no copy of the state replaces them. */
+  private Duration mendRevocations(Supplier<List<Row>> revocations) throws IOException {
+    long start = System.nanoTime();
+    if (end == null || !standing().serving()) {
+      return BUSY_PAUSE;
+    }
+    for (Row row : revocations.get()) {
+      archive.mendRevocation(row.key(), row.value(), health::damaged);
+    }
+    return REVOCATIONS_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
   private TxId findEnd() throws IOException {
@@ -239,8 +253,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   }
 
   @Override
-  public long retirableAfter(long seqno) {
-    return Math.min(unbroken.reachAfter(seqno), archivedSeqno());
+  public long retirableAfter(long seqno, long due) {
+    return Math.min(unbroken.reachAfter(seqno, due), archivedSeqno());
   }
 
   /** A restore from the archive can reach this sequence number. */
@@ -266,25 +280,27 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   }
 
   @Override
-  public LogReader log(Supplier<TermHistory> terms) {
-    return new WholeLog(log, terms, archived, health::isSilent);
-  }
-
-  @Override
-  public LogReader archivedLog(Supplier<TermHistory> terms) {
+  public LogReader log(Supplier<TermHistory> terms, Reading reading) {
+    var reader = new ArchiveReader(archived, retention, reading);
+    var whole = new WholeLog(log, terms, reader, health::isSilent);
+    if (!reading.archiveOnly()) {
+      return whole;
+    }
     archived.forgetChunks();
-    return new ArchiveOnlyLog(new WholeLog(log, terms, archived, health::isSilent), archiver);
+    return new ArchiveOnlyLog(whole, archiver);
   }
 
   @Override
   public CompletableFuture<TxId> sync(TxId through) {
     archiver.hurry(through.seqno());
-    return whenArchived(through, looks.get(), SYNC_WAIT.dividedBy(SYNC_POLL));
+    wakeRevocations.release();
+    return whenArchived(through, archiver.checks(), SYNC_WAIT.dividedBy(SYNC_POLL));
   }
 
   /** What was found before the question does not count: the archive may have gone since. */
   private CompletableFuture<TxId> whenArchived(TxId id, long looksBefore, long pollsLeft) {
-    if (looks.get() > looksBefore && Math.min(archivedSeqno(), revocationsSeqno) >= id.seqno()) {
+    if (archiver.checks() > looksBefore
+        && Math.min(archivedSeqno(), revocationsSeqno) >= id.seqno()) {
       return CompletableFuture.completedFuture(archiver.progress().through());
     }
     String problem = health.problem();
@@ -295,6 +311,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
                   .formatted(id, problem.isEmpty() ? "" : ": " + problem)));
     }
     if (pollsLeft % 10 == 0) {
+      archiver.askForCheck();
       wake.release();
     }
     Executor later = CompletableFuture.delayedExecutor(SYNC_POLL.toNanos(), TimeUnit.NANOSECONDS);
@@ -365,7 +382,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public void damaged(IOException damage) {
-    health.damaged(damage);
+    if (health.damaged(damage)) {
+      unbroken.doubt();
+    }
+  }
+
+  @Override
+  public long givenUpThrough() throws IOException {
+    return retention.givenUpThrough();
   }
 
   @Override

@@ -23,7 +23,7 @@ record NoArchive(LogReader local) implements ArchiveService {
   }
 
   @Override
-  public long retirableAfter(long seqno) {
+  public long retirableAfter(long seqno, long due) {
     return seqno;
   }
 
@@ -38,13 +38,11 @@ record NoArchive(LogReader local) implements ArchiveService {
   }
 
   @Override
-  public LogReader log(Supplier<TermHistory> terms) {
+  public LogReader log(Supplier<TermHistory> terms, Reading reading) {
+    if (reading.archiveOnly()) {
+      throw none();
+    }
     return new WholeLog(local, terms, null, () -> false);
-  }
-
-  @Override
-  public LogReader archivedLog(Supplier<TermHistory> terms) {
-    throw none();
   }
 
   @Override

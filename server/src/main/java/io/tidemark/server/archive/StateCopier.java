@@ -15,6 +15,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -97,8 +98,11 @@ public final class StateCopier {
   /** A copy is due once replaying the log since the last would take longer than fetching one. */
   private boolean isDue(Archiver.Progress now) throws IOException {
     if (!now.restorable()) {
-      return StateCopy.list(archive).stream()
-          .noneMatch(copy -> copy.position().seqno() >= now.through().seqno());
+      return !StateCopy.anyIsComplete(
+          archive,
+          StateCopy.list(archive).stream()
+              .filter(copy -> copy.position().seqno() >= now.through().seqno())
+              .toList());
     }
     if (!isStale(now)) {
       return false;
@@ -106,8 +110,11 @@ public final class StateCopier {
     // Another node may have made one meanwhile.
     List<StateCopy.Listed> copies = StateCopy.list(archive);
     if (!copies.isEmpty() && !copies.getLast().name().equals(lastSeen)) {
+      StateCopy last = copies.getLast().readIfWhole(archive).orElse(null);
+      if (last == null) {
+        return true;
+      }
       lastSeen = copies.getLast().name();
-      StateCopy last = copies.getLast().read(archive);
       lastMillis = last.millis();
       lastBytes = last.bytes();
       logBytesAtLastCopy = now.bytes();
@@ -179,9 +186,7 @@ public final class StateCopier {
   }
 
   private boolean isWhole(StateCopy copy) throws IOException {
-    String folder = StateCopy.pieceFolder(archive, copy.node());
-    List<String> pieces = copy.files().stream().flatMap(file -> file.pieces().stream()).toList();
-    return !atOnce.map(pieces, piece -> isWhole(folder + piece)).contains(false);
+    return !atOnce.map(copy.pieceNames(archive), this::isWhole).contains(false);
   }
 
   /**
@@ -189,29 +194,35 @@ public final class StateCopier {
    * only its own pieces, so none can vanish from under a copy that another is making.
    */
   private void prune(long nowMillis) throws IOException {
-    List<StateCopy.Listed> copies = StateCopy.list(archive);
-    int firstKept =
-        retention == null
-            ? -1
-            : StateCopy.countUntil(archive, copies, nowMillis - retention.toMillis()) - 1;
-    while (firstKept >= 0 && !isWhole(copies.get(firstKept).read(archive))) {
-      firstKept--;
-    }
-    if (firstKept < 0) {
+    if (retention == null) {
       return;
     }
-    for (StateCopy.Listed old : copies.subList(0, firstKept)) {
-      archive.store().delete(old.name());
+    for (StateCopy old : StateCopy.until(archive, nowMillis - retention.toMillis()).reversed()) {
+      if (isWhole(old)) {
+        deleteBefore(old.position().seqno());
+        return;
+      }
+    }
+  }
+
+  private void deleteBefore(long seqno) throws IOException {
+    List<StateCopy.Listed> copies = StateCopy.list(archive);
+    for (StateCopy.Listed copy : copies) {
+      if (copy.position().seqno() < seqno) {
+        archive.store().delete(copy.name());
+      }
     }
     // The chunk with the copy's own position stays, as a restore to it needs its term history.
-    archive.deleteChunksThrough(copies.get(firstKept).position().seqno() - 1);
-    String folder = StateCopy.pieceFolder(archive, node);
-    Set<String> unused = new HashSet<>(archive.listAll(folder));
-    for (StateCopy.Listed kept : copies.subList(firstKept, copies.size())) {
-      if (kept.node().equals(node)) {
-        kept.read(archive).files().stream()
-            .flatMap(file -> file.pieces().stream())
-            .forEach(piece -> unused.remove(folder + piece));
+    archive.deleteChunksThrough(seqno - 1);
+    archive.appends().deleteChunksThrough(seqno - 1);
+    Set<String> unused = new HashSet<>(archive.listAll(StateCopy.pieceFolder(archive, node)));
+    for (StateCopy.Listed kept : copies) {
+      if (kept.position().seqno() >= seqno && kept.node().equals(node)) {
+        Optional<StateCopy> copy = kept.readIfWhole(archive);
+        if (copy.isEmpty()) {
+          return; // The fault may pass, so its pieces stay until it is old itself.
+        }
+        copy.get().pieceNames(archive).forEach(unused::remove);
       }
     }
     for (String name : unused) {

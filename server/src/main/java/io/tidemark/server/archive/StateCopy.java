@@ -6,9 +6,12 @@ import io.tidemark.api.TxId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -52,6 +55,14 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
       Archive.requireFormat(copy.format(), FORMAT);
       return copy;
     }
+
+    Optional<StateCopy> readIfWhole(Archive archive) throws IOException {
+      try {
+        return Optional.of(read(archive));
+      } catch (DamagedObjectException | NoSuchFileException _) {
+        return Optional.empty();
+      }
+    }
   }
 
   /** An incarnation's copies, oldest first. */
@@ -68,13 +79,30 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
         .toList();
   }
 
-  /** How many of the listed copies, from the oldest on, are dated no later than this. */
-  static int countUntil(Archive archive, List<Listed> copies, long millis) throws IOException {
-    int count = 0;
-    while (count < copies.size() && copies.get(count).read(archive).millis() <= millis) {
-      count++;
+  /** The copies, from the oldest on, that are dated no later than this and can be read. */
+  static List<StateCopy> until(Archive archive, long millis) throws IOException {
+    List<StateCopy> old = new ArrayList<>();
+    for (Listed listed : list(archive)) {
+      Optional<StateCopy> copy = listed.readIfWhole(archive);
+      if (copy.isPresent() && copy.get().millis() > millis) {
+        break;
+      }
+      copy.ifPresent(old::add);
     }
-    return count;
+    return old;
+  }
+
+  /** Whether one of these can be read, and has all its pieces by their names. */
+  static boolean anyIsComplete(Archive archive, List<Listed> copies) throws IOException {
+    for (Listed listed : copies) {
+      Optional<StateCopy> copy = listed.readIfWhole(archive);
+      if (copy.isPresent()
+          && Set.copyOf(archive.listAll(pieceFolder(archive, listed.node())))
+              .containsAll(copy.get().pieceNames(archive))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static List<Place> placesIn(List<File> files) {
@@ -88,6 +116,11 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
 
   static String pieceFolder(Archive archive, String node) {
     return archive.folder("pieces") + node + "/";
+  }
+
+  List<String> pieceNames(Archive archive) {
+    String folder = pieceFolder(archive, node);
+    return files.stream().flatMap(file -> file.pieces().stream()).map(folder::concat).toList();
   }
 
   long bytes() {

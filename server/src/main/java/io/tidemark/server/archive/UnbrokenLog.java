@@ -1,89 +1,163 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.log.Entry;
 import io.tidemark.log.TermHistory;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.View;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
- * How far the archive's log goes on from a position without a hole. A copy of the state bridges a
- * hole for a restore, but retired rows are read from the log alone, so they may leave the nodes
- * only this far. One thread calls {@link #survey}, and any other {@link #reachAfter}.
+ * Sees to it that the archive has the rows that are due to retire, just before they leave the
+ * nodes. It reads their log, as a later reader would. Where that is missing or damaged, it stores
+ * an {@link AppendsChunk} and reads that. One thread calls {@link #survey}, and any other the rest.
  */
 final class UnbrokenLog {
   private record Stretch(long after, long through) {}
 
-  private static final long NOT_ASKED = -1;
+  /** What has been read, since when, and after how many reports of damage. */
+  private record Found(Stretch stretch, long sinceNanos, long doubts) {}
+
+  /** Twice the longest period, within which all that is found and due is retired. */
+  private static final long TRUSTED_NANOS = Duration.ofHours(2).toNanos();
+
+  private static final int CHUNKS_IN_A_SURVEY = 64;
 
   private final Archive archive;
   private final ArchivedLog log;
-  private final @Nullable Duration retention;
-  private final InstantSource clock;
-  private volatile long wantedAfter = NOT_ASKED;
-  private volatile Stretch found = new Stretch(0, 0);
+  private final Retention retention;
+  private final Engine engine;
+  private final LongSupplier clock;
+  private final AtomicLong doubts = new AtomicLong();
+  private volatile Stretch wanted = new Stretch(0, 0);
+  private volatile Found found = new Found(new Stretch(0, 0), 0, -1);
 
-  /** The clock is one that a short jump does not move. */
-  UnbrokenLog(Archive archive, ArchivedLog log, @Nullable Duration retention, InstantSource clock) {
+  UnbrokenLog(
+      Archive archive,
+      Retention retention,
+      Engine engine,
+      LongSupplier nanoClock,
+      Consumer<DamagedObjectException> onDamage) {
     this.archive = archive;
-    this.log = log;
+    this.log = new ArchivedLog(archive, onDamage);
     this.retention = retention;
-    this.clock = clock;
+    this.engine = engine;
+    this.clock = nanoClock;
   }
 
-  /** What the last survey found, or else the position itself. The next one starts from there. */
-  long reachAfter(long seqno) {
-    wantedAfter = seqno;
-    Stretch known = found;
-    return known.after <= seqno ? Math.max(seqno, known.through) : seqno;
+  /** How far the rows after a position are known to be safe. Surveys go on towards {@code due}. */
+  long reachAfter(long seqno, long due) {
+    wanted = new Stretch(seqno, due);
+    return reachOf(found, seqno);
   }
 
-  /** Lists the chunks afresh, up to a sequence number. A failure leaves nothing found. */
-  void survey(TermHistory terms, long through) throws IOException {
-    long after = wantedAfter;
-    Stretch stretch = new Stretch(0, 0);
+  /** Somebody has met damage, so all is read again. */
+  void doubt() {
+    doubts.incrementAndGet();
+  }
+
+  /**
+   * Goes on a little, no further than a sequence number, and says whether it has. A failure leaves
+   * nothing found.
+   */
+  boolean survey(TermHistory terms, long through) throws IOException {
+    Stretch asked = wanted;
+    long limit = Math.min(asked.through, through);
+    Found before = found;
+    long known = Math.min(reachOf(before, asked.after), Math.max(asked.after, limit));
+    long sinceNanos = known > asked.after ? before.sinceNanos : clock.getAsLong();
+    long doubted = known > asked.after ? before.doubts : doubts.get();
+    long reached = asked.after;
     try {
-      if (after != NOT_ASKED) {
-        long reach = walk(terms, after, through);
-        if (reach < through && retention != null) {
-          reach = walk(terms, Math.max(reach, givenUpThrough(retention)), through);
-        }
-        stretch = new Stretch(after, reach);
-      }
+      long listed = listedThrough(terms, asked.after, known);
+      found = new Found(new Stretch(asked.after, listed), sinceNanos, doubted);
+      reached = readOn(terms, listed, limit);
+      return reached > listed;
     } finally {
-      found = stretch;
+      found = new Found(new Stretch(asked.after, reached), sinceNanos, doubted);
     }
   }
 
-  /** The retention deletes the log up to here, so a hole in it takes nothing more away. */
-  private long givenUpThrough(Duration kept) throws IOException {
-    List<StateCopy.Listed> copies = StateCopy.list(archive);
-    int old = StateCopy.countUntil(archive, copies, clock.millis() - kept.toMillis());
-    return old == 0 ? 0 : copies.get(old - 1).position().seqno();
+  private long reachOf(Found known, long seqno) {
+    boolean holds =
+        known.doubts == doubts.get()
+            && clock.getAsLong() - known.sinceNanos < TRUSTED_NANOS
+            && known.stretch.after <= seqno;
+    return holds ? Math.max(seqno, known.stretch.through) : seqno;
   }
 
-  /** Goes term by term, as each lies with the incarnation that it belongs to. */
-  private long walk(TermHistory terms, long after, long through) throws IOException {
+  /** What was read may have vanished since. It goes term by term, as the log is stored. */
+  private long listedThrough(TermHistory terms, long after, long through) throws IOException {
     long reached = after;
-    Archive listed = null;
-    long listedThrough = 0;
     while (reached < through) {
-      if (!ArchivedLog.markAfter(terms, reached).isEmpty()) {
-        reached++;
-        continue;
-      }
       long term = terms.termAt(reached + 1);
-      Archive part = log.of(term);
-      if (!part.equals(listed)) {
-        listed = part;
-        listedThrough = part.reachAfter(reached);
+      long next =
+          ArchivedLog.markAfter(terms, reached).isEmpty()
+              ? log.of(term).reachAfter(reached, through)
+              : reached + 1;
+      for (Archive part : next > reached ? List.<Archive>of() : log.appends()) {
+        next = Math.max(next, part.reachAfter(reached, through));
       }
-      if (listedThrough <= reached) {
+      next = Math.min(next, terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1);
+      next = next > reached ? next : retention.givenUpThrough();
+      if (next <= reached) {
         break;
       }
-      reached = Math.min(listedThrough, terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1);
+      reached = next;
     }
     return Math.min(reached, through);
+  }
+
+  private long readOn(TermHistory terms, long after, long limit) throws IOException {
+    long reached = after;
+    for (int i = 0; i < CHUNKS_IN_A_SURVEY && reached < limit; i++) {
+      long next = readAfter(terms, reached);
+      next = next > reached ? next : retention.givenUpThrough();
+      if (next <= reached) {
+        if (!fill(terms, reached, limit)) {
+          break;
+        }
+        next = readAfter(terms, reached);
+      }
+      if (next <= reached) {
+        throw new IOException("it does not give back the rows that were just stored in it");
+      }
+      reached = Math.min(next, limit);
+    }
+    return reached;
+  }
+
+  /** The end of a whole chunk that goes on after a sequence number, or else that number. */
+  private long readAfter(TermHistory terms, long seqno) throws IOException {
+    try {
+      List<Entry> entries = log.readAppends(terms, seqno, Archiver.CHUNK_BYTES);
+      return entries.isEmpty() ? seqno : entries.getLast().lastSeqno();
+    } catch (DamagedObjectException _) {
+      return seqno;
+    } finally {
+      log.forgetChunks();
+    }
+  }
+
+  /** Stores the start of a hole, unless this node's state has yet to get there. */
+  private boolean fill(TermHistory terms, long after, long limit) throws IOException {
+    long end =
+        log.of(terms.termAt(after + 1)).chunksFrom(after + 1).stream()
+            .mapToLong(span -> span.first() - 1)
+            .filter(last -> last > after)
+            .reduce(limit, Math::min);
+    Optional<LogChunk> chunk;
+    try (View state = engine.view()) {
+      chunk = AppendsChunk.cut(state, terms, after, end);
+    }
+    if (chunk.isPresent()) {
+      archive.appends().put(chunk.get());
+    }
+    return chunk.isPresent();
   }
 }

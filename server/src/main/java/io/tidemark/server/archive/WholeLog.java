@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 record WholeLog(
     LogReader local,
     Supplier<TermHistory> terms,
-    @Nullable ArchivedLog archived,
+    @Nullable ArchiveReader archived,
     BooleanSupplier isSilent)
     implements LogReader {
   @Override

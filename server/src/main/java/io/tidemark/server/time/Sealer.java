@@ -18,7 +18,7 @@ import io.tidemark.store.txn.Request;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongBinaryOperator;
 
 /**
  * Has a node, while it leads, seal the periods that its {@link PeriodKeeper} finds due. It also
@@ -50,9 +50,10 @@ public final class Sealer {
   /**
    * Call it every second or so, from one thread that may wait for the disk.
    *
-   * @param archivedAfter how far the archive holds the log after a sequence number, without a hole
+   * @param archivedAfter how far the archive holds the record after one sequence number, when that
+   *     is due to retire through another
    */
-  public void check(LongUnaryOperator archivedAfter, boolean isDiskShort) {
+  public void check(LongBinaryOperator archivedAfter, boolean isDiskShort) {
     Standing standing = replica.standing();
     if (sealing.get() || !standing.serving()) {
       return;
@@ -65,7 +66,9 @@ public final class Sealer {
       if (now.isEmpty()) {
         return;
       }
-      long archivedSeqno = archivedAfter.applyAsLong(retiredSeqno(committed));
+      long due =
+          standing.leading() ? keeper.dueThrough(committed, now.getAsLong(), isDiskShort) : 0;
+      long archivedSeqno = archivedAfter.applyAsLong(retiredSeqno(committed), due);
       var facts = new PeriodKeeper.Facts(now.getAsLong(), archivedSeqno, isDiskShort);
       seal = keeper.seal(committed, facts);
     }

@@ -1,8 +1,11 @@
 package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
@@ -85,6 +88,44 @@ class ArchiveRetentionTest {
         .forEach(span -> store.damage(archive.nameOf(span)));
 
     assertRestores(copied);
+  }
+
+  @Test
+  void aDamagedListOfACopyDoesNotStopTheRetention() throws IOException {
+    commitUntilThereAreCopies(1);
+    String first = store.names("/state/").getFirst();
+    store.damage(first);
+
+    commitFor(RETENTION.multipliedBy(3));
+
+    assertThat(store.objects).doesNotContainKey(first);
+    assertThat(archive.reachAfter(0)).isZero();
+  }
+
+  @Test
+  void aReaderIsToldWhatTheRetentionGaveUpAndPassesOverItIfThatIsEarlyEnough() throws IOException {
+    commitFor(RETENTION.multipliedBy(3));
+    StateCopy edge = cluster.retention().edge().orElseThrow();
+
+    assertThatThrownBy(() -> readFromTheStart(edge.millis()))
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.version()).contains(edge.position()));
+    assertThat(readFromTheStart(edge.millis() + 1))
+        .map(Entry::lastId)
+        .containsExactly(edge.position());
+  }
+
+  private List<Entry> readFromTheStart(long sinceMillis) throws IOException {
+    var reading = new Reading(false, true, sinceMillis);
+    return new ArchiveReader(new ArchivedLog(archive, _ -> {}), cluster.retention(), reading)
+        .read(cluster.terms(), 0, 1000);
+  }
+
+  private void commitFor(Duration time) throws IOException {
+    for (long end = cluster.millis + time.toMillis(); cluster.millis < end; ) {
+      cluster.commit();
+      cluster.settle();
+    }
   }
 
   private void copyState() throws IOException {

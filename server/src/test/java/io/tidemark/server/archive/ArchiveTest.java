@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
@@ -17,7 +18,6 @@ import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ArchiveTest {
@@ -243,47 +244,71 @@ class ArchiveTest {
   }
 
   @Test
-  void nothingMayRetireBeyondAHoleThatOnlyACopyOfTheStateBridges() throws IOException {
-    ArchivedCluster cluster = withChunks(founded(null), 20);
-    long early = cluster.committed.position().seqno();
-    assertThat(reachAfter(0, cluster, null)).isEqualTo(early);
+  void aMissingChunkIsWrittenAgainThoughACopyOfTheStateFollowsIt() throws IOException {
+    ArchivedCluster cluster = founded(null);
+    cluster.keepsLog = true;
+    withChunks(cluster, 3);
+    TxId before = cluster.committed.position();
+    cluster.millis += Duration.ofDays(2).toMillis();
+    withChunks(cluster, 2);
+    assertThat(StateCopy.list(archive).getLast().position()).isGreaterThan(before);
 
+    store.objects.remove(store.names("/log/").get(1));
+
+    assertThat(failuresOfTheWriter(cluster)).singleElement().asString().contains("lost a chunk");
+    assertRestores(cluster, before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/log/, true", "/log/, false", "/pieces/, true", "/state/, true", "/state/, false"})
+  void theLossOfWhatARestoreNeedsAndNoLogHasIsReportedAndBridged(String kind, boolean isGone)
+      throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 20);
     store.objects.clear();
     cluster.nodes.forEach(node -> node.restart(node.log.reader().base()));
-    withChunks(cluster, 10);
-    long last = cluster.committed.position().seqno();
+    withChunks(cluster, 1);
+    cluster.millis += Duration.ofDays(2).toMillis();
+    withChunks(cluster, 30);
+    cluster.damage.clear();
 
+    List<String> names = store.names(kind);
+    for (String name : kind.equals("/log/") ? List.of(names.reversed().get(25)) : names) {
+      if (isGone) {
+        store.objects.remove(name);
+      } else {
+        store.damage(name);
+      }
+    }
+
+    assertThat(failuresOfTheWriter(cluster)).isEmpty();
     assertRestores(cluster, cluster.committed.position());
-    assertThat(reachAfter(0, cluster, null)).isZero();
-    assertThat(reachAfter(early, cluster, null)).isEqualTo(last);
-    assertThat(reachAfter(0, cluster, Duration.ofDays(1))).isZero();
-    cluster.millis += Duration.ofDays(1).toMillis();
-    assertThat(reachAfter(0, cluster, Duration.ofDays(1))).as("past the retention").isEqualTo(last);
+    assertThat(cluster.damage).anyMatch(found -> found.toString().contains("A new copy"));
   }
 
   @Test
-  void theRecordRetiresAcrossARestoreOnlyIfTheArchiveHasTheEarlierLog() throws IOException {
-    ArchivedCluster parent = withChunks(founded(null), 5);
-    var engine = new MemoryEngine();
-    TermHistory terms = restore(ArchiveRestore.to(archive, anyId(parent)), engine);
-    LogPosition start = Restoration.resume(engine, terms, 1000, Map.of());
-    var restored = new ArchivedCluster(archive.in(1000), engine, start, null, random, scratch);
-    withChunks(restored, 5);
+  void aNodeThatDoesNotWriteLooksAgainWhenItIsAsked() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 30);
+    Archiver asked = cluster.nodes.get(1).archiver;
+    store.objects.remove(store.names("/log/").get(10));
 
-    assertThat(reachAfter(0, restored, null)).isEqualTo(restored.committed.position().seqno());
-    store.objects.keySet().removeIf(name -> name.startsWith(archive.folder("log")));
-    assertThat(reachAfter(0, restored, null)).isZero();
+    asked.askForCheck();
+    asked.step();
+
+    assertThat(asked.progress().restorable()).isFalse();
   }
 
-  private static long reachAfter(long seqno, ArchivedCluster cluster, @Nullable Duration retention)
-      throws IOException {
-    var log = new ArchivedLog(cluster.archive, _ -> {});
-    var unbroken =
-        new UnbrokenLog(
-            cluster.archive, log, retention, () -> Instant.ofEpochMilli(cluster.millis));
-    assertThat(unbroken.reachAfter(seqno)).as("before a survey").isEqualTo(seqno);
-    unbroken.survey(cluster.terms(), cluster.committed.position().seqno());
-    return unbroken.reachAfter(seqno);
+  @Test
+  void aRevocationThatIsDamagedIsWrittenAgain() throws IOException {
+    Bytes name = Bytes.utf8("bank");
+    archive.putRevocation(name, name);
+    store.damage(archive.revocationName(name));
+    assertThatThrownBy(archive::revocations).hasMessageContaining("delete that object");
+
+    List<IOException> damage = new ArrayList<>();
+    archive.mendRevocation(name, name, damage::add);
+
+    assertThat(archive.revocations()).isEqualTo(Map.of(name, name));
+    assertThat(damage).hasSize(1);
   }
 
   @Test
@@ -320,7 +345,13 @@ class ArchiveTest {
   void aReaderOfTheWholeLogGetsTrimmedEntriesFromTheArchive() throws IOException {
     ArchivedCluster cluster = withChunks(founded(null), 20);
     LogReader local = cluster.nodes.getFirst().log.reader();
-    var log = new WholeLog(local, cluster::terms, new ArchivedLog(archive, _ -> {}), () -> false);
+    var log =
+        new WholeLog(
+            local,
+            cluster::terms,
+            new ArchiveReader(
+                new ArchivedLog(archive, _ -> {}), cluster.retention(), Reading.WHOLE),
+            () -> false);
     assertThat(local.base().seqno()).isPositive();
     var replayed = new MemoryEngine();
     while (!replayed.position().equals(cluster.committed.position())) {

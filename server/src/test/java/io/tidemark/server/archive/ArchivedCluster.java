@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogOptions;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ArchivedCluster {
   static final Duration DELAY = Duration.ofSeconds(10);
   private static final Space TABLE = new Space(Family.SMALL, "t");
+  static final Space RECORD = new Space(Family.RECORD, "r");
   private static final LogOptions TINY = new LogOptions(2048, 0, 0);
 
   final Archive archive;
@@ -45,6 +47,10 @@ final class ArchivedCluster {
   final List<IOException> damage = new ArrayList<>();
   final Map<TxId, Long> times = new TreeMap<>();
   boolean keepsLog;
+
+  /** The size of a row that each transaction appends to {@link #RECORD}, if any. */
+  int appendedBytes;
+
   long term;
   long millis = 1_000_000;
 
@@ -74,6 +80,10 @@ final class ArchivedCluster {
     for (int turn = 0; turn < 3; turn++) {
       nodes.add(new Node(turn));
     }
+  }
+
+  Retention retention() {
+    return new Retention(archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis));
   }
 
   TermHistory terms() {
@@ -110,6 +120,12 @@ final class ArchivedCluster {
       byte[] value =
           random.nextInt(5) == 0 ? null : ("secret " + random.nextLong()).getBytes(UTF_8);
       writer.write(TABLE.key(Bytes.utf8("k" + random.nextInt(20))), value);
+      if (appendedBytes > 0) {
+        Bytes owner = Bytes.utf8("o" + random.nextInt(3));
+        byte[] row = new byte[appendedBytes];
+        random.nextBytes(row);
+        writer.insert(RECORD.key(RecordKey.of(owner, firstSeqno + writer.count(), 0)), row);
+      }
       writer.endTransaction();
     }
     Batch batch = writer.seal();
@@ -214,6 +230,11 @@ final class ArchivedCluster {
     @Override
     public void damaged(IOException found) {
       damage.add(found);
+    }
+
+    @Override
+    public long givenUpThrough() throws IOException {
+      return retention().givenUpThrough();
     }
   }
 }

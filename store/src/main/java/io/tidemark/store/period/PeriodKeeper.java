@@ -92,6 +92,14 @@ public final class PeriodKeeper {
     return new Operation.Inline(tx -> write(tx, horizon, next, sealed));
   }
 
+  /** How far the next seal would retire the record, if the archive had it all. */
+  public long dueThrough(Snapshot committed, long nowMillis, boolean isDiskShort) {
+    Horizon horizon = Horizon.decode(committed.get(Horizon.TABLE, Horizon.KEY));
+    var facts = new Facts(nowMillis, Long.MAX_VALUE, isDiskShort);
+    Period last = lastToRetire(committed, horizon, Math.min(nowMillis, horizon.openedMs()), facts);
+    return (last == null ? horizon.retiredThrough() : last.last()).seqno();
+  }
+
   /** The last period's summary does not count, or each seal would cause another. */
   private static boolean isQuietSince(TxId sealed, Snapshot state, Horizon horizon) {
     Row summary = state.row(Summary.TABLE, Period.key(horizon.period() - 1));

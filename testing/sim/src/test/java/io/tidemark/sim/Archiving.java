@@ -131,6 +131,11 @@ final class Archiving implements ObjectStore {
     public void damaged(IOException damage) {
       world.trace(node, damage);
     }
+
+    @Override
+    public long givenUpThrough() {
+      return 0;
+    }
   }
 
   @Override

@@ -104,7 +104,7 @@ final class Clocks {
 
   private void seal(Node node, Sealer sealer) {
     try {
-      sealer.check(_ -> archivedSeqno, world.chance(0.2));
+      sealer.check((_, _) -> archivedSeqno, world.chance(0.2));
       // One node summarises, as the archive's writer does.
       for (boolean busy = node.equals(cluster.nodes().getFirst()); busy; ) {
         busy = sealer.summarise(CATALOG);

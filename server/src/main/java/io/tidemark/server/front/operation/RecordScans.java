@@ -11,6 +11,7 @@ import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.Entry;
 import io.tidemark.log.TrimmedException;
+import io.tidemark.server.archive.Reading;
 import io.tidemark.store.AppendedSpan;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
@@ -143,7 +144,7 @@ final class RecordScans {
       // The disk may still hold a deposed leader's entry where a committed one now belongs.
       var terms = sources.replica().standing().terms();
       List<Entry> entries =
-          sources.log().read(seqno, LOG_BYTES).stream()
+          sources.archive().log(() -> terms, Reading.APPENDS).read(seqno, LOG_BYTES).stream()
               .takeWhile(entry -> terms.termAt(entry.lastSeqno()) == entry.term())
               .toList();
       if (entries.isEmpty()) {

@@ -1,20 +1,24 @@
 package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.client.Feed;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.Tables;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.store.data.Horizon;
 import java.io.IOException;
@@ -85,9 +89,10 @@ class LostArchiveIT {
     cluster.start(List.of(node.name()));
     archived = fund("second");
     shell.ok("tidemark archive sync --dir c --wait 200");
-    // A seal takes a second or more, so these are several retentions.
-    long period = horizon().period();
-    writeUntil("more periods", Bytes.EMPTY, () -> horizon().period() > period + 12);
+    writeUntil(
+        "the record to retire",
+        Bytes.EMPTY,
+        () -> horizon().retiredThrough().compareTo(archived) >= 0);
   }
 
   @AfterAll
@@ -97,10 +102,8 @@ class LostArchiveIT {
   }
 
   @Test
-  void theCommandsSayWhatIsGone() throws IOException {
+  void theCommandsSayWhatIsGone() {
     assertThat(syncWhileLost.output()).contains("not known to hold");
-    assertThat(shell.run("tidemark archive check --dir c").output())
-        .contains("is not in the archive");
   }
 
   @Test
@@ -109,15 +112,35 @@ class LostArchiveIT {
   }
 
   @Test
-  void aRecordThatTheNewArchiveLacksStaysOnTheNodes() throws IOException {
-    assertThat(horizon().retiredThrough()).isLessThan(lacking);
-    assertThat(shell.ok("tidemark ledger statement --dir c north/a")).contains(lacking.toString());
+  void aRecordWhoseLogTheNewArchiveLacksLeavesTheNodesAndIsStillRead() throws IOException {
+    assertThat(shell.ok("tidemark ledger statement --dir c north/a"))
+        .contains(lacking.toString(), archived.toString());
+    shell.ok("tidemark export --dir c extract");
+    assertThat(folder.resolve("extract/" + Tables.FUNDINGS.name() + ".jsonl"))
+        .content()
+        .contains("first", "second");
+    shell.ok("tidemark ledger audit --dir c --full --reread");
   }
 
   @Test
-  @KnownIssue("Nothing retires after a hole in the archive's log")
-  void aRecordThatTheNewArchiveHasLeavesTheNodes() {
-    assertThat(horizon().retiredThrough()).isGreaterThanOrEqualTo(archived);
+  void theCheckFindsItsRowsAndNoticesTheirLoss() throws IOException {
+    assertThat(shell.ok("tidemark archive check --dir c")).contains("matches its hash");
+
+    Path appends =
+        folder.resolve("archive/" + cluster.file().cluster() + "/000000000000000/appends");
+    Files.move(appends, folder.resolve("away"));
+    Shell.Result check = shell.run("tidemark archive check --dir c");
+    Files.move(folder.resolve("away"), appends);
+    assertThat(check.output()).contains("is not in the archive");
+  }
+
+  @Test
+  void aFeedOfAllChangesStillEndsAtTheHole() {
+    try (Feed feed = client.feed(TxId.ZERO, List.of())) {
+      assertThatThrownBy(() -> feed.poll(PATIENCE))
+          .isInstanceOfSatisfying(
+              TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_OLD));
+    }
   }
 
   private static TxId fund(String reference) {

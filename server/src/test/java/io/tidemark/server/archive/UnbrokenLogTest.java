@@ -1,0 +1,207 @@
+package io.tidemark.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.replica.Batches;
+import io.tidemark.server.transfer.Restoration;
+import io.tidemark.store.data.BatchReader;
+import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.MemoryEngine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No row leaves the nodes unless the archive has just given it back. */
+class UnbrokenLogTest {
+  private final Random random = new Random(1);
+  private final FaultyStore store = new FaultyStore(random);
+  private final Archive archive = new Archive(store, ArchiveKey.generate(), "c", 0);
+  private ArchivedCluster cluster;
+  @TempDir Path scratch;
+
+  @BeforeEach
+  void found() throws IOException {
+    cluster =
+        new ArchivedCluster(archive, new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
+    addChunks(20);
+  }
+
+  @Test
+  void aWholeLogNeedsNothingMore() throws IOException {
+    assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
+    assertThat(store.names("/appends/")).isEmpty();
+    assertArchiveHasEveryRow();
+  }
+
+  @Test
+  void nothingRetiresPastAHoleOrADamagedChunkThatTheStateCannotFill() throws IOException {
+    List<String> chunks = store.names("/log/");
+    long beforeSecond = archive.chunksFrom(0).getFirst().last();
+    store.damage(chunks.get(1));
+    assertThat(retirable(unbroken(new MemoryEngine(), null))).isEqualTo(beforeSecond);
+
+    store.objects.remove(chunks.getFirst());
+    assertThat(retirable(unbroken(new MemoryEngine(), null))).isZero();
+  }
+
+  @Test
+  void theRowsOfADamagedChunkAreStoredAgainBeforeTheyRetire() throws IOException {
+    store.damage(store.names("/log/").get(1));
+
+    assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
+    assertThat(store.names("/appends/")).hasSize(1);
+    assertArchiveHasEveryRow();
+  }
+
+  @Test
+  void soAreThoseFromBeforeALateArchiveWhateverTheirTermsAndSize() throws IOException {
+    cluster.term++;
+    cluster.appendedBytes = 1 << 20;
+    for (int i = 0; i < 10; i++) {
+      cluster.commit();
+    }
+    cluster.settle();
+    emptyTheArchive();
+
+    assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
+    assertThat(store.names("/appends/")).hasSizeGreaterThan(2);
+    assertArchiveHasEveryRow();
+  }
+
+  @Test
+  void butNotThoseThatTheRetentionGivesUp() throws IOException {
+    emptyTheArchive();
+    Duration retention = Duration.ofDays(1);
+    assertThat(retirable(unbroken(new MemoryEngine(), retention))).isZero();
+
+    cluster.millis += retention.toMillis();
+    assertThat(retirable(unbroken(new MemoryEngine(), retention))).isEqualTo(last());
+  }
+
+  @Test
+  void aStateThatHasRetiredRowsFillsNoHoleAmongThem() throws IOException {
+    emptyTheArchive();
+    var writer = new BatchWriter();
+    writer.begin(cluster.term, last() + 1, 0);
+    var horizon = new Horizon(1, 0, 0, 1, new TxId(1, 5), 0, 0, 0, List.of());
+    writer.write(Space.of(Horizon.TABLE).key(Horizon.KEY), Json.write(horizon).array());
+    writer.endTransaction();
+    cluster.committed.apply(List.of(writer.seal()));
+
+    assertThat(retirable(unbroken(cluster.committed, null))).isZero();
+  }
+
+  @Test
+  void whatWasReadCountsNoMoreOnceItIsGoneDoubtedOrOld() throws IOException {
+    UnbrokenLog unbroken = unbroken(new MemoryEngine(), null);
+    assertThat(retirable(unbroken)).isEqualTo(last());
+    unbroken.doubt();
+    assertThat(unbroken.reachAfter(0, last())).isZero();
+
+    assertThat(retirable(unbroken)).isEqualTo(last());
+    cluster.millis += Duration.ofDays(1).toMillis();
+    assertThat(unbroken.reachAfter(0, last())).isZero();
+
+    assertThat(retirable(unbroken)).isEqualTo(last());
+    store.objects.remove(store.names("/log/").getFirst());
+    assertThat(retirable(unbroken)).isZero();
+  }
+
+  @Test
+  void aRestoredClusterReadsWhatTheEarlierOneStored() throws IOException {
+    emptyTheArchive();
+    assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
+    var engine = new MemoryEngine();
+    TermHistory terms =
+        ArchiveRestore.to(archive, new TxId(cluster.term, last() - 1))
+            .into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+    LogPosition start = Restoration.resume(engine, terms, 1000, Map.of());
+    cluster = new ArchivedCluster(archive.in(1000), engine, start, null, random, scratch);
+    addChunks(5);
+
+    assertThat(retirable(unbroken(new MemoryEngine(), null))).isEqualTo(last());
+    assertArchiveHasEveryRow();
+
+    store.objects.keySet().removeIf(name -> name.startsWith("c/000000000000000/"));
+    assertThat(retirable(unbroken(new MemoryEngine(), null))).isZero();
+    assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
+    assertArchiveHasEveryRow();
+  }
+
+  private void emptyTheArchive() throws IOException {
+    store.objects.clear();
+    cluster.nodes.forEach(node -> node.restart(node.log.reader().base()));
+    addChunks(10);
+  }
+
+  private void addChunks(int count) throws IOException {
+    cluster.appendedBytes = 20;
+    for (int i = 0; i < count; i++) {
+      cluster.commit();
+      cluster.settle();
+    }
+  }
+
+  private long last() {
+    return cluster.committed.position().seqno();
+  }
+
+  private UnbrokenLog unbroken(Engine state, @Nullable Duration kept) {
+    var retention =
+        new Retention(cluster.archive, kept, () -> Instant.ofEpochMilli(cluster.millis));
+    return new UnbrokenLog(
+        cluster.archive, retention, state, () -> cluster.millis * 1_000_000, _ -> {});
+  }
+
+  private long retirable(UnbrokenLog unbroken) throws IOException {
+    do {
+      var _ = unbroken.reachAfter(0, last());
+    } while (unbroken.survey(cluster.terms(), last()));
+    return unbroken.reachAfter(0, last());
+  }
+
+  private void assertArchiveHasEveryRow() throws IOException {
+    Space record = ArchivedCluster.RECORD;
+    Map<Bytes, Bytes> expected = new TreeMap<>();
+    try (Cursor rows = cluster.committed.view().scan(record.start(), record.end())) {
+      while (rows.next()) {
+        expected.put(Bytes.wrap(rows.key()), rows.value().bytes());
+      }
+    }
+    Map<Bytes, Bytes> archived = new TreeMap<>();
+    var log = new ArchivedLog(cluster.archive, _ -> {});
+    for (long seqno = 0; seqno < last(); ) {
+      List<Entry> entries = log.readAppends(cluster.terms(), seqno, 1000);
+      for (Entry entry : entries) {
+        for (var rows = new BatchReader().open(Batches.of(entry)); rows.next(); ) {
+          if (record.contains(rows.keyArray())) {
+            byte[] value = Objects.requireNonNull(rows.copyValue());
+            archived.put(Bytes.wrap(rows.copyKey()), Bytes.wrap(value));
+          }
+        }
+      }
+      seqno = entries.getLast().lastSeqno();
+    }
+    assertThat(archived).isNotEmpty().isEqualTo(expected);
+  }
+}
