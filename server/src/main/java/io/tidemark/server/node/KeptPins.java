@@ -37,7 +37,7 @@ final class KeptPins {
 
   /** Writes the file if a pin has begun or ended. Call it from one thread. */
   void save() {
-    Set<OwnedPin> pins = history.callersPins();
+    Set<OwnedPin> pins = history.lastingPins();
     if (pins.equals(saved)) {
       return;
     }

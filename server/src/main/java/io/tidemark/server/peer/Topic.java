@@ -20,7 +20,9 @@ public enum Topic {
   /** Checkpoints. */
   TRANSFER(Lane.CALLS),
   /** Which versions of applications a node holds, from every node to every other. */
-  APPLICATIONS(Lane.CONTROL);
+  APPLICATIONS(Lane.CONTROL),
+  /** The oldest version that is pinned at a node, or 0.0, from every node to every other. */
+  PINS(Lane.CONTROL);
 
   private final Lane lane;
 

@@ -6,10 +6,13 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's past. Make one per engine. Callers pass only versions that they know to be committed;
@@ -17,6 +20,7 @@ import java.util.stream.Collectors;
  */
 public final class History {
   private static final String WORK_FOR = "work for ";
+  private static final String PEER = "peer ";
 
   private final Engine engine;
   private final Pins pins;
@@ -47,8 +51,24 @@ public final class History {
     }
   }
 
-  /** The live pins that callers have asked for. */
-  public Set<OwnedPin> callersPins() {
+  /** The oldest version that this node's own callers have pinned. */
+  public Optional<TxId> oldestOfCallers() {
+    return lastingPins().stream()
+        .filter(pin -> !pin.owner().startsWith(PEER))
+        .map(OwnedPin::version)
+        .min(Comparator.naturalOrder());
+  }
+
+  /**
+   * Keeps what a peer's callers have pinned there, if anything, for the longest lease. That peer
+   * may lose its state or fall behind, and then has only this node's history and log to go on from.
+   */
+  public void holdFor(String peer, @Nullable TxId version) {
+    pins.replace(PEER + peer, version);
+  }
+
+  /** The live pins that callers have asked for, here or at a peer. */
+  public Set<OwnedPin> lastingPins() {
     return pins.all().stream()
         .filter(pin -> !pin.owner().startsWith(WORK_FOR))
         .collect(Collectors.toSet());
@@ -79,9 +99,13 @@ public final class History {
     return pins.oldestSeqno();
   }
 
-  /** The version of each live pin, oldest first. */
+  /** The version of each live pin that this node has granted, oldest first. */
   public List<TxId> pinned() {
-    return pins.versions();
+    return pins.all().stream()
+        .filter(pin -> !pin.owner().startsWith(PEER))
+        .map(OwnedPin::version)
+        .sorted()
+        .toList();
   }
 
   /** Reads the whole state at a version, so it takes as long as a full scan. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The table of live pins, with their owners, deadlines and quotas. */
 final class Pins {
@@ -84,6 +85,20 @@ final class Pins {
     held.values().removeIf(pin -> pin.owner.equals(owner) && pin.version.equals(version));
   }
 
+  /** Makes this the owner's only pin, if any, for the longest lease and outside the quotas. */
+  synchronized void replace(String owner, @Nullable TxId version) {
+    long id =
+        held.entrySet().stream()
+            .filter(pin -> pin.getValue().owner.equals(owner))
+            .map(Map.Entry::getKey)
+            .findAny()
+            .orElseGet(() -> ids.nextLong(1, ID_BOUND));
+    held.remove(id);
+    if (version != null) {
+      resume(new OwnedPin(id, owner, version));
+    }
+  }
+
   synchronized void resume(OwnedPin pin) {
     var _ = grant(pin.id(), pin.owner(), pin.version(), limits.longestLease());
   }
@@ -95,14 +110,8 @@ final class Pins {
         .toList();
   }
 
-  /** The pinned versions, oldest first. */
-  synchronized List<TxId> versions() {
-    expire();
-    return held.values().stream().map(Held::version).sorted().toList();
-  }
-
   long oldestSeqno() {
-    return versions().stream().mapToLong(TxId::seqno).min().orElse(Long.MAX_VALUE);
+    return all().stream().mapToLong(pin -> pin.version().seqno()).min().orElse(Long.MAX_VALUE);
   }
 
   private Pin grant(long id, String owner, TxId version, Duration asked) {

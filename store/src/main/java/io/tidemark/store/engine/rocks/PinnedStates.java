@@ -4,10 +4,12 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Failures;
 import io.tidemark.store.os.Trees;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,7 +19,7 @@ import java.util.function.Function;
 /**
  * States that a checkpoint has replaced, kept for the pins in them: the new state's history may not
  * reach back that far. Each is a folder of links to the old files, open with the least memory. They
- * end with their pins, or with the process, as pins do.
+ * outlast a restart, as pins do, and end with them.
  */
 final class PinnedStates implements AutoCloseable {
   private record Kept(Path folder, OpenState state) {}
@@ -31,15 +33,29 @@ final class PinnedStates implements AutoCloseable {
     this.opener = opener;
   }
 
+  /** Opens those of an earlier start. A name with a dot is that of an unfinished checkpoint. */
+  void resume() {
+    for (File folder : Objects.requireNonNullElse(root.toFile().listFiles(), new File[0])) {
+      if (folder.getName().contains(".")) {
+        delete(folder.toPath());
+      } else {
+        open(folder.toPath(), _ -> {});
+      }
+    }
+  }
+
   /** Keeps the state that {@code checkpoint} writes into the folder that it is given. */
   void keep(Consumer<Path> checkpoint) {
-    Path folder = root.resolve(UUID.randomUUID().toString());
+    open(root.resolve(UUID.randomUUID().toString()), checkpoint);
+  }
+
+  private void open(Path folder, Consumer<Path> checkpoint) {
     try {
       Files.createDirectories(root);
       checkpoint.accept(folder);
       kept.add(new Kept(folder, opener.apply(folder)));
     } catch (IOException | EngineException _) {
-      // The node must catch up all the same. Its readers get TOO_OLD, as when the disk is short.
+      // The node must go on all the same. Its readers get TOO_OLD, as when the disk is short.
       delete(folder);
     }
   }
@@ -66,7 +82,8 @@ final class PinnedStates implements AutoCloseable {
 
   @Override
   public void close() {
-    releaseBelow(Long.MAX_VALUE);
+    kept.forEach(one -> one.state().close());
+    kept.clear();
   }
 
   private static void delete(Path folder) {

@@ -52,11 +52,13 @@ public final class RocksEngine implements Engine {
     this.options = options;
     this.clock = clock;
     this.freeBytes = freeBytes;
-    folder.dropPinned();
     this.pinnedStates =
         new PinnedStates(
             folder.pinned(), kept -> openState(kept, EngineOptions.LEAST_MEMORY_BYTES));
     this.state = openState();
+    if (folder.isReplaceable()) {
+      pinnedStates.resume();
+    }
   }
 
   /** Opens the state in a folder, or creates an empty one. */

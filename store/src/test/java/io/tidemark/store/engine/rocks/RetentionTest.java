@@ -77,6 +77,52 @@ class RetentionTest {
   }
 
   @Test
+  void andARestartAfterThat() {
+    try (Rig rig = new Rig(temp.resolve("behind"), Rig.SMALLEST);
+        Rig source = new Rig(temp.resolve("source"), Rig.SMALLEST)) {
+      History before = new History(rig.engine);
+      TxId pinned = rig.put(BALANCES, "a", "pinned");
+      Pin pin = before.pin("auditor", pinned, Duration.ZERO);
+      for (int i = 0; i < 4; i++) {
+        source.put(BALANCES, "a", "much later");
+        source.pass(KEPT);
+      }
+      source.engine.checkpoint(temp.resolve("checkpoint"));
+      rig.engine.replaceWith(temp.resolve("checkpoint"));
+
+      rig.restart();
+      History history = new History(rig.engine);
+      before.lastingPins().forEach(history::resume);
+      rig.engine.maintain();
+
+      assertThat(rig.read(pinned, BALANCES, "a")).isEqualTo("pinned");
+      history.release("auditor", pin.id());
+      rig.engine.maintain();
+      assertThat(temp.resolve("behind/pinned")).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aPeersPinHoldsHistoryAndIsNotPassedOn() {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
+      History history = new History(rig.engine);
+      TxId pinned = rig.put(BALANCES, "a", "pinned");
+      history.holdFor("west-1", pinned);
+      for (int i = 0; i < 4; i++) {
+        rig.put(BALANCES, "a", "later");
+        rig.pass(KEPT);
+      }
+      assertThat(rig.read(pinned, BALANCES, "a")).isEqualTo("pinned");
+      assertThat(history.oldestOfCallers()).isEmpty();
+      assertThat(history.pinned()).isEmpty();
+
+      history.holdFor("west-1", null);
+      rig.pass(KEPT);
+      assertThat(history.keeps(pinned)).isFalse();
+    }
+  }
+
+  @Test
   void aPinOutlastsTheRetentionWhileItIsRenewedAndNoLonger() {
     try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       History history = new History(rig.engine, PinLimits.DEFAULT, () -> rig.nowMillis * 1_000_000);

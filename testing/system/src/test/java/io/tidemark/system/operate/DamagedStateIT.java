@@ -6,15 +6,23 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.io.MoreFiles;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.client.Feed;
+import io.tidemark.client.View;
 import io.tidemark.client.Write;
+import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.NodeProcess;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.PinRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -173,6 +181,48 @@ class DamagedStateIT {
         notes.assertHas(number);
       }
     }
+  }
+
+  @Test
+  void aPinAndTheLogAfterItOutlastTheLossOfItsNodesState() throws Exception {
+    var budget = ClusterOptions.BUDGET.withLogDisk(16 << 20);
+    var brief =
+        budget.withRetentions(
+            Duration.ofSeconds(1), budget.requestRetention(), budget.recordRetention());
+    try (var cluster = LocalCluster.options().budget(brief).small().voters(2).start();
+        var notes = Notes.in(cluster)) {
+      List<String> names = cluster.file().names();
+      String node = names.getFirst();
+      notes.outgrowTheLogOf(names, 24);
+      TxId pinned = pinOnceItIsShared(notes, node, names.getLast());
+      notes.client().write(Write.put("notes", Bytes.ofLong(0), Bytes.EMPTY));
+      notes.write(24, 48);
+
+      cluster.process(node).kill();
+      Files.writeString(notes.data(node, "engine/db/CURRENT"), "garbage");
+      cluster.start(List.of(node));
+      cluster.nodes().awaitHealthy(names);
+
+      var stub = cluster.nodes().stub(node, Notes.PATIENCE);
+      var again = PinRequest.newBuilder().setAt(Wire.version(pinned)).build();
+      assertThat(Wire.txId(stub.pin(again).getAt())).isEqualTo(pinned);
+      var row = notes.client().get("notes", Bytes.ofLong(0), View.at(pinned)).value();
+      assertThat(row.map(Row::value)).contains(Notes.noise(0));
+      try (Feed feed = notes.client().feed(pinned, List.of("notes"))) {
+        assertThat(feed.poll(Notes.PATIENCE).getFirst().key()).isEqualTo(Bytes.ofLong(0));
+      }
+    }
+  }
+
+  /** Nothing is written meanwhile, so the version is the newest, and both nodes have it. */
+  private static TxId pinOnceItIsShared(Notes notes, String node, String peer) throws IOException {
+    TxId newest = notes.client().version(View.LINEARIZABLE);
+    var lasting = PinRequest.newBuilder().setLeaseMs(600_000).setAt(Wire.version(newest));
+    var _ = notes.cluster().nodes().stub(node, Notes.PATIENCE).pin(lasting.build());
+    for (String each : List.of(node, peer)) {
+      Await.until("a pin", Notes.PATIENCE, () -> Files.exists(notes.data(each, "pins")));
+    }
+    return newest;
   }
 
   private static void restartWithDamagedStates(Notes notes, List<String> nodes) throws IOException {

@@ -86,15 +86,9 @@ public final class StateFolder {
     return root.resolve("pinned");
   }
 
-  /** Deletes the replaced states of an earlier process. */
-  public void dropPinned() {
-    try {
-      if (replaceable) {
-        Trees.delete(pinned());
-      }
-    } catch (IOException e) {
-      throw Failures.of(e, root);
-    }
+  /** If not, whatever lies beside the database is somebody else's. */
+  public boolean isReplaceable() {
+    return replaceable;
   }
 
   /** Throws {@code DAMAGED} if the folder is gone, which would otherwise pass for a full disk. */
