@@ -80,13 +80,34 @@ public final class ClusterFolder {
         }
       }
       String id = "tm-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 12);
-      var created = CertificateAuthority.create(id);
-      created
-          .issue(new Principal("admin", Role.ADMIN))
-          .write(certs.resolve("admin.pem"), certs.resolve("admin.key"));
-      created.write(certs.resolve("ca.pem"), certs.resolve("ca.key"));
+      createAuthority(id, certs);
     }
     return open(folder);
+  }
+
+  private static void createAuthority(String cluster, Path certs) throws IOException {
+    var created = CertificateAuthority.create(cluster);
+    created
+        .issue(new Principal("admin", Role.ADMIN))
+        .write(certs.resolve("admin.pem"), certs.resolve("admin.key"));
+    created.write(certs.resolve("ca.pem"), certs.resolve("ca.key"));
+  }
+
+  /**
+   * Makes the folder of a next incarnation under a new authority. It keeps the cluster's ID and the
+   * archive's key, which its retired rows are stored under, and what is revoked.
+   */
+  public ClusterFolder renewedIn(Path folder) throws IOException {
+    createAuthority(authority.cluster(), folder.resolve(CERTS));
+    Path key = Path.of(CERTS, ArchiveKey.FILE_NAME);
+    if (Files.exists(root.resolve(key))) {
+      ArchiveKey.read(root.resolve(key)).write(folder.resolve(key));
+    }
+    ClusterFolder renewed = open(folder);
+    for (String revoked : revokedIn(root)) {
+      renewed.noteRevoked(revoked);
+    }
+    return renewed;
   }
 
   /**

@@ -66,7 +66,24 @@ public final class DataFolder implements AutoCloseable {
           if (Files.exists(folder.path.resolve(RESTORING_FILE))) {
             throw new RefusedException(path, "holds a restore that did not finish; run it again");
           }
+          folder.requireOneVolume();
         });
+  }
+
+  /** A checkpoint is linked out of the engine's folder, and a peer's is renamed into it. */
+  private void requireOneVolume() {
+    try {
+      if (Files.exists(enginePath())
+          && !Files.getAttribute(enginePath(), "unix:dev")
+              .equals(Files.getAttribute(path, "unix:dev"))) {
+        throw new RefusedException(
+            path,
+            "has engine/ on another volume, where it could never be repaired or catch up; move the"
+                + " whole folder there");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot look into the data folder " + path, e);
+    }
   }
 
   /**

@@ -143,6 +143,12 @@ public final class TermHistory {
     return index < 0 ? TxId.ZERO : new TxId(terms[index], firstSeqnos[index]);
   }
 
+  /** The term that the last recovery began, or 0. */
+  public long recoveryTerm() {
+    int index = Arrays.asList(gaps).lastIndexOf(Gap.RECOVERY);
+    return index < 0 ? 0 : terms[index];
+  }
+
   private TermHistory resized(int size) {
     return new TermHistory(
         Arrays.copyOf(terms, size),

@@ -23,6 +23,15 @@ class DataFolderTest {
   }
 
   @Test
+  void anEngineOnAnotherVolumeIsRefused() throws IOException {
+    DataFolder.open(folder, "c1", "n1").close();
+    Files.createSymbolicLink(folder.resolve("engine"), Path.of("/dev/shm"));
+
+    assertThatThrownBy(() -> DataFolder.open(folder, "c1", "n1"))
+        .hasMessageContaining("another volume");
+  }
+
+  @Test
   void anotherNodesOrClustersFolderIsRefusedByName() {
     DataFolder.open(folder, "c1", "n1").close();
     assertThatThrownBy(() -> DataFolder.open(folder, "c2", "n1"))

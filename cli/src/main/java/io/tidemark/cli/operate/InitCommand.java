@@ -61,6 +61,11 @@ public final class InitCommand implements Callable<Integer> {
   @Nullable Path from;
 
   @Option(
+      names = "--new-authority",
+      description = "With --from, replace the authority. Every client then needs a new certificate.")
+  boolean newAuthority;
+
+  @Option(
       names = "--data",
       paramLabel = "PATH",
       description =
@@ -175,7 +180,9 @@ public final class InitCommand implements Callable<Integer> {
     var cluster =
         from == null
             ? ClusterFolder.openOrCreate(folder)
-            : ClusterFolder.open(from).successorIn(folder);
+            : newAuthority
+                ? ClusterFolder.open(from).renewedIn(folder)
+                : ClusterFolder.open(from).successorIn(folder);
     cluster.addServiceNames(from == null ? List.of() : ClusterFolder.open(from).serviceNames());
     cluster.addServiceNames(serviceNames.given());
     long incarnation =

@@ -49,11 +49,9 @@ import org.jspecify.annotations.Nullable;
 final class LiveArchive implements ArchiveService, Archiver.Host {
   private static final Duration BUSY_PAUSE = Duration.ofSeconds(1);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(3);
+  private static final Duration STARTING_PAUSE = Duration.ofMillis(200);
   private static final Duration SYNC_WAIT = Duration.ofSeconds(2);
   private static final Duration SYNC_POLL = Duration.ofMillis(20);
-
-  /** How long a starting node waits to learn where the archive ends, before it serves without. */
-  private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
 
   private static final String LOG_JOB = "taking the log";
   private static final String STATE_JOB = "taking the state";
@@ -81,11 +79,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final Semaphore wake = new Semaphore(0);
   private final Semaphore wakeRevocations = new Semaphore(0);
   private final Set<String> savedRevocations = new HashSet<>();
-  private final long startNanos = System.nanoTime();
+  private final ArchiveEnd end = new ArchiveEnd(System::nanoTime, wake::release);
   private volatile @Nullable ReplicaService replica;
-
-  /** The archive's last ID when this node first reached it. The history must contain it. */
-  private volatile @Nullable TxId end;
 
   private volatile @Nullable String contradiction;
   private volatile long revocationsSeqno;
@@ -168,12 +163,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     TxId before = archiver.progress().through();
     health.asking(true);
     try {
-      if (end == null) {
-        end = findEnd();
-      }
+      makeFolderIfNew();
+      KeyClaim.require(archive);
+      end.lookUp(() -> archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO));
       Standing standing = standing();
       if (!standing.serving()) {
-        return SYNC_POLL;
+        return end.known() == null ? Duration.ZERO : STARTING_PAUSE;
       }
       saveRevocations(revocations.get());
       revocationsSeqno = standing.committed().seqno();
@@ -214,21 +209,23 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   /** Every restore needs them all, and no copy of the state replaces them. */
   private Duration mendRevocations(Supplier<List<Row>> revocations) throws IOException {
     long start = System.nanoTime();
-    if (end == null || !standing().serving()) {
+    if (end.known() == null || !standing().serving()) {
       return BUSY_PAUSE;
     }
+    KeyClaim.require(archive);
     for (Row row : revocations.get()) {
       archive.mendRevocation(row.key(), row.value(), health::damaged);
     }
     return REVOCATIONS_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
-  private TxId findEnd() throws IOException {
-    // Only a node that has never used the folder makes it. To any other, its absence is an outage.
-    if ("file".equals(settings.url().getScheme()) && bookmark.read().isEmpty()) {
+  /** Only a node that has never used the folder makes it. To any other, its absence is an outage. */
+  private void makeFolderIfNew() throws IOException {
+    if (end.known() == null
+        && "file".equals(settings.url().getScheme())
+        && bookmark.read().isEmpty()) {
       Files.createDirectories(Path.of(settings.url()).resolve(config.cluster()));
     }
-    return archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO);
   }
 
   private void saveRevocations(List<Row> rows) throws IOException {
@@ -270,13 +267,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public boolean agreesWith(TermHistory terms, TxId committed) {
-    TxId last = end;
-    if (last == null) {
-      return System.nanoTime() - startNanos > FIRST_LOOK.toNanos() || health.hasFailed();
-    }
-    return contradiction == null
-        && last.seqno() <= committed.seqno()
-        && terms.termAt(last.seqno()) == last.term();
+    return end.isWithin(terms, committed, health.hasFailed()) && contradiction == null;
   }
 
   @Override
@@ -335,7 +326,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   /** A node that lacks the archive's end may only be behind, until a leader has shown otherwise. */
   private Optional<String> aheadBy() {
     Standing standing = standing();
-    TxId last = end;
+    TxId last = end.known();
     TxId committed = standing.committed();
     boolean settled =
         last != null

@@ -1,5 +1,6 @@
 package io.tidemark.server.transfer;
 
+import io.tidemark.store.data.Horizon;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
@@ -42,16 +43,21 @@ import java.util.Map;
  *
  * @param restored the last transaction that was kept
  * @param position the mark, where the new cluster's own history begins
+ * @param retired the record through here is not in the state, but only in the old cluster's archive
  */
-public record Restoration(TxId restored, TxId position) {
+public record Restoration(TxId restored, TxId position, TxId retired) {
   /** Fills an empty engine. */
   public interface Loader {
     /** Returns the term history through the engine's position. */
     TermHistory load(RocksEngine engine) throws IOException;
   }
 
-  /** Restores a backup. After a failure the node refuses to start, until a restore succeeds. */
-  public static Restoration run(InputStream in, NodeConfig config, Map<Bytes, Bytes> revoked)
+  /**
+   * Restores a backup. After a failure the node refuses to start, until a restore succeeds.
+   *
+   * @param withoutRetired whether to go on even if this cluster can never read its retired rows
+   */
+  public static Restoration run(InputStream in, NodeConfig config, Map<Bytes, Bytes> revoked, boolean withoutRetired)
       throws IOException {
     var backup = new Restore(in);
     long term = firstTerm(config, backup.cluster(), backup.version().term());
@@ -59,12 +65,27 @@ public record Restoration(TxId restored, TxId position) {
         engine -> {
           // Without the terms no old ID can be vouched for, so the rows become the mark's.
           backup.into(engine, backup.terms().isPresent() ? backup.version() : new TxId(term, 1));
+          TxId retired = retiredIn(engine);
+          if (retired.seqno() > 0 && !withoutRetired && !backup.cluster().equals(config.cluster())) {
+            throw new IOException(
+                ("the record through %s is not in the backup, but in the archive of cluster %s, which"
+                        + " no other cluster can read. Make the new one with 'tidemark init --from',"
+                        + " with --new-authority if you need one; or give --without-retired")
+                    .formatted(retired, backup.cluster()));
+          }
           return backup
               .terms()
               .map(terms -> TermHistory.decode(ByteBuffer.wrap(terms.array())))
               .orElse(TermHistory.EMPTY);
         };
-    return new Restoration(backup.version(), run(config, term, revoked, loader).position());
+    Restoration done = run(config, term, revoked, loader);
+    return new Restoration(backup.version(), done.position(), done.retired());
+  }
+
+  private static TxId retiredIn(Engine engine) {
+    try (View state = engine.view()) {
+      return Horizon.read(state::get).retiredThrough();
+    }
   }
 
   /**
@@ -80,15 +101,17 @@ public record Restoration(TxId restored, TxId position) {
       var options =
           EngineOptions.DEFAULT.withMemoryBytes(Memory.given().engineBytes(config.budget()));
       TxId restored;
+      TxId retired;
       LogPosition start;
       try (var engine = RocksEngine.open(data.enginePath(), options)) {
         TermHistory terms = loader.load(engine);
         restored = engine.position();
+        retired = retiredIn(engine);
         start = resume(engine, terms, term, revoked);
       }
       startLog(data, start);
       data.finishRestore();
-      return new Restoration(restored, start.id());
+      return new Restoration(restored, start.id(), retired);
     }
   }
 

@@ -298,6 +298,18 @@ class ArchiveTest {
   }
 
   @Test
+  void aNodeWithAnotherKeyIsKeptOutWhetherOrNotTheArchiveIsClaimedYet() throws IOException {
+    withChunks(founded(null), 2);
+    var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
+
+    assertThatThrownBy(() -> KeyClaim.require(stranger)).hasMessageContaining("another key");
+    KeyClaim.require(archive);
+    store.names("/").forEach(store::damage);
+    KeyClaim.require(archive);
+    assertThatThrownBy(() -> KeyClaim.require(stranger)).hasMessageContaining("another key");
+  }
+
+  @Test
   void aRevocationThatIsDamagedIsWrittenAgain() throws IOException {
     Bytes name = Bytes.utf8("bank");
     archive.putRevocation(name, name);

@@ -1,5 +1,12 @@
 package io.tidemark.server.transfer;
 
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.api.Json;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,21 +35,26 @@ class RestorationTest {
   @BeforeEach
   void takeBackup(@TempDir Path folder) throws IOException {
     network = new TestNetwork(folder, "old", "n1", "n2");
+    try (var old = new Machine(network.config("old")).commit(7, 20)) {
+      backup = backupOf(old.engine);
+    }
+  }
+
+  private static byte[] backupOf(Engine engine) throws IOException {
     var out = new ByteArrayOutputStream();
     var terms = ByteBuffer.allocate(TERMS.encodedBytes());
     TERMS.encode(terms);
-    try (var old = new Machine(network.config("old")).commit(7, 20);
-        var view = old.engine.view();
+    try (var view = engine.view();
         var parts = Backup.of(view, "c0", Bytes.wrap(terms.array()))) {
       for (Bytes part = parts.next(); part != null; part = parts.next()) {
         out.write(part.array());
       }
     }
-    backup = out.toByteArray();
+    return out.toByteArray();
   }
 
   private Restoration restore(byte[] bytes, String node) throws IOException {
-    return Restoration.run(new ByteArrayInputStream(bytes), network.certified(node), Map.of());
+    return Restoration.run(new ByteArrayInputStream(bytes), network.certified(node), Map.of(), false);
   }
 
   @Test
@@ -76,6 +88,24 @@ class RestorationTest {
 
     restore(backup, "n1");
     new Machine(network.config("n1")).close();
+  }
+
+  @Test
+  void retiredRowsAreLeftBehindOnlyOnRequest() throws IOException {
+    var retired = new TxId(7, 1);
+    var writer = new BatchWriter();
+    writer.begin(7, 1, 0);
+    var horizon = new Horizon(1, 0, 0, 1, retired, 0, 0, 0, List.of());
+    writer.write(Space.of(Horizon.TABLE).key(Horizon.KEY), Json.write(horizon).array());
+    writer.endTransaction();
+    var engine = new MemoryEngine();
+    engine.apply(List.of(writer.seal()));
+    byte[] lacking = backupOf(engine);
+
+    assertThatThrownBy(() -> restore(lacking, "n1")).hasMessageContaining("--without-retired");
+    var in = new ByteArrayInputStream(lacking);
+    assertThat(Restoration.run(in, network.certified("n1"), Map.of(), true).retired())
+        .isEqualTo(retired);
   }
 
   @Test

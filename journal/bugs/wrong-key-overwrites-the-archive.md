@@ -1,0 +1,16 @@
+# A node with a wrong `archive.key` wrote over the others' sound chunks
+
+Kind: loss. State: fixed.
+
+**Found by** a model testing the operator's tools at f571b86.
+
+**How it showed.** One digit of one node's key was changed. That node took each new chunk for damaged and wrote it again, after the others had read it back and trimmed their logs. No restore could read those.
+
+**Cause.** A wrong key and damage look alike, and nothing checked the key.
+
+**Fix.** The archive has one name that is derived from its key, and a node that does not find its own does nothing there and says why. It is made by the first
+node that finds no chunk, or can open one. Being a name, it cannot rot and lock everybody out.
+
+**Test.** `ArchiveTest.aNodeWithAnotherKeyIsKeptOutWhetherOrNotTheArchiveIsClaimedYet`.
+
+**Cost.** A new object, and one more listing in each of a node's steps. Two nodes that claim a new archive at once, with different keys, may both write for one step.

@@ -1,0 +1,66 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.TermHistory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The archive's last ID, which the history must contain before the node serves. It is looked up
+ * whenever commits may have been lost: at a start, and after a recovery. Thread-safe.
+ */
+final class ArchiveEnd {
+  /** How long a node waits to learn it, before it serves without. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  interface Finder {
+    TxId find() throws IOException;
+  }
+
+  private final LongSupplier clock;
+  private final Runnable onUnknown;
+  private long recoveryTerm;
+  private long askedNanos;
+  private @Nullable TxId end;
+
+  ArchiveEnd(LongSupplier nanoClock, Runnable onUnknown) {
+    this.clock = nanoClock;
+    this.onUnknown = onUnknown;
+    askedNanos = nanoClock.getAsLong();
+  }
+
+  synchronized @Nullable TxId known() {
+    return end;
+  }
+
+  /** Waits for the archive, unless the answer is known. */
+  void lookUp(Finder finder) throws IOException {
+    long term;
+    synchronized (this) {
+      if (end != null) {
+        return;
+      }
+      term = recoveryTerm;
+    }
+    TxId found = finder.find();
+    synchronized (this) {
+      end = term == recoveryTerm ? found : null;
+    }
+  }
+
+  /** Whether a node with this history may serve. It never waits. */
+  synchronized boolean isWithin(TermHistory terms, TxId committed, boolean isArchiveDown) {
+    if (terms.recoveryTerm() > recoveryTerm) {
+      recoveryTerm = terms.recoveryTerm();
+      askedNanos = clock.getAsLong();
+      end = null;
+      onUnknown.run();
+    }
+    if (end == null) {
+      return isArchiveDown || clock.getAsLong() - askedNanos > PATIENCE_NANOS;
+    }
+    return end.seqno() <= committed.seqno() && terms.termAt(end.seqno()) == end.term();
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidemark.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.TermHistory;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node that has kept running since the archive ended at 2.3 is recovered at 2.5. */
+class ArchiveEndTest {
+  private static final TermHistory BEFORE = TermHistory.EMPTY.with(2, 1);
+  private static final TermHistory RECOVERED = BEFORE.afterRecovery(9, 6, 2);
+  private static final TxId COMMITTED = new TxId(9, 6);
+
+  private long nowNanos;
+  private final ArchiveEnd end = new ArchiveEnd(() -> nowNanos, () -> {});
+
+  @BeforeEach
+  void recover() throws IOException {
+    end.lookUp(() -> new TxId(2, 3));
+    nowNanos += Duration.ofHours(1).toNanos();
+    assertThat(end.isWithin(BEFORE, new TxId(2, 5), false)).isTrue();
+    assertThat(mayServe()).as("before it has looked again").isFalse();
+  }
+
+  @Test
+  void itNeverServesIfTheArchiveHasMore() throws IOException {
+    end.lookUp(() -> new TxId(2, 35));
+    nowNanos += Duration.ofHours(1).toNanos();
+    assertThat(mayServe()).isFalse();
+  }
+
+  @Test
+  void itServesIfNot() throws IOException {
+    end.lookUp(() -> new TxId(2, 5));
+    assertThat(mayServe()).isTrue();
+  }
+
+  @Test
+  void orIfTheArchiveGivesNoAnswer() {
+    nowNanos += Duration.ofSeconds(4).toNanos();
+    assertThat(mayServe()).isTrue();
+  }
+
+  private boolean mayServe() {
+    return end.isWithin(RECOVERED, COMMITTED, false);
+  }
+}
