@@ -62,7 +62,8 @@ public final class InitCommand implements Callable<Integer> {
 
   @Option(
       names = "--new-authority",
-      description = "With --from, replace the authority. Every client then needs a new certificate.")
+      description =
+          "With --from, replace the authority. Every client then needs a new certificate.")
   boolean newAuthority;
 
   @Option(

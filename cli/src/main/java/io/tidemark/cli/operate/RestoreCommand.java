@@ -73,6 +73,12 @@ public final class RestoreCommand implements Callable<Integer> {
               + " archive's last.")
   @Nullable String to;
 
+  @Option(
+      names = "--without-retired",
+      description =
+          "Restore another cluster's backup, though its retired rows are then out of reach.")
+  boolean withoutRetired;
+
   @Override
   public Integer call() throws IOException {
     CommandLine command = requireNonNull(spec).commandLine();
@@ -112,6 +118,14 @@ public final class RestoreCommand implements Callable<Integer> {
                   + "Start %s on that folder, and the other nodes empty.%n",
               done.restored(), config.data(), config.cluster(), done.position(), config.name())
           .flush();
+      if (done.retired().seqno() > 0) {
+        command
+            .getOut()
+            .printf(
+                "The record through %s is retired. It can be read only beside the archive that has it.%n",
+                done.retired())
+            .flush();
+      }
       return 0;
     } catch (EngineException e) {
       throw new IOException(e.getMessage(), e);
@@ -161,7 +175,7 @@ public final class RestoreCommand implements Callable<Integer> {
             return count;
           }
         }) {
-      return Restoration.run(in, config, revoked);
+      return Restoration.run(in, config, revoked, withoutRetired);
     } catch (FormatException e) {
       throw new IOException(files.getFirst() + ": " + e.getMessage(), e);
     }

@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Keeps a node with another key out of the archive. It would take every object for damaged, and write
- * it again so that nobody else could read it. The claim is only a name, and so cannot rot.
+ * Keeps a node with another key out of the archive. It would take every object for damaged, and
+ * write it again so that nobody else could read it. The claim is only a name, and so cannot rot.
  */
 final class KeyClaim {
   private KeyClaim() {}

@@ -219,7 +219,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     return REVOCATIONS_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
-  /** Only a node that has never used the folder makes it. To any other, its absence is an outage. */
+  /**
+   * Only a node that has never used the folder makes it. To any other, its absence is an outage.
+   */
   private void makeFolderIfNew() throws IOException {
     if (end.known() == null
         && "file".equals(settings.url().getScheme())

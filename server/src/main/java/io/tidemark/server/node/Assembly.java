@@ -69,6 +69,7 @@ final class Assembly implements AutoCloseable {
   private final Repair repair;
   private final KeptRevocations keptRevocations;
   private final KeptPins keptPins;
+  private final SharedPins sharedPins;
   private volatile NodeConfig config;
   private volatile Membership members;
 
@@ -104,6 +105,7 @@ final class Assembly implements AutoCloseable {
       peers = own(new Peers(config, tls, revoked));
       members =
           storage.log().log().members().latest().orElse(Membership.founders(config.memberNames()));
+      sharedPins = new SharedPins(peers, history);
       own(new Timekeeper(config.name(), () -> members, clock, peers, onFailure));
       var options =
           TransactionOptions.DEFAULT
@@ -176,6 +178,7 @@ final class Assembly implements AutoCloseable {
   Optional<Opening> stepRepair() {
     keptRevocations.save();
     keptPins.save();
+    sharedPins.tell(config.peers());
     return repair.step(replica, !config.peers().isEmpty());
   }
 

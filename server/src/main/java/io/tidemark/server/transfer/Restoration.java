@@ -1,6 +1,5 @@
 package io.tidemark.server.transfer;
 
-import io.tidemark.store.data.Horizon;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
@@ -20,6 +19,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Pem;
 import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
@@ -57,7 +57,8 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
    *
    * @param withoutRetired whether to go on even if this cluster can never read its retired rows
    */
-  public static Restoration run(InputStream in, NodeConfig config, Map<Bytes, Bytes> revoked, boolean withoutRetired)
+  public static Restoration run(
+      InputStream in, NodeConfig config, Map<Bytes, Bytes> revoked, boolean withoutRetired)
       throws IOException {
     var backup = new Restore(in);
     long term = firstTerm(config, backup.cluster(), backup.version().term());
@@ -66,7 +67,9 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
           // Without the terms no old ID can be vouched for, so the rows become the mark's.
           backup.into(engine, backup.terms().isPresent() ? backup.version() : new TxId(term, 1));
           TxId retired = retiredIn(engine);
-          if (retired.seqno() > 0 && !withoutRetired && !backup.cluster().equals(config.cluster())) {
+          if (retired.seqno() > 0
+              && !withoutRetired
+              && !backup.cluster().equals(config.cluster())) {
             throw new IOException(
                 ("the record through %s is not in the backup, but in the archive of cluster %s, which"
                         + " no other cluster can read. Make the new one with 'tidemark init --from',"

@@ -1,19 +1,18 @@
 package io.tidemark.server.transfer;
 
-import io.tidemark.store.data.Horizon;
-import io.tidemark.store.data.BatchWriter;
-import io.tidemark.store.data.Space;
-import io.tidemark.store.engine.Engine;
-import io.tidemark.store.engine.MemoryEngine;
-import io.tidemark.api.Json;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.peer.TestNetwork;
+import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.Backup;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ class RestorationTest {
   }
 
   private Restoration restore(byte[] bytes, String node) throws IOException {
-    return Restoration.run(new ByteArrayInputStream(bytes), network.certified(node), Map.of(), false);
+    return Restoration.run(
+        new ByteArrayInputStream(bytes), network.certified(node), Map.of(), false);
   }
 
   @Test

@@ -57,6 +57,21 @@ class SetUpIT {
   }
 
   @Test
+  void aNewAuthorityKeepsWhatTheArchiveNeeds() throws IOException {
+    shell.ok(
+        "tidemark init --dir old --archive " + folder.resolve("a").toUri() + " east=a.invalid");
+    ClusterFolder.open(folder.resolve("old")).noteRevoked("bank");
+    shell.ok("tidemark init --dir new --from old --new-authority");
+
+    var old = ClusterFolder.open(folder.resolve("old"));
+    var renewed = ClusterFolder.open(folder.resolve("new"));
+    assertThat(renewed.authority().cluster()).isEqualTo(old.authority().cluster());
+    assertThat(renewed.authority().certificate()).isNotEqualTo(old.authority().certificate());
+    assertThat(renewed.archiveKey("east-1")).hasSameBinaryContentAs(old.archiveKey("east-1"));
+    assertThat(ClusterFolder.revokedBeside(renewed.configFile("east-1"))).contains("bank");
+  }
+
+  @Test
   void aSuccessorOnTheSameMachinesKeepsTheirDataFolders() throws IOException {
     shell.ok("tidemark init --dir big --data /big/{node} east=a.invalid");
     shell.ok("tidemark init --dir d --from big");
