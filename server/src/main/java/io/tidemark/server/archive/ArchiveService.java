@@ -58,10 +58,6 @@ public interface ArchiveService extends AutoCloseable {
   /** The same, for a reader with other needs. */
   LogReader log(Supplier<TermHistory> terms, Reading reading);
 
-  default LogReader archivedLog(Supplier<TermHistory> terms) {
-    return log(terms, new Reading(true, true, 0));
-  }
-
   /** Has a Committed ID archived at once. Completes when that is done, or fails within seconds. */
   CompletableFuture<TxId> sync(TxId through);
 

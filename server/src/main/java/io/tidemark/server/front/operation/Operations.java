@@ -6,6 +6,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.log.LogReader;
+import io.tidemark.server.archive.Reading;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
@@ -117,11 +118,12 @@ public final class Operations {
   public Source<FeedPage> feed(Caller caller, FeedRequest request) {
     Limits.require("the number of tables in a feed", request.getTablesCount(), 1000);
     request.getTablesList().forEach(table -> Names.require("table", table));
-    LogReader log = sources.log();
     if (request.getFromArchive()) {
       requireReadsEverything(caller);
-      log = sources.archive().archivedLog(() -> sources.replica().standing().terms());
     }
+    var reading =
+        new Reading(request.getFromArchive(), request.getAppendsOnly(), request.getSinceMs());
+    LogReader log = sources.archive().log(() -> sources.replica().standing().terms(), reading);
     var after = versions.committed(request.hasAfter() ? request.getAfter() : null);
     return new Feed(
         sources, log, feedTicker, caller, Set.copyOf(request.getTablesList()), after, this::check);
