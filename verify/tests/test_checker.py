@@ -500,6 +500,14 @@ class CheckerTest(unittest.TestCase):
         self.answer("cut-off read", self.story["told"].reply, 409)
         self.assertEqual(set(), judge(NODES, list(self.story.values())).broken())
 
+    def test_an_old_disk_repeats_a_notice_only_once(self) -> None:
+        told = self.story["told"]
+        self.answer("cut-off read", told.reply, 409)
+        self.story.add("again", "read", "a", told.ask, told.reply, 409)
+        self.assertEqual(set(), judge(NODES, list(self.story.values())).broken())
+        self.story.add("a third time", "read", "a", told.ask, told.reply, 409)
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+
     def test_a_committed_read_fails_for_a_pending_write(self) -> None:
         self.answer("cut-off read", self.story["told"].reply, 409)
         self.story["cut-off read"].ask["view"] = "committed"
