@@ -10,7 +10,7 @@ Kind: wrong answer. State: partly fixed.
 
 **Fix.** A node reads the time of its log's last transaction when it starts. A clock that is behind that is the wrong one, so the other decides, and there is no doubt. Where doubt remains, a first attempt within it is accepted.
 
-**Test.** `DeadlinesTest.aFirstAttemptBetweenClocksThatDisagreeIsNotInTheFuture`, seen to fail without the fix. `MajorityClockTest.aClockThatIsBehindTheLogIsTheWrongOneOfABareMajority` needs the new method, so it was not.
+**Test.** `DeadlinesTest.aFirstAttemptBetweenClocksThatDisagreeIsNotInTheFuture`, seen to fail without the fix. `MajorityClockTest.aClockThatIsBehindTheLogIsTheWrongOneOfABareMajority` needs the new method, so it was not. The tester's script now holds on real nodes.
 
 **Cost.** A start reads up to 256 entries more.
 

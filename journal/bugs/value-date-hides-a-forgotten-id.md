@@ -11,7 +11,7 @@ attempt. Its look-up said "has not run", and its cancel "cancelled". I reproduce
 
 **Fix.** A stated first attempt is compared with the [floor](../request-floor.md) of 0.1.0 for every ID. Where there is such a floor, only a UUID of version 7 speaks for itself in a look-up or a cancel.
 
-**Test.** `ResendsTest.aDayInAnIdDoesNotShowThatTheFirstReleaseNeverSawIt`, seen to fail without the fix.
+**Test.** `ResendsTest.aDayInAnIdDoesNotShowThatTheFirstReleaseNeverSawIt`, seen to fail without the fix. The tester's script now holds on a real node.
 
 **Cost.** On such a cluster, the look-up of an ID with a day that has not run is `TOO_OLD` in place of 404, and its cancel needs the first attempt, as for [undated IDs](forgotten-id-is-called-absent.md).
 

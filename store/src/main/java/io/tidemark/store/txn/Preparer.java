@@ -279,7 +279,7 @@ public final class Preparer {
       if (earlier != null) {
         return new Ending.Answered(earlier);
       }
-      age.requireNew(request, request.requestId(), attempt.millis, snapshot);
+      age.requireNew(attempt, request.requestId(), snapshot);
     }
     requireNotRevoked(request, draft);
     if (record.isCancellation()) {

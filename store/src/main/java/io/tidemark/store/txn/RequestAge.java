@@ -23,7 +23,9 @@ record RequestAge(Duration retention) {
   private static final long CLOCK_SKEW_MILLIS = Duration.ofMinutes(10).toMillis();
 
   /** Refuses an attempt to run a request that may have run before. */
-  void requireNew(Request request, Bytes id, long nowMillis, Snapshot snapshot) {
+  void requireNew(Attempt<?> attempt, Bytes id, Snapshot snapshot) {
+    Request request = attempt.request;
+    long nowMillis = attempt.millis;
     requireUnpadded(id);
     boolean cancels = request.operation() instanceof Operation.Cancel;
     ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
@@ -36,7 +38,8 @@ record RequestAge(Duration retention) {
       requireKept(dateMillis, nowMillis, snapshot, code);
     } else {
       requireNotForgotten(request.caller(), snapshot, code);
-      if (firstMillis > nowMillis + CLOCK_SKEW_MILLIS) {
+      Duration ahead = Duration.ofMillis(firstMillis - nowMillis - CLOCK_SKEW_MILLIS);
+      if (ahead.compareTo(attempt.clockDoubt) > 0) {
         throw TidemarkException.badRequest(
             "the first attempt is dated in the future; check the client's clock");
       }

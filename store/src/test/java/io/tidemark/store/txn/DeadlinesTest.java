@@ -99,6 +99,24 @@ class DeadlinesTest {
   }
 
   @Test
+  void aFirstAttemptBetweenClocksThatDisagreeIsNotInTheFuture() {
+    var options =
+        TransactionOptions.DEFAULT
+            .withClocks(() -> Instant.ofEpochMilli(start), () -> 0)
+            .withWallClockDoubt(() -> Duration.ofHours(1));
+    var inDoubt = new Preparer(leader.catalogs, options);
+    for (int hours : new int[] {1, 2}) {
+      long first = start + Duration.ofHours(hours).toMillis();
+      var request =
+          new Request(Leader.ADMIN, Bytes.utf8("r" + hours), first, new Operation.Inline(_ -> {}));
+      try (Snapshot head = leader.store.snapshot()) {
+        assertThat(leader.submit(inDoubt.prepare(head, request, new Reply(request))).outcome)
+            .isInstanceOf(hours == 1 ? Outcome.Applied.class : Outcome.Refused.class);
+      }
+    }
+  }
+
+  @Test
   void aDeadlineBetweenClocksThatDisagreeIsNotJudged() {
     var options =
         TransactionOptions.DEFAULT
