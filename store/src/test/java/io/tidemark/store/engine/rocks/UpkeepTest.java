@@ -17,6 +17,7 @@ import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -181,6 +182,33 @@ class UpkeepTest {
     rig.engine.state().scrubber().awaitPass();
 
     assertThat(rig.engine.damage().orElseThrow()).hasMessageContaining(file.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST", "CURRENT"})
+  void soIsOneInTheListOfFiles(String name) throws IOException {
+    for (int i = 0; named("MANIFEST").getFirst().toFile().length() < 40_000; i++) {
+      rig.put(DETAILS, "k".repeat(1000) + i, "v");
+      rig.pass(Duration.ofMinutes(1));
+    }
+    rig.engine.state().scrubber().awaitPass();
+    assertThat(rig.engine.damage()).isEmpty();
+
+    Path file = named(name).getFirst();
+    try (var content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.seek(8);
+      content.write('!');
+    }
+    rig.pass(Duration.ofMinutes(1));
+    rig.engine.state().scrubber().awaitPass();
+
+    assertThat(rig.engine.damage().orElseThrow()).hasMessageContaining(file.toString());
+  }
+
+  private List<Path> named(String start) throws IOException {
+    return files("").stream()
+        .filter(file -> file.getFileName().toString().startsWith(start))
+        .toList();
   }
 
   @Test

@@ -140,6 +140,7 @@ class LogArchiveIT {
 
       for (String node : nodes) {
         cluster.powerOff(node);
+        LocalCluster.delete(cluster.process(node).logbooks()); // Only the archive is left to tell.
         shell.ok("sh -c 'rm -r old/%s/data && mv %1$s.snapshot old/%1$s/data'".formatted(node));
       }
       for (String node : nodes) {

@@ -70,7 +70,7 @@ final class BlobFiles {
   }
 
   /** CRC-32C, rotated and offset as RocksDB stores it. */
-  private static int checksum(byte[] bytes, int length) {
+  static int checksum(byte[] bytes, int length) {
     var crc = new CRC32C();
     crc.update(bytes, 0, length);
     return Integer.rotateRight((int) crc.getValue(), 15) + 0xa282ead8;

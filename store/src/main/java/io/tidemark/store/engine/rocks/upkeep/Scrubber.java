@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.upkeep;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.ManifestFile;
 import io.tidemark.store.engine.rocks.db.Workers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,17 +40,24 @@ public final class Scrubber implements AutoCloseable {
   /** Before the first pass, a node that has just started gets its disk to itself. */
   private static final Duration BEFORE_FIRST_PASS = Duration.ofMinutes(10);
 
+  /** It is small, and without it no file can be used. */
+  private static final Duration BETWEEN_MANIFEST_CHECKS = Duration.ofSeconds(30);
+
+  private final ExecutorService manifestThread = Workers.named("scrub-manifest-", 1);
   private final ExecutorService thread = Workers.yielding("scrub-");
   private final LongAdder checkedBytes = new LongAdder();
   private final Database database;
   private final InstantSource clock;
   private Future<?> pass = CompletableFuture.completedFuture(true);
   private Instant nextPass;
+  private Future<?> manifestCheck = CompletableFuture.completedFuture(true);
+  private Instant nextManifestCheck;
 
   public Scrubber(Database database, InstantSource clock) {
     this.database = database;
     this.clock = clock;
     this.nextPass = clock.instant().plus(BEFORE_FIRST_PASS);
+    this.nextManifestCheck = clock.instant().plus(BETWEEN_MANIFEST_CHECKS);
   }
 
   /** RocksDB opens a file of values only when it is read, and so starts without one. */
@@ -67,6 +75,10 @@ public final class Scrubber implements AutoCloseable {
 
   /** Drain thread: begins a pass if one is due. */
   public void advance() {
+    if (manifestCheck.isDone() && clock.instant().isAfter(nextManifestCheck)) {
+      nextManifestCheck = clock.instant().plus(BETWEEN_MANIFEST_CHECKS);
+      manifestCheck = manifestThread.submit(this::checkManifest);
+    }
     if (pass.isDone() && clock.instant().isAfter(nextPass)) {
       nextPass = clock.instant().plus(BETWEEN_PASSES);
       pass = thread.submit(this::checkAll);
@@ -76,6 +88,7 @@ public final class Scrubber implements AutoCloseable {
   /** Drain thread: waits for the end of any pass. */
   public void awaitPass() {
     Workers.await(pass);
+    Workers.await(manifestCheck);
   }
 
   public long checkedBytes() {
@@ -86,6 +99,23 @@ public final class Scrubber implements AutoCloseable {
   public void close() {
     thread.shutdownNow();
     thread.close();
+    manifestThread.close();
+  }
+
+  private void checkManifest() {
+    try {
+      ManifestFile.verify(database.folder());
+    } catch (EngineException e) {
+      note(e);
+    }
+  }
+
+  private void note(EngineException failure) {
+    if (failure.kind() == EngineException.Kind.DAMAGED) {
+      database.noteDamage(failure);
+    } else {
+      LOG.error("A file of the state cannot be checked: {}", failure.getMessage());
+    }
   }
 
   /** In a random order, so that a node that restarts often still comes to every file. */
@@ -111,11 +141,7 @@ public final class Scrubber implements AutoCloseable {
       if (Thread.currentThread().isInterrupted() || !database.files().containsKey(name)) {
         return;
       }
-      if (e.kind() == EngineException.Kind.DAMAGED) {
-        database.noteDamage(e);
-      } else {
-        LOG.error("A file of the state cannot be checked: {}", e.getMessage());
-      }
+      note(e);
     }
   }
 
