@@ -36,7 +36,7 @@ clocks caught up, so that was not built.
 ## What is left, and why no fix exists
 
 While the records cross T twice, the search may find either crossing, and more payments can change which. A span that is
-read from the archive ends at the first. Cycles are exact.
+read from the archive [takes the best fit](misdated-payment-empties-archived-spans.md). Cycles are exact.
 `StatementsTest.theEdgeOfASpanStaysWhereItWasThoughTheClocksGoBack` shows it, as a known issue.
 
 An edge that never moves is the first crossing: that is the answer while the clocks are ahead, and no node knows then

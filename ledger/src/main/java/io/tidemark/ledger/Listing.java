@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> decoder) {
   /** How far the times of neighbouring records may be out of order, as far as a search goes. */
-  private static final long DISORDER_MS = 5_000;
+  static final long DISORDER_MS = 5_000;
 
   /** A search looks at no more than this many pages of records that are a little too old. */
   private static final int SKIPPED_PAGES = 40;

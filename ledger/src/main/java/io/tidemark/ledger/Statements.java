@@ -150,6 +150,8 @@ public final class Statements {
     private final boolean foldsOpenings;
     private final Map<String, Long> within = new TreeMap<>();
     private final Map<String, Long> after = new TreeMap<>();
+    private final SpanEdge since;
+    private final SpanEdge until;
     private Part part = Part.BEFORE;
 
     /** {@code cycle} is the one that the query names, if any. */
@@ -157,6 +159,23 @@ public final class Statements {
       this.query = query;
       end = cycle == null ? null : cycle.txid();
       foldsOpenings = foldsOpenings(query, cycle == null ? null : cycle.previousTxid());
+      since = new SpanEdge(query.since() == null ? 0 : millis(query.since()));
+      until = new SpanEdge(query.until() == null ? 0 : millis(query.until()));
+    }
+
+    /** Whether the span has a time, whose place must first be found by a {@link #survey}. */
+    public boolean needsSurvey() {
+      return query.since() != null || query.until() != null;
+    }
+
+    /** Takes each appended row in commit order, in a pass of its own before any is added. */
+    public void survey(Table table, Row row) {
+      for (Entry entry : Entry.in(table, row)) {
+        if (Keys.bankOf(entry.account()).equals(query.owner())) {
+          since.see(entry);
+          until.see(entry);
+        }
+      }
     }
 
     /**
@@ -166,8 +185,9 @@ public final class Statements {
     public List<Entry> add(Table table, Row row) {
       List<Entry> listed = new ArrayList<>();
       for (Entry entry : Entry.in(table, row)) {
-        if (Keys.bankOf(entry.account()).equals(query.owner())) {
-          part = partOf(entry, part, query, end, 0);
+        if (Keys.bankOf(entry.account()).equals(query.owner())
+            && entry.txid().seqno() >= since.seqno()) {
+          part = partOf(entry, part, query, end, until.seqno());
           boolean folded = part == Part.WITHIN && foldsOpenings && entry.opensAccount();
           if (part != Part.BEFORE && !folded && isAskedFor(entry, query)) {
             (part == Part.WITHIN ? within : after)

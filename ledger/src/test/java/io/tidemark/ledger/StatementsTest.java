@@ -7,6 +7,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.Row;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.known.KnownIssue;
 import java.time.Instant;
@@ -130,6 +131,32 @@ class StatementsTest extends LedgerFixture {
         new Statements.Query(
             "a/1", null, null, start.plusSeconds(200), start.plusSeconds(210), null, null);
     assertThat(whole(A, query).entries()).hasSize(10);
+  }
+
+  @Test
+  void misdatedPaymentsDoNotEmptyTheSpansThatAreReadFromTheArchive() {
+    Instant start = store.now;
+    payAt(start, 10, 20, 1_000_000, 30, 40, 110, 120, 130, -1_000_000, 140, 150, 210, 220, 230);
+    List<Row> rows = new ArrayList<>();
+    store
+        .rows(Tables.PAYMENTS)
+        .forEach(
+            (key, value) -> rows.add(new Row(key, value, store.version(Tables.PAYMENTS, key))));
+
+    List<Integer> sizes = new ArrayList<>();
+    Map<String, Long> balance = Map.of("EUR", 100L);
+    for (int second = 0; second < 300; second += 100) {
+      Instant since = start.plusSeconds(second);
+      var query =
+          new Statements.Query("a/1", null, null, since, since.plusSeconds(100), null, null);
+      var archived = new Statements.Archived(query, null);
+      rows.forEach(row -> archived.survey(Tables.PAYMENTS, row));
+      sizes.add(rows.stream().mapToInt(row -> archived.add(Tables.PAYMENTS, row).size()).sum());
+      var rest = whole(A, archived.rest(rows.getLast().version()));
+      assertThat(rest.opening()).isEqualTo(balance);
+      balance = rest.closing();
+    }
+    assertThat(sizes).containsExactly(5, 6, 3);
   }
 
   @Test

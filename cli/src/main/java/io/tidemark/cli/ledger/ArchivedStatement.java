@@ -23,12 +23,16 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the start of a statement that reaches into the archive, in one pass over the log. */
+/**
+ * Lists the start of a statement that reaches into the archive, in a pass over the log, or two for
+ * a time.
+ */
 final class ArchivedStatement {
   private record Owned(RecordOwner owner, Row row) {}
 
@@ -66,21 +70,21 @@ final class ArchivedStatement {
         snapshot
             .scanUnarchived(Tables.FUNDINGS.name(), KeyRange.prefix(Keys.bank(bank)))
             .archivedThrough();
+    TxId from = after == null ? TxId.ZERO : after;
+    if (statement.needsSurvey()) {
+      pass(from, through, progress.apply(through.seqno()), statement::survey);
+    }
     if (after == null) {
       firstFormatRows().forEachRemaining(old -> add(old.owner.table(), old.row));
     }
-    TxId from = after == null ? TxId.ZERO : after;
-    var _ =
-        RetiredRows.read(
-            client,
-            Entry.TABLES,
-            from,
-            through,
-            since,
-            progress.apply(through.seqno()),
-            this::gather);
+    pass(from, through, progress.apply(through.seqno()), this::gather);
     endTransaction();
     return statement.rest(from.seqno() > through.seqno() ? from : through);
+  }
+
+  private void pass(TxId from, TxId through, ProgressBar progress, BiConsumer<Table, Row> action)
+      throws InterruptedException {
+    var _ = RetiredRows.read(client, Entry.TABLES, from, through, since, progress, action);
   }
 
   private Iterator<Owned> firstFormatRows() {
