@@ -57,7 +57,11 @@ find_cache() {
     find "$cache" -maxdepth 0 -mmin +$RETRY_MINUTES -exec rm -rf {} + 2>/dev/null || true
     # Of several commands that begin together, one makes the folder.
     if mkdir "$cache" 2>/dev/null; then
-      (make_caches </dev/null >"$cache/training.log" 2>&1 &)
+      # Redirected for the function alone, the old output would stay open, and its reader wait.
+      (
+        exec </dev/null >"$cache/training.log" 2>&1
+        make_caches &
+      )
     fi
   fi
 }

@@ -107,10 +107,12 @@ final class Assembly implements AutoCloseable {
           storage.log().log().members().latest().orElse(Membership.founders(config.memberNames()));
       sharedPins = new SharedPins(peers, history);
       own(new Timekeeper(config.name(), () -> members, clock, peers, onFailure));
+      var running = new RunningClock(System::nanoTime);
+      own(new DutyLoop("running-clock", running::tick, onFailure)).start();
       var options =
           TransactionOptions.DEFAULT
               .withRequestRetention(config.budget().requestRetention())
-              .withClocks(clock, System::nanoTime)
+              .withClocks(clock, running::nowNanos)
               .withWallClockDoubt(clock::doubt);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       archive =
@@ -145,7 +147,7 @@ final class Assembly implements AutoCloseable {
                   onFailure));
       own(
           new CallWatcher(
-              monitor, suspects, preparer.timeLimit(), deploying::tellPeers, onFailure));
+              monitor, suspects, running, preparer.timeLimit(), deploying::tellPeers, onFailure));
       var reader = archive.log(() -> replica.standing().terms());
       var sources =
           new Sources(

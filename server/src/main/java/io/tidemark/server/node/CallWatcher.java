@@ -34,6 +34,7 @@ final class CallWatcher implements AutoCloseable {
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private final CallMonitor monitor;
   private final Suspects suspects;
+  private final RunningClock clock;
   private final Duration timeLimit;
   private final Runnable tellPeers;
   private final RateLimiter warnings = RateLimiter.create(0.1);
@@ -43,11 +44,13 @@ final class CallWatcher implements AutoCloseable {
   CallWatcher(
       CallMonitor monitor,
       Suspects suspects,
+      RunningClock clock,
       Duration timeLimit,
       Runnable tellPeers,
       Consumer<Throwable> onFailure) {
     this.monitor = monitor;
     this.suspects = suspects;
+    this.clock = clock;
     this.timeLimit = timeLimit;
     this.tellPeers = tellPeers;
     loop = new DutyLoop("call-watcher", this::look, onFailure);
@@ -62,7 +65,7 @@ final class CallWatcher implements AutoCloseable {
   }
 
   private long look() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.nowNanos();
     Map<RunningCall, FirstSeen> running = new HashMap<>();
     Set<String> greedy = new HashSet<>();
     for (RunningCall call : monitor.running()) {

@@ -21,7 +21,10 @@ import io.tidemark.wire.v1.Peer;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -32,8 +35,14 @@ import org.slf4j.LoggerFactory;
 final class NodeEnvironment implements Environment, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeEnvironment.class);
 
-  /** Reruns wait for the disk or for slow procedures. The sequencer bounds how many there are. */
+  /** Reruns wait for the disk or for slow procedures. */
   private static final int RERUN_THREADS = 16;
+
+  /**
+   * While every thread is stuck, the sequencer sends 16 more at each lapse. It has given up on the
+   * oldest long before this many wait, so that one is dropped.
+   */
+  private static final int QUEUED_RERUNS = 1024;
 
   private static final int LOG_READ_THREADS = 2;
 
@@ -64,7 +73,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     this.mayServe = mayServe;
     this.onCheckpointNeeded = onCheckpointNeeded;
     logReads = Executors.newFixedThreadPool(LOG_READ_THREADS, threads("log-reader-", onFailure));
-    reruns = Executors.newFixedThreadPool(RERUN_THREADS, threads("rerun-", onFailure));
+    reruns = newRerunPool(threads("rerun-", onFailure));
     readIndexes =
         peers.open(
             Topic.READ_INDEX,
@@ -177,6 +186,17 @@ final class NodeEnvironment implements Environment, AutoCloseable {
 
   private void deliver(String from, ReadIndex message) {
     core.post(replica -> replica.receive(from, message));
+  }
+
+  static ExecutorService newRerunPool(ThreadFactory threads) {
+    return new ThreadPoolExecutor(
+        RERUN_THREADS,
+        RERUN_THREADS,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(QUEUED_RERUNS),
+        threads,
+        new ThreadPoolExecutor.DiscardOldestPolicy());
   }
 
   private static ThreadFactory threads(String prefix, Consumer<Throwable> onFailure) {

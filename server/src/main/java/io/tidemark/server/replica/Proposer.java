@@ -47,7 +47,7 @@ public final class Proposer {
   static final long LONGEST_QUEUE_NANOS = 8_000_000_000L;
 
   /** How long a leader that is in touch may take over a write. It bounds the leader's receipts. */
-  private static final long LONGEST_OFFER_NANOS = 30_000_000_000L;
+  static final long LONGEST_OFFER_NANOS = 30_000_000_000L;
 
   /** While runs often block, one that has taken this long is taken to be waiting for the disk. */
   private static final long WAITING_NANOS = 80_000;

@@ -26,13 +26,18 @@ final class Receipts {
 
   private static final long LONGEST_HOLD_NANOS = 5_000_000;
 
+  /** Twice as long as a proposer waits for an answer. */
+  static final long GONE_NANOS = 2 * Proposer.LONGEST_OFFER_NANOS;
+
   private final String node;
   private final long term;
   private final long boot;
   private final NavigableMap<Long, Receipt> receipts = new TreeMap<>();
   private final Queue<Receipt> withNews = new ArrayDeque<>();
-  private final LargeAnswers large = new LargeAnswers();
+  private LargeAnswers large = new LargeAnswers();
   private long oldest;
+  private boolean heard;
+  private long heardNanos;
   private long newsSinceNanos = Long.MAX_VALUE;
 
   /** Whether there is something to say that should not wait for the next watermark. */
@@ -61,6 +66,7 @@ final class Receipts {
 
   /** Returns the proposal's new receipt, or null if it is a repeat or a question. */
   @Nullable Receipt admit(Proposal proposal) {
+    heard = true;
     oldest = Math.max(oldest, proposal.oldest());
     while (!receipts.isEmpty() && receipts.firstKey() < oldest) {
       receipts.pollFirstEntry();
@@ -93,6 +99,7 @@ final class Receipts {
    * with the next watermark.
    */
   @Nullable Sequenced news(long credit, int busyPercent, long committedSeqno, long nowNanos) {
+    forgetIfGone(nowNanos);
     newsSinceNanos = withNews.isEmpty() ? Long.MAX_VALUE : Math.min(newsSinceNanos, nowNanos);
     boolean committedMore = toldSeqno < awaitedSeqno && toldSeqno < committedSeqno;
     boolean heldLong = newsSinceNanos <= nowNanos - LONGEST_HOLD_NANOS;
@@ -115,6 +122,18 @@ final class Receipts {
     toldCredit = credit;
     toldSeqno = committedSeqno;
     return new Sequenced(term, boot, serial, credit, busyPercent, committedSeqno, answers);
+  }
+
+  /** A process that has ended never says that it is done. Its late copies are still dropped. */
+  private void forgetIfGone(long nowNanos) {
+    if (heard) {
+      heard = false;
+      heardNanos = nowNanos;
+    } else if (!receipts.isEmpty() && nowNanos - heardNanos > GONE_NANOS) {
+      oldest = receipts.lastKey() + 1;
+      receipts.clear();
+      large = new LargeAnswers();
+    }
   }
 
   /** The answers to one proposal, in the order in which they were decided. */

@@ -92,6 +92,18 @@ class ReceiptsTest {
   }
 
   @Test
+  void whatIsOwedToAProcessThatHasGoneIsLetGoAndItsLateCopyStillDropped() {
+    decide(1, "north", 256, Limits.RESULT_BYTES);
+    send(0);
+
+    send(Receipts.GONE_NANOS + 1);
+
+    assertThat(receipts.admit(proposal(1, 1))).isNull();
+    assertThat(send(Receipts.GONE_NANOS + 2)).isEmpty();
+    assertThat(receipts.admit(proposal(2, 1))).isNotNull();
+  }
+
+  @Test
   void aCopyOfARefusedProposalOnlyHasItsRefusalRepeated() {
     var refused =
         new Sequenced.Decided(1, 0, new Outcome.Refused(TidemarkException.forbidden("no")));

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -115,11 +116,23 @@ public final class History {
     }
   }
 
-  /** The digest of the rows after a stored key, up to about {@code mostBytes} of them. */
-  public StateDigest.Part digest(String owner, TxId version, Bytes after, long mostBytes) {
-    hold(owner, version);
+  /**
+   * The digest of the rows after a stored key, up to about {@code mostBytes} of them.
+   *
+   * @param abandoned asked now and then; once it says so, the work ends with {@code UNAVAILABLE}
+   */
+  public StateDigest.Part digest(
+      String owner, TxId version, Bytes after, long mostBytes, BooleanSupplier abandoned) {
+    Runnable pulse =
+        () -> {
+          if (abandoned.getAsBoolean()) {
+            throw TidemarkException.unavailable("nobody waits for the digest any more");
+          }
+          hold(owner, version);
+        };
+    pulse.run();
     try (View view = engine.viewAt(version)) {
-      var part = StateDigest.partOf(view, after, mostBytes, () -> hold(owner, version));
+      var part = StateDigest.partOf(view, after, mostBytes, pulse);
       if (part.last() == null) {
         endHold(owner, version);
       }

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,13 +81,35 @@ class BackupTest {
     TxId version = write("value");
     long keys = 0;
     for (Bytes after = Bytes.EMPTY; after != null; ) {
-      StateDigest.Part part = history.digest("auditor", version, after, 1);
+      StateDigest.Part part = history.digest("auditor", version, after, 1, () -> false);
       assertThat(part.digest().keys()).isLessThanOrEqualTo(1);
       keys += part.digest().keys();
       after = part.last();
       assertThat(history.pinned()).hasSize(after == null ? 0 : 1);
     }
     assertThat(keys).isEqualTo(history.digest(version).keys());
+  }
+
+  @Test
+  void aDigestEndsOnceNobodyWaitsForIt() {
+    BatchWriter writer = new BatchWriter();
+    writer.begin(1, engine.position().seqno() + 1, 0);
+    for (int row = 0; row < 5000; row++) {
+      writer.write(new Space(Family.SMALL, "t").key(Bytes.ofLong(row)), new byte[1]);
+    }
+    writer.endTransaction();
+    engine.apply(List.of(writer.seal()));
+    var looks = new AtomicInteger();
+
+    assertThatThrownBy(
+            () ->
+                history.digest(
+                    "auditor",
+                    engine.position(),
+                    Bytes.EMPTY,
+                    Long.MAX_VALUE,
+                    () -> looks.incrementAndGet() > 1))
+        .hasMessageContaining("nobody waits");
   }
 
   @Test

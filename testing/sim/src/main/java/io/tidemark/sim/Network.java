@@ -26,6 +26,7 @@ final class Network {
   static final class Link {
     private final long delayNanos;
     private final long[] stalledUntil = new long[STREAMS];
+    private long extraNanos;
     private double stallChance;
     private int turn;
     private boolean cut;
@@ -39,6 +40,11 @@ final class Network {
 
     void cut() {
       cut = true;
+    }
+
+    /** Makes every message take this much longer. */
+    void delayBy(long nanos) {
+      extraNanos = nanos;
     }
 
     /** Queues bulk messages behind each other at this rate. Control messages pass. */
@@ -63,6 +69,7 @@ final class Network {
 
     void heal() {
       cut = false;
+      extraNanos = 0;
       stallChance = 0;
       nanosPerBulkByte = 0;
       bulkFreeAt = 0;
@@ -209,7 +216,7 @@ final class Network {
     do {
       long jitter = world.random().nextLong(weather.jitterNanos());
       long late = world.chance(weather.late()) ? world.millis(20, 3000) : 0;
-      world.after(link.delayNanos + jitter + late, delivery);
+      world.after(link.delayNanos + link.extraNanos + jitter + late, delivery);
     } while (world.chance(weather.duplication()));
   }
 

@@ -176,6 +176,19 @@ class RelayTest {
     assertThat(figures.longest()).isLessThan(600);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"east-2", "central-1"})
+  void oneReplicaWhoseLinksAllLagSlowsNoCommit(String name) {
+    Consumer<Scenario> lag =
+        s -> {
+          List<Machine> one = List.of(s.machine(name));
+          s.network.between(one, s.cluster.machines(), link -> link.delayBy(15 * World.MS));
+          s.network.between(s.cluster.machines(), one, link -> link.delayBy(15 * World.MS));
+        };
+
+    assertThat(measure(name + " lags", SEVEN, lag).median()).isLessThan(15);
+  }
+
   @Test
   void hubsThatCannotReachTheOtherRegionsAreBypassed() {
     Consumer<Scenario> cut =

@@ -80,7 +80,8 @@ final class Audits {
                 id == 0 ? history.pin(owner, at.join(), lease) : history.renew(owner, id, lease)));
   }
 
-  CompletableFuture<DigestReply> digest(Caller caller, DigestRequest request) {
+  CompletableFuture<DigestReply> digest(Origin origin, DigestRequest request) {
+    Caller caller = origin.caller();
     CompletableFuture<TxId> at = versions.drained(request.hasAt() ? request.getAt() : null);
     return Tasks.run(
         at,
@@ -90,7 +91,11 @@ final class Audits {
           long mostBytes = request.getMostBytes() > 0 ? request.getMostBytes() : Long.MAX_VALUE;
           StateDigest.Part part =
               history.digest(
-                  owner(caller), at.join(), Wire.bytes(request.getAfterKey()), mostBytes);
+                  owner(caller),
+                  at.join(),
+                  Wire.bytes(request.getAfterKey()),
+                  mostBytes,
+                  origin::isGone);
           DigestReply.Builder reply =
               DigestReply.newBuilder()
                   .setAt(Wire.version(at.join()))

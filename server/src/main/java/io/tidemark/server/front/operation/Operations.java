@@ -184,7 +184,7 @@ public final class Operations {
       }
       case DIGEST -> {
         requireReadsEverything(caller);
-        yield audits.digest(caller, request.getDigest()).thenApply(reply::setDigest);
+        yield audits.digest(origin, request.getDigest()).thenApply(reply::setDigest);
       }
       case ARCHIVE_SYNC -> {
         requireAdmin(caller);

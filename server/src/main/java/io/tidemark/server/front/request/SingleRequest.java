@@ -98,7 +98,8 @@ public final class SingleRequest extends Origin {
 
   @Override
   public boolean isGone() {
-    return answer.isDone();
+    // A write has a deadline, and runs until then even if its caller hangs up.
+    return answer.isDone() || (deadline == null && visit.hasEnded());
   }
 
   @Override

@@ -126,6 +126,11 @@ public final class Visit {
     }
   }
 
+  /** Any thread may call this. */
+  boolean hasEnded() {
+    return ended;
+  }
+
   void requireRoom() {
     if (!caller.account().bufferBytes().isWithinShare()) {
       throw TidemarkException.overloaded(

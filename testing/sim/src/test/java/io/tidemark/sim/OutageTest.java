@@ -1,0 +1,147 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.server.replica.View;
+import io.tidemark.server.replica.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** How long planned steps and overlapping faults keep clients waiting, in simulated time. */
+class OutageTest {
+  private static final Duration ROUND = ofMillis(10);
+
+  /** Writes at one node in each round, and keeps the longest time without a Committed answer. */
+  private static final class Traffic {
+    private final Scenario s;
+    private final Machine at;
+    private final Write.Wait wait;
+    private final List<Attempt> open = new ArrayList<>();
+    private long committedAtNanos;
+    private long longestGapNanos;
+
+    Traffic(Scenario s, Machine at, Write.Wait wait) {
+      this.s = s;
+      this.at = at;
+      this.wait = wait;
+      committedAtNanos = s.world.now();
+    }
+
+    void run(Duration duration) {
+      for (long round = duration.dividedBy(ROUND); round > 0; round--) {
+        List<Bank.Move> moves = Stream.generate(s.clients::newMove).limit(10).toList();
+        open.addAll(s.clients.write(at.running(), moves, wait));
+        s.run(ROUND);
+        longestGapNanos = Math.max(longestGapNanos, s.world.now() - committedAtNanos);
+        if (open.stream().anyMatch(each -> each.status() == TxStatus.COMMITTED)) {
+          committedAtNanos = s.world.now();
+        }
+        open.removeIf(Attempt::over);
+      }
+    }
+
+    Duration longestGap() {
+      return Duration.ofNanos(longestGapNanos);
+    }
+  }
+
+  @Test
+  void aLeaderThatDiesWhileAFollowerCatchesUpStopsCommitsForUnderASecond() {
+    var s = new Scenario(7);
+    Machine leader = s.leader();
+    Machine behind = s.allBut(leader).getFirst();
+    var traffic = new Traffic(s, s.allBut(leader).getLast(), Write.Wait.FINAL);
+    behind.kill();
+    traffic.run(ofSeconds(4));
+    TxId missed = leader.running().standing().committed();
+    behind.start();
+    traffic.run(ofMillis(50));
+    assertThat(behind.running().standing().applied()).isLessThan(missed);
+
+    leader.kill();
+    traffic.run(ofSeconds(3));
+
+    assertThat(traffic.longestGap()).isLessThan(ofSeconds(1));
+  }
+
+  @Test
+  void commitsResumeSoonAfterEveryNodeIsBackFromAPowerCut() {
+    var s = new Scenario(7);
+    Machine writer = s.allBut(s.leader()).getLast();
+    new Traffic(s, writer, Write.Wait.FINAL).run(ofSeconds(1));
+    s.cluster.machines().forEach(Machine::powerOff);
+    s.cluster.machines().forEach(Machine::start);
+
+    var traffic = new Traffic(s, writer, Write.Wait.FINAL);
+    traffic.run(ofSeconds(4));
+
+    assertThat(traffic.longestGap()).isLessThan(ofSeconds(2));
+  }
+
+  @Test
+  void handOversStopCommitsOnlyForMoments() {
+    var s = new Scenario(7);
+    Machine writer = s.allBut(s.leader()).getLast();
+    var traffic = new Traffic(s, writer, Write.Wait.FINAL);
+
+    for (Machine next : s.allBut(s.leader())) {
+      var transfer = s.leader().running().reception().transferLeadership(next.name());
+      traffic.run(ofSeconds(1));
+      assertThat(transfer).isCompletedWithValue(next.name());
+    }
+
+    assertThat(traffic.longestGap()).isLessThan(ofMillis(500));
+  }
+
+  @Test
+  void aRestartedFollowerServesAsSoonAsItHasCaughtUp() {
+    var s = new Scenario(3);
+    Machine follower = s.allBut(s.leader()).getLast();
+    var traffic = new Traffic(s, s.leader(), Write.Wait.FINAL);
+    traffic.run(ofSeconds(1));
+    follower.kill();
+    traffic.run(ofSeconds(2));
+    TxId missed = s.leader().running().standing().committed();
+
+    follower.start();
+    traffic.run(ofSeconds(1));
+
+    assertThat(s.read(follower, View.COMMITTED, null).version()).isGreaterThanOrEqualTo(missed);
+  }
+
+  @Test
+  void everyWriteThatWasToldPendingAmidGreyFaultsIsToldItsEnd() {
+    var s = new Scenario(7);
+    Machine writer = s.allBut(s.leader()).getLast();
+    var traffic = new Traffic(s, writer, Write.Wait.PENDING);
+    List<Consumer<Machine>> faults =
+        List.of(
+            leader -> leader.slowSyncs(100 * World.MS),
+            leader -> leader.fillDisk(true),
+            _ -> s.network.setWeather(new Network.Weather(0.02, 0, 0, World.MS)),
+            _ -> s.network.between(s.allBut(writer), List.of(writer), Network.Link::cut),
+            leader -> s.network.link(leader, writer).cut());
+
+    for (Consumer<Machine> fault : faults) {
+      traffic.run(ofMillis(500));
+      fault.accept(s.leader());
+      traffic.run(ofMillis(2500));
+      s.network.setWeather(Network.Weather.CALM);
+      s.cluster.heal(s.cluster.machines());
+    }
+
+    s.await("every answer", () -> traffic.open.stream().allMatch(Attempt::over));
+    assertThat(s.clients.attempts())
+        .filteredOn(each -> each.status() != null)
+        .isNotEmpty()
+        .allMatch(each -> each.status() != TxStatus.PENDING);
+  }
+}
