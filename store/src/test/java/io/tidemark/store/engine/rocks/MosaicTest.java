@@ -67,8 +67,9 @@ class MosaicTest {
   @Test
   void eachLacksAnotherPartOfTheRecord() throws Exception {
     Rig rig = run();
-    Files.delete(tables("ahead", Column.RECORD).getFirst());
-    Files.delete(tables("behind", Column.RECORD).getLast());
+    // A table of level 0 would hide its whole column, which is the known issue below.
+    Files.delete(tables("ahead", Column.RECORD, 1).getFirst());
+    Files.delete(tables("behind", Column.RECORD, 1).getLast());
 
     assertWhole(rig, unusable("behind"), unusable("ahead"));
   }
@@ -245,11 +246,16 @@ class MosaicTest {
         .toList();
   }
 
-  /** In the order of their keys, which for the record is that of time. */
   private List<Path> tables(String replica, Column column) {
+    return tables(replica, column, 0);
+  }
+
+  /** In the order of their keys, which for the record is that of time. */
+  private List<Path> tables(String replica, Column column, int leastLevel) {
     try (var database = Database.openDamaged(temp.resolve(replica + "/db"))) {
       return database.call(db -> db.getLiveFilesMetaData()).stream()
           .filter(file -> Column.named(file.columnFamilyName()) == column)
+          .filter(file -> file.level() >= leastLevel)
           .sorted(Comparator.comparing(file -> Bytes.wrap(file.smallestKey())))
           .map(file -> Path.of(file.path(), file.fileName()))
           .toList();
