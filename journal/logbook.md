@@ -30,7 +30,7 @@ lacks it. The note is never lowered: after `recover` the log's term is above it.
 
 It cannot vouch for a disk, since it is up to 100 ms late and may have been restored too. So a reboot [still needs peers](bugs/reboot-while-members-are-gone.md), and a node that cannot keep one only warns.
 
-It is named after the data folder's path as well as the node. A copy of a whole cluster, for a rehearsal, can then run on the same machine.
+It is named after the cluster and the node, like the witness. The first version had the data folder's path in the name too, [which was a hole](bugs/logbook-went-by-the-path.md).
 
 ## What it costs
 

@@ -17,6 +17,6 @@ setting up every cluster, which would break every script that follows the manual
 **Tests.** `LostDisksTest.copiesOfTheFoundingPermitsFoundNothingBesideAWitness`, `norAfterAReboot`, and on a real node `LostMajorityIT.norDoesOneWhoseMachineHasSeenItHoldMoreOrFoundTheCluster`.
 Each fails without its fix. `LostDisksTest.norOnMachinesThatAreAllInstalledAfresh` is marked as a known issue.
 
-**Cost.** A saved `init` folder founds a cluster only once in the same place.
+**Cost.** A saved `init` folder founds a cluster only once on the same machine.
 
 **Wrong guess.** This page said that a node may write nothing outside its data folder. The service has a cache folder.

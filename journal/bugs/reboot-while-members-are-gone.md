@@ -12,5 +12,8 @@ disk, that is one lost disk, which must lose nothing. The nodes that run see exa
 leaves nothing but the disk. So any rule that goes on in the sound case loses a commit in the other; the planted `roll-call-of-majority` is that rule, and
 seeds catch it. Only a counter that a restore cannot set back, in hardware or on another system, would separate them. Waiting is the safe side.
 
+**What does not help.** The [logbook](../logbook.md) outlives a reboot, but cannot vouch. It is late by up to 100 ms, and an image of the whole machine sets it back with the disk, which is still one lost disk.
+Nor can the nodes that run vouch for the fourth. While they were cut off from it, it may have elected a leader with the three that are now down, and they would have seen nothing.
+
 **Test.** `RejoinTest.aRebootedNodeCompletesAMajorityWhileAMemberIsGone`, marked as a known issue. It contradicts
 `RejoinTest.aHolderWithARestoredDiskCannotEither` for as long as there is no such counter.

@@ -2,7 +2,7 @@
 
 Kind: loss. State: partly fixed.
 
-**Found by** a model testing the core, as a lead from reading the code. The simulator shows it.
+**Found by** a model that read the code, as a lead. The simulator shows it, and so did a model testing the operator's tools on real nodes at f571b86.
 
 **How it showed.** Of the voters a and b, b is removed and left running. a commits alone, loses its disk, and starts with a `node.toml` that still lists b. It copies b's log, and the two go on without those commits.
 

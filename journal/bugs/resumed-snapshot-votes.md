@@ -13,15 +13,21 @@ b, which lacks the write, and c elect a leader.
 [all nodes pass that on](../ordered-boots.md). A node that hears of more than it has, or of a later boot, is unconfirmed at once.
 Heartbeats, vote requests and votes carry the list, so it hears before it acts on any of them.
 
-**What stays open, and why.** If b has heard nothing of c since the snapshot, or has restarted since (the positions are kept in
-memory), it still happens. Compare two runs. In one, c commits with a and is set back. In the other, c's machine is merely paused for
-as long, and a commits nothing. With b cut off meanwhile and a dead afterwards, b and c are in the same state in both, clocks
-included. They must elect in the second, which is a plain minority fault after a pause, so they do in the first. Treating
-each pause as a lost disk would close it only where the guest's clock shows the pause, and would stop a cluster of three
-at every pause that a crash follows. A hypervisor's generation ID tells the two apart. That was not tried, as there was no
-virtual machine to test it on.
+That word could be 250 ms old, so b could know of the commit and not that c held it. The leader now takes the positions from the acknowledgements, and each heartbeat that announces a commit names its holders.
 
-**Tests.** `MovedMemberTest.aResumedSnapshotDoesNotVoteIfAPeerHasSinceHeardWhatItHeld` failed before the fix.
-`MovedMemberTest.norIfNoneHas` is the open case, marked as a known issue. Both restore the disk and the witness, and start a new process.
+**What stays open, and why.** If b has heard nothing since the snapshot, or has restarted since (the positions are kept in
+memory), it still happens. Compare two runs. In one, c commits with a and is set back. In the other, c's machine is merely paused for
+as long, and a commits nothing. With b cut off meanwhile and a dead afterwards, b and c are in the same state in both, clocks and
+[logbooks](../logbook.md) included. They must elect in the second, which is a plain minority fault after a pause, so they do in the first.
+
+**Failed try.** Treating each pause as a reboot was run in the simulator, in its strongest form, where no witness is believed. The open case then passes. But its twin fails, as does
+`RejoinTest.aMajorityOfProcessesRestartsWithoutWaitingForAMemberThatIsGone`: a cluster of three stops at every pause that a crash follows. A threshold would
+only trade one for the other, and a guest's clock need not show the pause at all.
+
+**Not tried.** A hypervisor's generation ID is the one thing that differs between the two runs. Reading it is particular to the hypervisor and the kernel, and there was no virtual machine
+that could be snapshotted to test it on.
+
+**Tests.** `MovedMemberTest.aResumedSnapshotDoesNotVoteIfAPeerHasSinceHeardWhatItHeld` and `norIfAPeerHasOnlyJustHeardOfTheCommit` failed before their fixes.
+`norIfNoneHas` is the open case, marked as a known issue, and `butIfItWasNeverSetBackTheyMustElect` is its twin. They restore the disk and the witness, and start a new process.
 
 **Cost.** One number for each member in those messages.

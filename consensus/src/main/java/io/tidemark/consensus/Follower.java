@@ -111,7 +111,7 @@ final class Follower implements Role {
     ackDue = true;
     rank = heartbeat.rank();
     leaderCommitted = Math.max(leaderCommitted, heartbeat.committed());
-    log.hearOfCommit(heartbeat.term(), heartbeat.committed());
+    log.hearOfCommit(heartbeat.committed(), heartbeat.anchor(), aligned);
     if (!aligned) {
       aligned = log.alignTo(heartbeat.anchor());
       if (!aligned && log.conflictsWith(heartbeat.anchor(), heartbeat.committed())) {

@@ -47,12 +47,21 @@ final class ReplicatedLog {
     return committed;
   }
 
-  /** By this term so much had been committed, whether or not this log has it. */
+  /** Any log that ends before this lacks a commit. This log may be one of them. */
   TxId knownCommit() {
     return Collections.max(List.of(knownCommit, committed, log.vote().missed()));
   }
 
-  void hearOfCommit(long term, long seqno) {
+  /**
+   * Takes a leader's watermark, with the lowest term that its entry can have.
+   *
+   * @param aligned whether this log is a prefix of the leader's
+   */
+  void hearOfCommit(long seqno, Anchor anchor, boolean aligned) {
+    long term =
+        Math.max(
+            seqno > anchor.end().seqno() ? anchor.term() + 1 : 0,
+            aligned && seqno > last().seqno() ? last().term() : 0);
     var news = new TxId(term, seqno);
     if (news.compareTo(knownCommit) > 0) {
       knownCommit = news;

@@ -108,9 +108,7 @@ final class Roll {
 
   /** Whether even the best log lacks such a commit, and no recovery has given it up since. */
   boolean lacks(TxId commit) {
-    return best.last().seqno() < commit.seqno()
-        && best.last().term() <= commit.term()
-        && highestTerm() < commit.term() + Recovery.TERM_JUMP;
+    return best.last().compareTo(commit) < 0 && highestTerm() < commit.term() + Recovery.TERM_JUMP;
   }
 
   /** The starts that have answered, of those that must. */

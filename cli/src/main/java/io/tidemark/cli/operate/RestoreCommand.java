@@ -99,6 +99,11 @@ public final class RestoreCommand implements Callable<Integer> {
               + " is missing, used or expired: a restore needs a cluster that has never run. Make"
               + " one with 'tidemark init'; or, if this node has only lost its disk, start it empty");
     }
+    Path logbook = Logbooks.here().fileOf(config);
+    if (Files.exists(logbook)) {
+      throw new IOException(
+          logbook + " shows that this node has run. Make a new cluster with 'tidemark init'");
+    }
     Map<Bytes, Bytes> revoked = new TreeMap<>();
     for (String key : ClusterFolder.revokedBeside(files.getLast())) {
       revoked.put(Bytes.utf8(key), Bytes.utf8("init"));

@@ -181,7 +181,7 @@ public sealed interface Message {
   /**
    * Answers a {@link Hello}.
    *
-   * @param knownCommit how much it knows to have been committed by that term, held or not
+   * @param knownCommit any log that ends before this lacks a commit
    * @param distanceNanos how far the member is from its nearest majority
    * @param members the last two lists in its log, the later last
    * @param founded false if its log has no list, and {@code members} is from its configuration

@@ -1,8 +1,5 @@
 package io.tidemark.server.config;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.disk.FileDisk;
 import java.nio.ByteBuffer;
@@ -33,10 +30,9 @@ public record Logbooks(Path folder) {
     return new Logbook(() -> new FileDisk(folder), fileOf(node).getFileName().toString());
   }
 
-  /** Each data folder has its own, so that a copy of a cluster can run beside the original. */
+  /** It goes by the node alone, since an old volume is often mounted at a new path. */
   public Path fileOf(NodeConfig node) {
-    String data = node.data().toAbsolutePath().normalize().toString();
-    return fileOf(node, Hashing.farmHashFingerprint64().hashString(data, UTF_8).toString());
+    return fileOf(node, "logbook");
   }
 
   /** Notes that the node is to start from a restore, from whichever copy of its files it starts. */

@@ -97,6 +97,29 @@ class LostDisksTest {
   }
 
   @Test
+  void aDeposedLeadersLongerTailDoesNotPassForTheCommitThatALogbookNames() {
+    var s = new Scenario(3);
+    Machine deposed = s.leader();
+    List<Machine> others = s.allBut(deposed);
+    others.getLast().backUp();
+    s.isolate(deposed);
+    for (int i = 0; i < 10; i++) {
+      s.write(deposed);
+    }
+    s.commit(s.leaderAmong(others));
+    s.run(ofSeconds(1));
+    s.cluster.machines().forEach(Machine::powerOff);
+    others.getFirst().toTheDataOnly(Machine::wipe);
+    others.getLast().restoreBackup();
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThat(s.limitedBy(deposed)).contains("no disk that answers has");
+  }
+
+  @Test
   @KnownIssue("a majority that reboots onto old images of whole machines serves on without commits")
   void andWhenNoWitnessIsLeftToShowIt() {
     var s = new Scenario(3);

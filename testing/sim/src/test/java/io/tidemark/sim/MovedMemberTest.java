@@ -152,6 +152,8 @@ class MovedMemberTest {
     Machine.Image snapshot = resumed.image();
     behind.kill();
     s.commit(leader);
+    s.cluster.machines().forEach(Machine::kill);
+    s.run(ofSeconds(1));
 
     resumed.goBackTo(snapshot);
 
@@ -162,11 +164,10 @@ class MovedMemberTest {
   @Test
   void butIfItWasNeverSetBackTheyMustElect() {
     var s = new Scenario(3);
-    Machine leader = s.leader();
-    List<Machine> others = s.allBut(leader);
-    others.forEach(Machine::kill);
+    List<Machine> others = s.allBut(s.leader());
+    s.cluster.machines().forEach(Machine::kill);
+    s.run(ofSeconds(1));
 
-    leader.kill();
     s.cluster.heal(others);
 
     s.commit(s.leaderAmong(others));

@@ -3,6 +3,7 @@ package io.tidemark.system.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.api.TxId;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.identity.Credential;
@@ -140,6 +141,20 @@ class SetUpIT {
     assertThat(mayFound("after/node.toml")).isTrue();
     shell.ok(RESTORE + "before/node.toml");
     assertThat(mayFound("before/node.toml")).isTrue();
+  }
+
+  @Test
+  void aNodeThatHasRunOnThisMachineIsKnownWhereverItsDataNowLies() throws IOException {
+    shell.ok("tidemark init --dir d east=127.0.0.1");
+    shell.ok("cp -r d/east-1 elsewhere");
+    shell
+        .logbooks()
+        .open(ConfigFile.read(folder.resolve("d/east-1/node.toml")))
+        .note(new TxId(1, 1));
+
+    assertThat(mayFound("elsewhere/node.toml")).isFalse();
+    assertThat(shell.run(RESTORE + "elsewhere/node.toml").output()).contains("has run");
+    assertThat(folder.resolve("elsewhere/data")).doesNotExist();
   }
 
   private boolean mayFound(String configFile) throws IOException {
