@@ -1,6 +1,7 @@
 package io.tidemark.server.node;
 
 import io.tidemark.log.Log;
+import io.tidemark.log.Logbook;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
@@ -55,7 +56,9 @@ final class DiskThreads implements AutoCloseable {
     logWriter = new DutyLoop("log-writer", this::writeLog, onFailure);
     logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onFailure);
     drain = new DutyLoop("drain", this::drain, onFailure);
-    logbook = new LogbookKeeper(storage, core, onFailure);
+    logbook =
+        new LogbookKeeper(storage.logbook(), () -> Logbook.heldIn(storage.log().log()), onFailure);
+    core.afterStep(logbook::look);
   }
 
   void start() {

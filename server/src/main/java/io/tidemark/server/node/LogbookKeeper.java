@@ -1,45 +1,54 @@
 package io.tidemark.server.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.TxId;
-import io.tidemark.log.Log;
 import io.tidemark.log.Logbook;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Keeps the logbook up to date on a thread of its own, so that nothing waits for its disk. */
 final class LogbookKeeper implements AutoCloseable {
   private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration LAST_NOTE = Duration.ofSeconds(2);
 
   private final Logbook logbook;
-  private final Log log;
+  private final Supplier<Optional<TxId>> heldInLog;
   private final DutyLoop loop;
   private volatile Optional<TxId> held = Optional.empty();
   private long dueNanos = System.nanoTime();
 
-  LogbookKeeper(Storage storage, CoreThread core, Consumer<Throwable> onFailure) {
-    logbook = storage.logbook();
-    log = storage.log().log();
+  LogbookKeeper(
+      Logbook logbook, Supplier<Optional<TxId>> heldInLog, Consumer<Throwable> onFailure) {
+    this.logbook = logbook;
+    this.heldInLog = heldInLog;
     loop = new DutyLoop("logbook", this::write, onFailure);
-    core.afterStep(this::look);
   }
 
   void start() {
     loop.start();
   }
 
-  /** Call it once the core thread has stopped. */
+  /** Call it once the core thread has stopped. It does not wait long for a disk that hangs. */
   @Override
   public void close() {
-    loop.close();
-    Logbook.heldIn(log).ifPresent(logbook::note);
+    Optional<TxId> last = heldInLog.get();
+    Runnable finish =
+        () -> {
+          loop.close();
+          last.ifPresent(logbook::note);
+        };
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform().name("logbook-close").daemon().start(finish), LAST_NOTE);
   }
 
-  private void look() {
+  /** Call it on the core thread, after each step. */
+  void look() {
     long now = System.nanoTime();
     if (now - dueNanos >= 0) {
       dueNanos = now + PERIOD_NANOS;
-      held = Logbook.heldIn(log);
+      held = heldInLog.get();
       loop.wake();
     }
   }
