@@ -10,6 +10,6 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** A node times every run by `RunningClock`, which stops 250 ms after its last tick.
 
-**Test.** `RunningClockTest`, which was seen to fail with a clock that does not stop.
+**Test.** `RunningClockTest`, which was seen to fail with a clock that does not stop. The original case now passes.
 
 **Cost.** One thread, which wakes 40 times a second. The embedded store still counts a pause of its process, and throws to its own caller.

@@ -18,4 +18,7 @@ since it began take half of the window's memory, as the window must keep them al
 
 **Cost.** The writers of what a slow call read can wait for 5 s, where it was 250 ms. Other keys' writers do not.
 
-**Tries and guesses.** My first ration allowed one hold and then a rest, on the embedded store too. That would have refused the second slow batch of a migration.
+**What the fix broke.** A model that tested it found one bank's calls waiting 3.7 s on a key that the slow call never read. A call that touched both keys stood at the front of that key's line, and the
+whole line waited with it. Now only that call is set aside. `aCallThatWaitsForASlowTransactionHoldsUpNobodyInItsOwnLine` was seen to fail without that.
+
+**Tries and guesses.** Stopping the process of `MigrationTest` again and again did not bring its failure back: it passed with and without the fix, or hit the time limit in both. My first ration allowed one hold and then a rest, on the embedded store too. That would have refused the second slow batch of a migration.

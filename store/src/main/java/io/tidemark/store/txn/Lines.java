@@ -4,6 +4,8 @@ import io.tidemark.store.window.StoredKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -100,17 +102,18 @@ final class Lines<T> {
         setbacks++;
         drawTicket.accept(call);
         call.waits++;
-        blocker.lines.add(line);
+        if (blocker.isLong()) {
+          blocker.setAside.add(line.calls.remove());
+          passOn(line, ready);
+        } else {
+          blocker.lines.add(line);
+        }
       } else if (!seat(call, forming, MAX_RERUNS - out.size())) {
         setbacks++;
         unseated.add(line);
       } else {
         boolean mayGoOn = line.advance(round);
-        if (line.calls.isEmpty()) {
-          byName.remove(line.name);
-        } else {
-          (mayGoOn ? ready : served).add(line);
-        }
+        passOn(line, mayGoOn ? ready : served);
       }
     }
     unseated.reversed().forEach(ready::addFirst);
@@ -128,6 +131,15 @@ final class Lines<T> {
     return calls;
   }
 
+  /** For a line that has just given up its first call. */
+  private void passOn(Line<T> line, Collection<Line<T>> next) {
+    if (line.calls.isEmpty()) {
+      byName.remove(line.name);
+    } else {
+      next.add(line);
+    }
+  }
+
   private @Nullable Reservation<T> blockerOf(
       Attempt<T> call, Collection<Reservation<T>> out, List<Reservation<T>> forming) {
     for (Reservation<T> other : out) {
@@ -143,7 +155,9 @@ final class Lines<T> {
     List<Reservation<T>> slow = new ArrayList<>(out);
     slow.addAll(forming);
     slow.removeIf(other -> !other.isSlow());
-    return slow.size() < MAX_SLOW_RERUNS ? null : slow.get(slow.getFirst().isLong() ? 1 : 0);
+    return slow.size() < MAX_SLOW_RERUNS
+        ? null
+        : Collections.min(slow, Comparator.comparingLong(other -> other.lapseNanos));
   }
 
   /** Adds the call to a forming rerun, if all that it clashes with fit into one. */

@@ -41,6 +41,9 @@ final class Reservation<T> {
   /** Lines whose first call clashes with these. */
   final List<Line<T>> lines = new ArrayList<>();
 
+  /** If this is long, such calls wait here instead, so that their lines go on. */
+  final List<Attempt<T>> setAside = new ArrayList<>();
+
   /** The lowest of its calls' tickets. */
   long ticket = Attempt.NO_TICKET;
 

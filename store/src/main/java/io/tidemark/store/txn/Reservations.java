@@ -213,6 +213,7 @@ final class Reservations<T> {
     }
     woken.add(ended.writers);
     lines.wake(ended.lines);
+    ended.setAside.forEach(lines::add);
     holdFloor();
   }
 

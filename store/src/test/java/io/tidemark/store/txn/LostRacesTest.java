@@ -193,6 +193,27 @@ class LostRacesTest {
   }
 
   @Test
+  void aCallThatWaitsForASlowTransactionHoldsUpNobodyInItsOwnLine() {
+    Reply slow = loseARace(this::incrementSlowly);
+    Rerun<Reply> slowRerun = leader.reruns.removeFirst();
+    Consumer<Transaction> onCold = tx -> tx.put(TABLE, COLD, Bytes.ofLong(read(tx, COLD) + 1));
+    Prepared<Reply> onBoth = prepare(onCold.andThen(tx -> tx.add(TABLE, HOT, 1, Bound.NONE)));
+    Prepared<Reply> bystander = prepare(onCold);
+    add(COLD);
+
+    leader.submit(onBoth);
+    leader.submit(bystander);
+    leader.finishReruns();
+    assertThat(bystander.token().outcome).isInstanceOf(Outcome.Applied.class);
+    assertThat(onBoth.token().outcome).isNull();
+
+    leader.reruns.add(slowRerun);
+    leader.finishReruns();
+    assertThat(slow.applied().id()).isLessThan(onBoth.token().applied().id());
+    assertThat(leader.get(TABLE, COLD).asLong()).isEqualTo(3);
+  }
+
+  @Test
   void aSlowTransactionThatOnlyReadsHoldsNobodyUpForLong() {
     loseARace(
         tx -> {
