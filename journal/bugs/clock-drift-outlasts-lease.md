@@ -1,6 +1,6 @@
 # A leader whose monotonic clock runs over 1% slow may say Pending of a write that is already Invalid
 
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: partly fixed.
 
 ## Found by
 
@@ -18,20 +18,23 @@ elected.
 
 ## Fix
 
-None, and I believe that none is possible while a node answers from its own copy. Take two runs in which a leader is cut
+For a steady drift, as when a time service slews the clock: a follower stamps each acknowledgement between the sending of a round and the answer's arrival.
+Two of them so bound the ratio of the two clocks from both sides, whatever the delays. Once that is proved to be beyond the margin, the leader counts a fast
+follower's promise as shorter, and grants a slow one less. The proof takes from half a second to 8 s, and a new leader begins afresh.
+
+## What remains
+
+For a drift that begins with the cut, no fix is possible while a node answers from its own copy. Take two runs in which a leader is cut
 off. In one, a millisecond has passed. In the other its clock has stood still, while the rest have elected a leader and
 called its last write Invalid. It has received the same messages and reads the same time in both, so it must answer
 alike. Either it never answers without first hearing from a majority, or it is wrong in the second run. The first makes
 every current read and every Pending ID wait for a round trip between regions, which is what a linearizable read already
 offers. Nor can the others wait for its consent, or a dead leader could never be replaced.
 
-Comparing clock rates between nodes would notice a steady drift, but not one that starts with the cut. I did not build
-it.
-
 ## Test
 
-`ClockDriftTest`, marked as a known issue.
+`ClockDriftTest`. The cases of a steadily slow leader and follower were seen to fail without the fix. That of a clock that stops is a known issue.
 
 ## Cost
 
-None.
+None while clocks keep within 2.5% of each other. Beyond that, leases are shorter.

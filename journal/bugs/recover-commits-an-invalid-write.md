@@ -11,6 +11,9 @@ from a, it is Committed.
 loses a Committed write that the operator rightly vouched for, and keeping it brings an Invalid one back. Confirmed data goes first. It takes the loss of a
 majority of disks.
 
+**What was tried.** Having a recovery cut each log back to its watermark. The known issue's test then passes, and its twin,
+`aCommitSurvivesThoughTheDiskThatIsLeftKnewItOnlyAsPending`, loses a Committed write. Nor can Invalid wait until the old leader has heard of it: with that node dead, no ID would become final.
+
 **What was done.** In that case the answer of `recover` says that the last Invalid writes may return.
 
 **Test.** `LossyRecoverTest.anInvalidWriteStaysGoneThoughTheDiskThatIsLeftHoldsIt`, marked as a known issue.

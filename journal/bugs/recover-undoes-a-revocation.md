@@ -37,6 +37,12 @@ A second round between the nodes, and new fields in `RecoverRequest` and `AdminR
 
 The command waited for a leader and revoked again what was missing. The certificate worked from the election until then, and for good if the command was stopped.
 
+## A fault of the fix
+
+A model testing it found that `recover` refused if the folder had revoked the name of a removed node that an old `node.toml` still listed. The keys were judged
+like new revocations, which may not name a member. Now only the names of the nodes that go on are left out
+(`CommandsIT.recoverTakesTheRevokedNameOfANodeThatIsStillConfigured`).
+
 ## What remains
 
 A revocation that was made through the API, and held only by the lost disks, stays lost: `LostRevocationIT.norIsOneLostThatNobodyRemembers`, a known issue.

@@ -60,7 +60,10 @@ final class HardState {
     boot = witness != null && confirmed ? boots.resume(witness.bootId()) : boots.next(random);
     origin = new Origin(settings.self(), boot, log.incarnation());
     boots.hear(origin);
-    witnessed = new WitnessState(boot, disk.durableVote(), disk.durable());
+    if (witness != null && confirmed && log.contains(witness.committed())) {
+      log.commit(witness.committed().seqno());
+    }
+    witnessed = new WitnessState(boot, disk.durableVote(), disk.durable(), log.committed());
     if (confirmed) {
       // The last process may have synced more than it lived to tell the witness.
       host.witness(witnessed);
@@ -170,8 +173,13 @@ final class HardState {
   void observeDisk() {
     TxId durable = disk.durable();
     Vote vote = disk.durableVote();
-    if (!durable.equals(witnessed.durable()) || !vote.equals(witnessed.vote())) {
-      witnessed = new WitnessState(boot, vote, durable);
+    // A restart loses what is not synced, so only a watermark within that is of use then.
+    TxId committed =
+        log.committed().seqno() <= durable.seqno() ? log.committed() : witnessed.committed();
+    if (!durable.equals(witnessed.durable())
+        || !vote.equals(witnessed.vote())
+        || !committed.equals(witnessed.committed())) {
+      witnessed = new WitnessState(boot, vote, durable, committed);
       if (confirmed) {
         host.witness(witnessed);
       }

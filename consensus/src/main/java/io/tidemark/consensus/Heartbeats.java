@@ -23,6 +23,7 @@ final class Heartbeats {
 
   private long sent = NEVER;
   private long acknowledged = NEVER;
+  private long backedUntil = NEVER;
   private long announcedSeqno;
   private long announcedAt;
   private boolean urgent;
@@ -48,6 +49,11 @@ final class Heartbeats {
   /** Takes in the acknowledgements received. */
   void count() {
     acknowledged = Math.max(acknowledged, followers.majority(sent, Progress::round));
+    backedUntil = Math.max(backedUntil, presentBacking());
+  }
+
+  private long presentBacking() {
+    return followers.majority(sent + timing.lease(), Progress::backsUntil);
   }
 
   long unansweredFor(long now) {
@@ -55,12 +61,13 @@ final class Heartbeats {
   }
 
   long leaseUntil() {
-    return established() ? acknowledged + timing.lease() : NEVER;
+    return established() ? backedUntil : NEVER;
   }
 
   /** Whether the lease would be no shorter if only the present voters had ever been counted. */
   boolean leaseRestsOnPresentVoters() {
-    return followers.majority(sent, Progress::round) >= acknowledged;
+    return followers.majority(sent, Progress::round) >= acknowledged
+        && presentBacking() >= backedUntil;
   }
 
   /** Until its first entry is committed, a leader does not know the watermark. */

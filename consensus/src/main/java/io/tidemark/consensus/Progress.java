@@ -27,6 +27,7 @@ final class Progress {
   private final LagTimer lag;
   private final LagTimer applyLag;
 
+  private Drift drift;
   private Suffrage suffrage = Suffrage.NONVOTER;
   private @Nullable Ack latest;
   private long heardAt = NEVER;
@@ -45,6 +46,7 @@ final class Progress {
     inflights = new Inflights(contact.name(), log.last().seqno(), settings, now);
     catchUp = new CatchUpLimit(settings, timing);
     detour = new Detour(timing);
+    drift = new Drift(timing);
     anchorTerm = term - 1;
   }
 
@@ -62,11 +64,13 @@ final class Progress {
       if (!sameBoot) {
         durable = 0;
         bootEntry = 0;
+        drift = new Drift(timing);
         inflights.forget();
       }
     }
     if (ack.round() > round()) {
       contact.measure(now - ack.round());
+      drift.measure(ack.round(), ack.stamp(), now);
     }
     latest = ack;
     heardAt = now;
@@ -90,7 +94,7 @@ final class Progress {
       return null;
     }
     // The follower took its stamp before heardAt, so counting from there errs on the short side.
-    long leaseNanos = Math.max(0, leaseUntil - heardAt);
+    long leaseNanos = drift.grantOf(Math.max(0, leaseUntil - heardAt));
     Optional<Long> hash = log.hashAt(durable);
     return new Grant(
         boot(),
@@ -149,6 +153,11 @@ final class Progress {
   /** The latest round that it has acknowledged. */
   long round() {
     return latest == null ? NEVER : latest.round();
+  }
+
+  /** Until when that keeps it from voting, on the leader's clock. */
+  long backsUntil() {
+    return latest == null ? NEVER : latest.round() + drift.backing();
   }
 
   /** How much of the leader's log is on its disk. */

@@ -107,6 +107,11 @@ record Timing(long lease) {
     return lease * 150;
   }
 
+  /** Clocks' rates are compared over one or two such spans: 4 s. */
+  long driftSpan() {
+    return lease * 10;
+  }
+
   /** How long a member must have been better placed before it is made leader: 2 s. */
   long settle() {
     return lease * 5;

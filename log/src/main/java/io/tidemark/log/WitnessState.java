@@ -3,18 +3,28 @@ package io.tidemark.log;
 import io.tidemark.api.TxId;
 import java.nio.ByteBuffer;
 
-/** The most that a confirmed boot has told its peers about its disk. */
-public record WitnessState(long bootId, Vote vote, TxId durable) {
+/**
+ * The most that a confirmed boot has told its peers about its disk.
+ *
+ * @param committed an ID that it knew to be committed; it may have known of later ones
+ */
+public record WitnessState(long bootId, Vote vote, TxId durable, TxId committed) {
+  public WitnessState(long bootId, Vote vote, TxId durable) {
+    this(bootId, vote, durable, TxId.ZERO);
+  }
+
   byte[] encode() {
     byte[] encodedVote = vote.encode();
-    var out = ByteBuffer.allocate(3 * Long.BYTES + encodedVote.length);
+    var out = ByteBuffer.allocate(5 * Long.BYTES + encodedVote.length);
     out.putLong(bootId).putLong(durable.term()).putLong(durable.seqno());
-    return out.put(encodedVote).array();
+    return out.put(encodedVote).putLong(committed.term()).putLong(committed.seqno()).array();
   }
 
   static WitnessState decode(ByteBuffer in) {
     long bootId = in.getLong();
     var durable = new TxId(in.getLong(), in.getLong());
-    return new WitnessState(bootId, Vote.decode(in), durable);
+    Vote vote = Vote.decode(in);
+    TxId committed = in.hasRemaining() ? new TxId(in.getLong(), in.getLong()) : TxId.ZERO;
+    return new WitnessState(bootId, vote, durable, committed);
   }
 }

@@ -37,13 +37,30 @@ public final class RecoverCommand extends ClientCommand {
     }
     Admin admin = client().admin();
     // Every node must answer before any is vouched for, so that a mistyped name changes nothing.
-    nodes.forEach(admin::status);
+    List<String> asked = withAddresses();
+    asked.forEach(admin::status);
     Set<String> revoked = revokedFromTheFolder();
-    for (String node : nodes) {
+    for (String node : asked) {
       String message = admin.recover(node, nodes, revoked);
       print(new Vouched(node, message), () -> node + ": " + message);
     }
     return Exit.OK;
+  }
+
+  /** A node that was removed may have the best disk. The others check that it answers them. */
+  private List<String> withAddresses() throws IOException {
+    if (connection.direct != null) {
+      return nodes;
+    }
+    List<String> listed = connection.folder.cluster().names();
+    if (nodes.stream().noneMatch(listed::contains)) {
+      throw new IllegalArgumentException("name at least one of " + String.join(", ", listed));
+    }
+    nodes.stream()
+        .filter(node -> !listed.contains(node))
+        .forEach(
+            node -> remark("tidemark: cluster.json lacks " + node + ", so only its peers ask it"));
+    return nodes.stream().filter(listed::contains).toList();
   }
 
   private Set<String> revokedFromTheFolder() throws IOException {

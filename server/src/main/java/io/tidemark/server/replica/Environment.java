@@ -6,6 +6,8 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /**
@@ -48,6 +50,16 @@ public interface Environment {
    */
   default boolean needsRepair() {
     return false;
+  }
+
+  /** How far the node's time may be off: for ever until it has heard a majority's wall clocks. */
+  default Duration clockDoubt() {
+    return Duration.ZERO;
+  }
+
+  /** Until it does, only its own clock would date what it runs. */
+  default boolean knowsTime() {
+    return !clockDoubt().equals(ChronoUnit.FOREVER.getDuration());
   }
 
   /**

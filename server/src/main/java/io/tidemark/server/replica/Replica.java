@@ -230,7 +230,7 @@ public final class Replica {
 
   private Standing currentStanding() {
     long leaseEndNanos = consensus.leaseUntilNanos();
-    // A restart forgets the watermark, and may lose an unsynced tail that it knew to be committed.
+    // A restart may lose an unsynced tail that it knew to be committed, or follow a run elsewhere.
     // Serving waits until it is back at what a leader in office has announced, so it never falls.
     long nowNanos = clock.getAsLong();
     if (!consensus.confirmed()) {
@@ -246,11 +246,16 @@ public final class Replica {
     // A leader's window speaks for the cluster only if it holds the whole log.
     boolean partial = consensus.isLeader() && !applied.equals(log.last());
     boolean mayServe = environment.mayServe(log.terms(), applier.committed());
+    boolean knowsTime = environment.knowsTime();
     return new Standing(
         consensus.term(),
         consensus.leader(),
-        mayServe && consensus.isLeader(),
-        mayServe && consensus.confirmed() && applier.committed().seqno() >= catchUpSeqno,
+        mayServe && knowsTime && consensus.isLeader(),
+        mayServe
+            && knowsTime
+            && consensus.confirmed()
+            && applier.committed().seqno() >= catchUpSeqno,
+        mayServe && consensus.confirmed() && !applier.suspended(),
         applied,
         applier.committed(),
         log.terms(),

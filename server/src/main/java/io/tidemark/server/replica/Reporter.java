@@ -3,6 +3,7 @@ package io.tidemark.server.replica;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.Overview;
 import io.tidemark.store.Store;
+import java.time.Duration;
 
 /** Puts a replica's health into words and figures. Nothing is decided from them. */
 final class Reporter {
@@ -62,6 +63,9 @@ final class Reporter {
     if (environment.needsRepair()) {
       return "its state is damaged or lost, and awaits a sound copy";
     }
+    if (!environment.knowsTime()) {
+      return "waiting to hear a majority's wall clocks";
+    }
     if (!standing.serving()) {
       return applier.suspended() ? "installing a checkpoint" : "catching up after a start";
     }
@@ -74,6 +78,13 @@ final class Reporter {
           ? "the window is full: replication is not keeping up"
           : "the window is full: the storage engine is not keeping up";
     }
-    return overview.stalled() ? "its disk has stopped taking writes" : "";
+    if (overview.stalled()) {
+      return "its disk has stopped taking writes";
+    }
+    Duration doubt = environment.clockDoubt();
+    return doubt.isZero()
+        ? ""
+        : "the nodes' wall clocks are %d s apart, so no deadline that near is judged; set them"
+            .formatted(doubt.toSeconds());
   }
 }

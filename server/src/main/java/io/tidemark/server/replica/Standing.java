@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader of {@code term}, if one is known
  * @param leading whether this node is that leader
  * @param serving whether this node is confirmed and has caught up since it started
+ * @param trusted whether it is confirmed, so that what it has as final is, though it may be old
  * @param applied the end of the store's window
  * @param committed the watermark, as far as the store has applied it
  * @param terms the term history of the log, which reaches at least to {@code applied}
@@ -26,11 +27,26 @@ public record Standing(
     @Nullable String leader,
     boolean leading,
     boolean serving,
+    boolean trusted,
     TxId applied,
     TxId committed,
     TermHistory terms,
     TxId newest,
     long leaseEndNanos) {
+
+  /** That of a node that is trusted only if it serves. */
+  public Standing(
+      long term,
+      @Nullable String leader,
+      boolean leading,
+      boolean serving,
+      TxId applied,
+      TxId committed,
+      TermHistory terms,
+      TxId newest,
+      long leaseEndNanos) {
+    this(term, leader, leading, serving, serving, applied, committed, terms, newest, leaseEndNanos);
+  }
 
   public boolean hasLease(long nowNanos) {
     return serving && nowNanos < leaseEndNanos;
@@ -94,7 +110,7 @@ public record Standing(
    * @throws TidemarkException {@code NOT_FOUND} if this leader knows that the ID is not issued
    */
   public @Nullable TxStatus status(TxId id, long nowNanos) {
-    if (!serving) {
+    if (!trusted) {
       return null;
     }
     requireAnswerable(id);
@@ -145,17 +161,24 @@ public record Standing(
    * @throws TidemarkException {@code ROLLED_BACK} or {@code UNAVAILABLE} if it may not
    */
   public boolean vouch(TxId version, long nowNanos) {
-    requireServing();
+    requireServing(version);
     requireAnswerable(version);
     TxStatus settled = finalStatus(version);
     if (settled == TxStatus.INVALID) {
       throw rolledBack(version);
     }
-    if (!mayShow(version, nowNanos)) {
+    if (settled == null && !mayShow(version, nowNanos)) {
       throw TidemarkException.unavailable(
           "this node cannot vouch for version " + version + " now; try again or ask another node");
     }
     return settled == TxStatus.COMMITTED;
+  }
+
+  /** A version that is named and final is the same everywhere, so it needs no catching up. */
+  public void requireServing(TxId named) {
+    if (!trusted || finalStatus(named) == null) {
+      requireServing();
+    }
   }
 
   public void requireServing() {

@@ -25,7 +25,7 @@ final class Watches {
 
     /** The status that ends the wait, or null if the standing gives none yet. */
     @Nullable TxStatus statusIn(Standing standing, TxId id, long nowNanos) {
-      TxStatus status = standing.serving() ? standing.finalStatus(id) : null;
+      TxStatus status = standing.trusted() ? standing.finalStatus(id) : null;
       return status == null && this == VISIBLE && standing.mayShow(id, nowNanos)
           ? TxStatus.PENDING
           : status;

@@ -111,7 +111,7 @@ final class WritePath {
   boolean sequence(long nowNanos) {
     followRole();
     TxId last = log.last();
-    able = consensus.canPropose() && store.head().equals(last);
+    able = consensus.canPropose() && environment.knowsTime() && store.head().equals(last);
     boolean hasRoom = able && !store.isFull();
     if (hasRoom || !consensus.isLeader()) {
       lastAbleNanos = nowNanos;

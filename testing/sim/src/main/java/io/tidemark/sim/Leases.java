@@ -43,7 +43,9 @@ final class Leases {
   /** A follower's lease ends no later than the one that it was cut from. */
   void check(Node node) {
     Standing standing = node.standing();
-    if (!standing.leading() && standing.hasLease(node.machine().clock())) {
+    if (!standing.leading()
+        && !node.machine().isTooSlow()
+        && standing.hasLease(node.machine().clock())) {
       long end = node.machine().trueTimeAt(standing.leaseEndNanos());
       long granted = grantedUntil.getOrDefault(standing.term(), Long.MIN_VALUE);
       Violation.unless(end <= granted, Rule.DRIFT_MARGIN, node, "leases to", end, "of", granted);
@@ -52,7 +54,9 @@ final class Leases {
 
   private void onHeartbeat(Machine leader, Message.Heartbeat beat) {
     long end = leader.trueTimeAt(beat.round() + Settings.DEFAULT_LEASE.toNanos());
-    roundEnds.put(new Round(beat.term(), beat.round()), end);
+    if (!leader.isTooSlow()) { // Such a leader takes less than a whole lease from a round.
+      roundEnds.put(new Round(beat.term(), beat.round()), end);
+    }
     // A leader whose window trails its log grants from a lease that its standing does not show.
     Standing standing = leader.running().standing();
     boolean shown = standing.leading() && standing.hasLease(leader.clock());

@@ -13,6 +13,7 @@ import io.tidemark.server.replica.Replica;
 import io.tidemark.store.app.Library;
 import io.tidemark.store.engine.MemoryEngine;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,9 @@ final class Machine {
   private final World world;
   private final NodeId id;
   private final int index;
-  private final double clockRate;
+  private double clockRate;
   private long clockOffset;
+  private Duration clockDoubt = Duration.ZERO;
   private Folder folder;
   private Folder backup;
   private @Nullable WitnessState witness;
@@ -113,6 +115,26 @@ final class Machine {
 
   long clock() {
     return clockOffset + (long) (world.now() * clockRate);
+  }
+
+  /** From now on its clock runs at this rate, which may be beyond what leases allow for. */
+  void setClockRate(double rate) {
+    long reading = clock();
+    clockRate = rate;
+    clockOffset += reading - clock();
+  }
+
+  /** Whether its clock is slower than leases allow for. */
+  boolean isTooSlow() {
+    return clockRate < 1 - MAX_DRIFT;
+  }
+
+  Duration clockDoubt() {
+    return clockDoubt;
+  }
+
+  void setClockDoubt(Duration doubt) {
+    clockDoubt = doubt;
   }
 
   /** When this machine's clock shows the reading, unless it is rebooted first. */

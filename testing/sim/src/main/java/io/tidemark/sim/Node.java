@@ -325,6 +325,11 @@ final class Node implements Core {
     }
 
     @Override
+    public Duration clockDoubt() {
+      return machine.clockDoubt();
+    }
+
+    @Override
     public void note(String event) {
       cluster.note(machine, event);
     }

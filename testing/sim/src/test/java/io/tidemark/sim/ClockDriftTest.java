@@ -1,5 +1,6 @@
 package io.tidemark.sim;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
@@ -7,9 +8,45 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.server.replica.Standing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens past the drift that leases allow for. */
 class ClockDriftTest {
+  private static final long PROMISE_NANOS = 410_000_000;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.4, 0.75})
+  void theLeaseOfALeaderWhoseClockIsSteadilySlowEndsBeforeAnyoneMayVote(double rate) {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    s.cluster.machines().forEach(machine -> machine.setClockRate(1));
+    old.setClockRate(rate);
+    s.run(ofSeconds(25));
+    s.isolate(old);
+    long cutAt = s.world.now();
+    TxId doomed = s.write(old).id();
+
+    assertThat(old.trueTimeAt(old.running().standing().leaseEndNanos()) - cutAt)
+        .isBetween(1L, PROMISE_NANOS);
+    assertThat(s.status(s.leaderAmong(s.allBut(old)), doomed).answer()).isEqualTo(TxStatus.INVALID);
+    assertThat(old.running().standing().status(doomed, old.clock())).isNull();
+  }
+
+  @Test
+  void aFollowerWhoseClockIsSteadilySlowIsGrantedLess() {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    Machine slow = s.allBut(leader).getFirst();
+    // Its round trips will seem short, which would draw the lead to it.
+    var _ = leader.running().reception().transferLeadership(leader.name());
+    slow.setClockRate(0.5);
+    s.run(ofSeconds(10));
+
+    assertThat(slow.trueTimeAt(slow.running().standing().leaseEndNanos()))
+        .isBetween(s.world.now(), leader.trueTimeAt(leader.running().standing().leaseEndNanos()));
+  }
+
   @Test
   @KnownIssue("A cut-off leader whose monotonic clock stands still says Pending after Invalid")
   void aLeaderWhoseClockHasStoppedNeverSaysPendingOfAnInvalidWrite() {

@@ -313,18 +313,52 @@ class RejoinTest {
   }
 
   @Test
-  @KnownIssue("a node that restarts while there is no majority serves no committed reads")
+  void aSurvivorThatIsRestartedWithoutAMajorityGivesFinalStatusesAndNamedVersions() {
+    var s = new Scenario(3);
+    Machine survivor = s.leader();
+    TxId id = commitAndRestartAlone(s, survivor);
+
+    assertThat(s.status(survivor, id).answer()).isEqualTo(TxStatus.COMMITTED);
+    assertThat(survivor.running().reception().vouch(id)).isTrue();
+  }
+
+  @Test
+  @KnownIssue("a node that restarts without a majority serves only reads that name their version")
   void aSurvivorThatIsRestartedWithoutAMajorityServesCommittedReads() {
     var s = new Scenario(3);
     Machine survivor = s.leader();
-    TxId id = s.commit(survivor);
-    s.run(ofSeconds(1));
-    s.cluster.machines().forEach(Machine::kill);
+    commitAndRestartAlone(s, survivor);
 
-    survivor.start();
+    assertThat(survivor.running().standing().serving()).isTrue();
+  }
+
+  /** The twin of the known issue: the first machine has and hears what that survivor does. */
+  @Test
+  void aMachineThatReturnsAloneDoesNotStepBackFromWhatItsSpareServed() {
+    var s = new Scenario(3);
+    Machine moved = s.allBut(s.leader()).getFirst();
+    Machine.Image first = moved.moveToSpare(false);
+    s.healAndSettle();
+    TxId id = s.commit(s.leader());
+    s.await("the spare to show it", () -> moved.running().standing().committed().equals(id));
+    s.cluster.machines().forEach(Machine::kill);
+    s.run(ofSeconds(1));
+
+    moved.goBackTo(first);
+    moved.start();
     s.run(ofSeconds(10));
 
-    assertThat(survivor.running().standing().status(id, survivor.clock()))
-        .isEqualTo(TxStatus.COMMITTED);
+    assertThat(moved.running().standing().committed()).isLessThan(id);
+    assertThat(moved.running().standing().serving()).isFalse();
+  }
+
+  private static TxId commitAndRestartAlone(Scenario s, Machine survivor) {
+    survivor.stallEngine(true); // So the engine cannot tell it the watermark.
+    TxId id = s.commit(survivor);
+    s.run(ofMillis(100));
+    s.cluster.machines().forEach(Machine::kill);
+    survivor.start();
+    s.run(ofSeconds(10));
+    return id;
   }
 }

@@ -97,8 +97,7 @@ final class Administration {
             });
   }
 
-  /** The row that a request asks for. Throws if it is malformed, or not allowed. */
-  Mutation revocation(Caller caller, RevokeRequest request) {
+  private Mutation revocation(Caller caller, RevokeRequest request) {
     if (request.getSerial().isEmpty() == request.getName().isEmpty()) {
       throw TidemarkException.badRequest("give either a serial number or a name to revoke");
     }

@@ -63,7 +63,7 @@ public final class Operations {
     this.backups = new Backups(sources, versions, config.get().cluster(), this::check);
     this.txStatuses = new TxStatuses(sources.replica());
     this.administration = new Administration(config, sources.replica(), forwarder, revocations);
-    this.recoveries = new Recoveries(sources, forwarder, administration, self);
+    this.recoveries = new Recoveries(sources, forwarder, self);
   }
 
   /**

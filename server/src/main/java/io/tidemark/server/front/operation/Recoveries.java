@@ -18,7 +18,6 @@ import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
-import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.Survivor;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,17 +45,11 @@ final class Recoveries {
 
   private final Sources sources;
   private final Forwarder forwarder;
-  private final Administration administration;
   private final Supplier<Identity> self;
 
-  Recoveries(
-      Sources sources,
-      Forwarder forwarder,
-      Administration administration,
-      Supplier<Identity> self) {
+  Recoveries(Sources sources, Forwarder forwarder, Supplier<Identity> self) {
     this.sources = sources;
     this.forwarder = forwarder;
-    this.administration = administration;
     this.self = self;
   }
 
@@ -137,17 +130,18 @@ final class Recoveries {
         .build();
   }
 
-  private Set<String> revokedIn(RecoverRequest request, Caller caller) {
+  private static Set<String> revokedIn(RecoverRequest request, Caller caller) {
     var keys = new HashSet<String>();
     for (String key : request.getRevokedList()) {
-      if (Revocations.keysOf(caller).contains(key)) {
-        throw Rights.revoked(caller.principal());
+      if (key.startsWith(Revocations.NAME_PREFIX)) {
+        Names.require("identity", key.substring(Revocations.NAME_PREFIX.length()));
+        keys.add(key);
+      } else {
+        keys.add(Identity.parseSerial(key));
       }
-      RevokeRequest.Builder one =
-          key.startsWith(Revocations.NAME_PREFIX)
-              ? RevokeRequest.newBuilder().setName(key.substring(Revocations.NAME_PREFIX.length()))
-              : RevokeRequest.newBuilder().setSerial(key);
-      keys.add(administration.revocation(caller, one.build()).key().asUtf8());
+    }
+    if (Revocations.keysOf(caller).stream().anyMatch(keys::contains)) {
+      throw Rights.revoked(caller.principal());
     }
     return keys;
   }

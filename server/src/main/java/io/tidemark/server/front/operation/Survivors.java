@@ -6,6 +6,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.v1.Survivor;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,16 +52,20 @@ record Survivors(Map<String, Survivor> answers, Duration askingTook) {
   Set<String> revoked(Set<String> asked) {
     var keys = new TreeSet<>(asked);
     answers.values().forEach(answer -> keys.addAll(answer.getRevokedList()));
-    answers.values().forEach(answer -> keys.remove(answer.getSerial()));
+    answers.entrySet().forEach(answer -> keys.removeAll(keysOf(answer)));
     return keys;
   }
 
   /** The nodes whose certificates are among these. */
-  List<String> using(Set<String> serials) {
+  List<String> using(Set<String> keys) {
     return answers.entrySet().stream()
-        .filter(answer -> serials.contains(answer.getValue().getSerial()))
+        .filter(answer -> !Collections.disjoint(keys, keysOf(answer)))
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  private static Set<String> keysOf(Map.Entry<String, Survivor> answer) {
+    return Set.of(answer.getValue().getSerial(), Revocations.NAME_PREFIX + answer.getKey());
   }
 }

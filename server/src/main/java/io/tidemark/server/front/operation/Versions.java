@@ -41,7 +41,7 @@ final class Versions {
     }
     TxId at = Wire.txId(options.getAt());
     Standing standing = replica.standing();
-    standing.requireServing();
+    standing.requireServing(at);
     if (after != null) {
       standing.requireAnswerable(after);
       if (standing.finalStatus(after) == TxStatus.INVALID) {
@@ -64,11 +64,12 @@ final class Versions {
   /** The version once it is known to be Committed, or the newest such if none is named. */
   CompletableFuture<TxId> committed(@Nullable Version named) {
     Standing standing = replica.standing();
-    standing.requireServing();
     if (named == null) {
+      standing.requireServing();
       return CompletableFuture.completedFuture(standing.committed());
     }
     TxId id = Wire.txId(named);
+    standing.requireServing(id);
     TxStatus known = standing.finalStatus(id);
     CompletableFuture<TxStatus> status =
         known != null ? CompletableFuture.completedFuture(known) : replica.whenFinal(id);

@@ -7,9 +7,10 @@ import io.tidemark.wire.v1.Survivor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The date from which a recovery takes its term. */
+/** The date from which a recovery takes its term, and whom it shuts out. */
 class SurvivorsTest {
   private static final Instant NOW = Instant.parse("2027-01-07T12:00:00Z");
 
@@ -24,6 +25,13 @@ class SurvivorsTest {
     assertThat(offBySeconds(-3, 0).date()).isEqualTo(NOW);
     assertThatThrownBy(() -> offBySeconds(-300, 0).date())
         .hasMessageEndingWith("n0 2027-01-07T11:55:00Z, n1 2027-01-07T12:00:00Z");
+  }
+
+  @Test
+  void theNameOfANodeIsRevokedUnlessThatGoesOn() {
+    Set<String> asked = Set.of("name/n0", "name/n1");
+    assertThat(offBySeconds(0).revoked(asked)).containsExactly("name/n1");
+    assertThat(offBySeconds(0).using(asked)).containsExactly("n0");
   }
 
   private static Survivors offBySeconds(long... errors) {

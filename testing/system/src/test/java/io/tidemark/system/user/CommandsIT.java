@@ -13,6 +13,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.cli.Main;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.wire.v1.RecoverRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -171,6 +173,23 @@ class CommandsIT {
     long pid = cluster.process(cluster.file().names().getFirst()).pid().orElseThrow();
     assertThat(Files.readString(Path.of("/proc/" + pid + "/environ"), ISO_8859_1))
         .contains("GLIBC_TUNABLES=");
+  }
+
+  @Test
+  void recoverLeavesANodeThatTheFolderNoLongerListsToItsPeers() {
+    Run run = run("recover", "--accept-risk", cluster.file().names().getFirst(), "removed-1");
+    assertThat(run.exit()).as(run.err()).isZero();
+    assertThat(run.err()).contains("cluster.json lacks removed-1");
+  }
+
+  @Test
+  void recoverTakesTheRevokedNameOfANodeThatIsStillConfigured() {
+    List<String> names = cluster.file().names();
+    var request =
+        RecoverRequest.newBuilder().setAcceptRisk(true).addRevoked("name/" + names.getLast());
+    var reply =
+        cluster.nodes().stub(names.getFirst(), Duration.ofMinutes(1)).recover(request.build());
+    assertThat(reply.getMessage()).contains("nothing was done");
   }
 
   @Test
