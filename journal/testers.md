@@ -27,7 +27,6 @@ Each has its page under [bugs](bugs/README.md).
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - `status` names no limit while a deadline is refused because clocks disagree.
 - The import may refuse a whole-number balance that a cell such as `12 Elm St` follows.
-- `engine/` as a link to another volume.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
 ## What no tester has exercised

@@ -17,6 +17,9 @@ absolute, so the result is exact. The other nodes then copy it.
 A state's position is in a file that may be the damaged one, and a crash leaves its columns at different flushes. So each flush now records the bounds in `db/reach`.
 The log's start and the file `flushed` were weighed for that, and dropped: an old `engine/`, or a cut `MANIFEST`, would pass for a newer state.
 
+**A wrong turn.** Any sound peer that had come far enough counted as a source for a copy. A tester of this fix showed that a running member which `recover` had given up
+then blocked it for good. A peer whose checkpoint was refused no longer counts (`TransfersTest.aSoundStateOfAnotherHistoryKeepsNoneFromBeingPutTogether`).
+
 **What remains.** A row may be sound somewhere and still not be read:
 
 - A missing or cut table in level 0 hides its whole column, as RocksDB's iterators open all of those. A second node must then have that column whole.

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,9 @@ final class Fetcher {
   /** Failures since each source last delivered a whole file. */
   private final Map<String, Integer> failures = new HashMap<>();
 
+  /** The sources whose last offer was not known to be of this node's history. */
+  private final Set<String> foreign = new HashSet<>();
+
   private @Nullable String unfinishedSource;
   private long installedSeqno = -1;
 
@@ -69,6 +73,10 @@ final class Fetcher {
   /** Lets the next attempt fetch what has been installed before, as that is now damaged. */
   void forgetInstall() {
     installedSeqno = -1;
+  }
+
+  Set<String> foreign() {
+    return Set.copyOf(foreign);
   }
 
   /** Makes one attempt. The consensus core keeps asking for as long as it needs a checkpoint. */
@@ -114,7 +122,9 @@ final class Fetcher {
     LogPosition position = manifest.position();
     try {
       installer.vet(position, isLeader || manifest.id() == resumeId);
+      foreign.remove(source);
     } catch (IOException e) {
+      foreign.add(source);
       var _ = neighbours.ask(source, new Request.Done());
       unfinishedSource = null;
       throw e;

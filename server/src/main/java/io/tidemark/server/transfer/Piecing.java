@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -59,15 +60,22 @@ final class Piecing {
     return logNeededAfter;
   }
 
-  /** Says whether it has installed a state. It does nothing if a peer's can be copied instead. */
-  boolean attempt(Transfers.Installer installer) throws InterruptedException {
+  /**
+   * Says whether it has installed a state. It does nothing if a peer's can be copied instead.
+   *
+   * @param foreign the peers whose checkpoints have been refused, however sound
+   */
+  boolean attempt(Transfers.Installer installer, Set<String> foreign) throws InterruptedException {
     if (System.nanoTime() - restUntilNanos < 0) {
       return false;
     }
     logNeededAfter = log.base().seqno();
     try {
       Predicate<PeerRemains> canBeCopied =
-          peer -> peer.isSound() && peer.reach().most().seqno() >= logNeededAfter;
+          peer ->
+              peer.isSound()
+                  && !foreign.contains(peer.peer())
+                  && peer.reach().most().seqno() >= logNeededAfter;
       List<PeerRemains> peers = neighbours.survey(canBeCopied);
       return peers.stream().noneMatch(canBeCopied)
           && peers.stream().anyMatch(peer -> !peer.isSound())

@@ -155,7 +155,7 @@ public final class Transfers implements AutoCloseable {
             if (isRepair) {
               fetcher.forgetInstall();
             }
-            if (!isRepair || !piecing.attempt(installer)) {
+            if (!isRepair || !piecing.attempt(installer, fetcher.foreign())) {
               fetcher.attempt(leader, throughSeqno, installer);
             }
           } catch (InterruptedException stopping) {

@@ -14,6 +14,7 @@ import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.TestNetwork;
 import io.tidemark.server.peer.Topic;
 import io.tidemark.store.data.Batch;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.StateFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -194,6 +195,41 @@ class TransfersTest {
 
     assertThat(installed.join().id().term()).isEqualTo(1005);
     assertThat(givenUp.sentBytes()).isLessThan(10_000);
+  }
+
+  @Test
+  void aSoundStateOfAnotherHistoryKeepsNoneFromBeingPutTogether() throws IOException {
+    Machine damaged = machine("e1").commit(2, 10).commit(1005, 10);
+    damaged.engine.flush();
+    damaged.engine.noteDamage(new EngineException(EngineException.Kind.DAMAGED, "somewhere", null));
+    start("e1", damaged);
+    start("w1", machine("w1").commit(2, 30));
+    Member own = start("w2", machine("w2").commit(2, 10).commit(1005, 10));
+    own.machine.engine.flush();
+    var installer =
+        new Transfers.Installer() {
+          @Override
+          public void vet(LogPosition position, boolean isVouchedFor) throws IOException {
+            throw new IOException("no checkpoint will do");
+          }
+
+          @Override
+          public void install(Path folder, LogPosition position) {
+            installed.complete(position);
+          }
+        };
+    for (String peer : List.of("e1", "w1")) {
+      await(peer + " is connected", () -> own.peers.isConnected(peer, Lane.CALLS));
+    }
+
+    await(
+        "a state",
+        () -> {
+          own.transfers.copyNeeded("e1", 10, installer);
+          return installed.isDone();
+        });
+
+    assertThat(installed.join().id()).isEqualTo(damaged.engine.position());
   }
 
   @Test
