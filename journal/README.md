@@ -86,4 +86,5 @@ independent testers are given.
 | [Timing the rebuild](timing-the-rebuild.md) | Each change was timed in turn with release 0.1.0, and what that found |
 | [What the fixes cost](cost-of-the-fixes.md) | Speed, availability and formats, for all of them together |
 | [Changed checks, reviewed](review-of-changed-checks.md) | Whether each changed test is as strict as it was |
+| [Changed checks, a third review](review-of-changed-checks-third.md) | The same for the later fixes, and which new tests could fail by chance |
 | [The figures of release 0.1.0](figures-of-the-first-release.md) | The runs that it published |

@@ -33,6 +33,7 @@ class LostRevocationIT {
   /** Who was refused by each node once one had been recovered, and so before any election. */
   private final Map<String, List<String>> refusedEarly = new TreeMap<>();
 
+  private final Map<String, List<String>> refusedAfterTheCommand = new TreeMap<>();
   private String west = "";
   private String said = "";
   private String table = "";
@@ -83,6 +84,9 @@ class LostRevocationIT {
         refusedEarly.put(node, refusedBy(cluster, node));
       }
       said = shell.ok("tidemark recover --dir c --accept-risk " + String.join(" ", all));
+      for (String node : all) {
+        refusedAfterTheCommand.put(node, refusedBy(cluster, node));
+      }
       String scan = "tidemark scan --dir c sys.revoked --view linearizable";
       shell.eventually(scan, "name/leaver");
       table = shell.ok(scan);
@@ -92,6 +96,13 @@ class LostRevocationIT {
   @Test
   void everyNodeShutsThemOutBeforeAnyCanLead() {
     assertThat(refusedEarly.values()).hasSize(3).containsOnly(List.of("named", "remembered"));
+  }
+
+  @Test
+  void whoeverTheFolderHasRevokedStaysShutOut() {
+    assertThat(refusedAfterTheCommand.values())
+        .hasSize(3)
+        .containsOnly(List.of("leaver", "named", "remembered"));
   }
 
   @Test

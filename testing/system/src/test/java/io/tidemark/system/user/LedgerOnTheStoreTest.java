@@ -130,6 +130,8 @@ class LedgerOnTheStoreTest {
     for (int bank = 0; bank < 300; bank++) {
       answer(Ledger.TRANSFER, new Transfer("east/1", "b" + bank + "/1", 1, "EUR", null));
     }
+    var endless = new Statements.Query("east/1", null, null, Instant.now(), null, null, null);
+    assertThat(answer(Ledger.STATEMENT, endless)).contains("closing");
     for (Instant since : List.of(Instant.now(), Instant.now().plusSeconds(3600))) {
       var query =
           new Statements.Query("east/1", null, null, since, since.plusSeconds(60), null, null);
