@@ -9,10 +9,13 @@ Kind: promise. State: fixed.
 **Cause.** The fix in 6633397. It found `cd`, `sign` or `debit` anywhere in a heading, and took every unknown mark under it for a debit. It also took up to four short words
 after a number for a currency and a sign.
 
-**Fix.** `DebitMarks` counts an unknown mark only where the heading names a sign: as a whole, or by a pair such as `Dr/Cr`. Under a heading that merely holds such a word, only `D`, `S`, a minus or,
-after `debit`, a yes counts. A split amount has at most one word that is no sign. That word may now be a currency's name, since `5,250 euros` had opened as 5.00.
+**Fix.** `DebitMarks` keeps the strict rule, and knows the headings in which such a word means something else: a code, a date, a direct debit. A date is no mark. A number with a street is no
+split amount. A currency's name now makes one, since `5,250 euros` had opened as 5.00.
+
+**Failed try.** The first fix counted an unknown mark only where the whole heading named a sign, and allowed a split amount one word. A model that tried to break it then opened `Sign` = `N` and
+`Debit (Y/N)` = `Y` as credits, and `1,250 kr DKK` as 1.00. A list of harmless headings fails safe, and a list of harmful ones does not.
 
 **Test.** `AccountSheetTest.aHeadingThatOnlyHoldsAWordForASignNamesNone` and `anAddressAfterAWholeBalanceIsNoAmount`, both seen to fail without the fix.
-`aDebitIsFoundUnderALongerHeadingToo` guards against the opposite mistake.
+`aDebitIsFoundUnderALongerHeadingToo` has the tester's cases, and failed on the first fix.
 
-**Cost.** What can be read both ways is still refused, such as `12 Elm` or `12 Elm Dr` after a balance with no decimals.
+**Cost.** What can be read both ways is still refused, such as `12 Elm` or `12 Elm Dr` after a balance with no decimals, and an unknown heading with `debit` or `sign` in it.

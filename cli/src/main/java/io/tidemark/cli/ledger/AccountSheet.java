@@ -49,19 +49,20 @@ final class AccountSheet {
 
   private static final Pattern SPLIT_NUMBER = Pattern.compile(GROUPED + "|" + DECIMAL);
 
-  /** What may stand beside an amount, other than a word for its currency. */
-  private static final String SIGNS =
-      "(\\h*([^\\p{L}\\d\\h]|(?i:[dcsh]|dr|db|cr|debit|credit|soll|haben)\\b)){0,3}";
+  private static final String LONG_WORD =
+      "(?iu:debit|credit|soll|haben|(euro|dollar|pound|franc|peso|rupee)s?|franken|kron[eo]r)";
 
-  private static final String CURRENCY_WORD =
-      "\\h*(\\p{L}{1,3}|(?iu:(euro|dollar|pound|franc|peso|rupee)s?|franken|kron[eo]r))\\b";
-
-  /** The same with decimals, a sign or one currency after it, whether or not those are good. */
+  /** The same with decimals, a sign or a currency after it, whether or not those are good. */
   private static final Pattern SPLIT_AMOUNT =
       Pattern.compile(
           GROUPED
-              + "\\.\\d.*|(%s)(?=\\D)%s(%s)?%s"
-                  .formatted(SPLIT_NUMBER, SIGNS, CURRENCY_WORD, SIGNS));
+              + "\\.\\d.*|(%s)(\\h*([^\\p{L}\\d\\h]|(\\p{L}{1,3}|%s)\\b)){1,4}"
+                  .formatted(SPLIT_NUMBER, LONG_WORD));
+
+  /** A number and a street, whose short words would pass for a currency and a sign. */
+  private static final Pattern ADDRESS =
+      Pattern.compile(
+          "(?iu)\\d+\\h+(\\p{L}.*\\h(st|rd|ave?|ln|way|ct|pl|sq|row)\\.?|(rue|via|ave?|st)\\.?\\h\\p{L}.*)");
 
   private static final Pattern TOTAL =
       Pattern.compile(
@@ -263,7 +264,8 @@ final class AccountSheet {
       joined += "," + trim(row.get(i));
       // The options say how to read a number beside another column's, but details are text.
       if (amounts.couldBeAmount(joined, currency)
-          || SPLIT_AMOUNT.matcher(joined).matches()
+          || (SPLIT_AMOUNT.matcher(joined).matches()
+              && !ADDRESS.matcher(trim(row.get(i))).matches())
           || (i == header.columns().indexOf("details") && SPLIT_NUMBER.matcher(joined).matches())) {
         throw new IllegalArgumentException(
             ("the balance and the cell after it could be the one amount %s; if so put it in quotes,"

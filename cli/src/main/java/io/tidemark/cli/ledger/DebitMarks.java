@@ -3,55 +3,56 @@ package io.tidemark.cli.ledger;
 import java.util.regex.Pattern;
 
 /**
- * Tells whether a cell beside a balance marks it as a debit. The more surely its heading names a
- * sign, the less the cell has to say.
+ * Tells whether a cell beside a balance may mark it as a debit. A wrong opening balance is for
+ * good, so a word for a sign counts in any heading, unless it is known to mean something else
+ * there.
  */
 final class DebitMarks {
   /** A debit under any heading. */
   private static final Pattern DEBIT =
       Pattern.compile("(?iu)\\(?(dr|db|dbit|d[eé]bit|soll)\\.?\\)?");
 
-  private static final String SIGN_WORD = "(d[eé]bit|soll|sign|side|d\\P{L}?c|s\\P{L}?h)";
-
-  /** Words that may surround that of a sign, and leave it the sign of the balance. */
-  private static final String FILLERS =
-      "(\\P{L}|is|of|opening|closing|balance|bal|saldo|amount|amt|mark|flag|indicator|ind|code"
-          + "|type|kennzeichen|kz)*";
-
   /** Under such a heading, all is a debit that {@link #NO_DEBIT} does not match. */
-  private static final Pattern NAMES_SIGN =
+  private static final Pattern SIGN =
       Pattern.compile(
-          "cdt.?dbt|d[eé]bit.{0,4}cr[eé]dit|cr[eé]dit.{0,4}d[eé]bit|soll.?haben"
-              + "|(?<!\\p{L})(dr\\P{L}*cr|cr\\P{L}*dr|d/c|c/d|s/h)(?!\\p{L})"
-              + "|\\A%s%s%s\\z".formatted(FILLERS, SIGN_WORD, FILLERS)
-              // After any other word, "cd" is short for "code".
-              + "|\\A((balance|bal|saldo|amount|amt)\\P{L}*)?c\\P{L}?d%s\\z".formatted(FILLERS));
+          "cdt.?dbt|d[eé]bit"
+              + "|(?<!\\p{L})(dr\\P{L}*cr|cr\\P{L}*dr|d\\P{L}?c|c\\P{L}?d|s\\P{L}?h|soll|sign|side)(?!\\p{L})");
 
-  /** A mark of a credit, or an amount, as in a column of the debits that led to the balance. */
+  /** The parts of a heading in which such a word names no sign. */
+  private static final Pattern HARMLESS =
+      Pattern.compile(
+          "(direct|auto|sepa).?d[eé]bit|d[eé]bit.?(card|date|time|allowed|blocked|limit|count)"
+              + "|sign.?(off|up|on)(?!\\p{L})|dc.(office|branch)"
+              + "|(branch|status|type|product|class|region|country|currency|ccy).cd");
+
+  /** After any other word but one for the balance, "cd" is more likely a code than a sign. */
+  private static final Pattern CODE =
+      Pattern.compile("(?<=\\p{L})(?<!balance|bal|saldo|amount|amt)\\P{L}cd\\z");
+
+  private static final Pattern MAY_BE_SIGN = Pattern.compile("(?iu)\\W*(d|dt|deb.*|1)?\\W*");
+
+  /** A mark of a credit, a date, or an amount, as in a column of the debits that were made. */
   private static final Pattern NO_DEBIT =
       Pattern.compile(
-          "(?iu)|\\+|\\(?(c|cr|crdt|cr[eé]dit|h|haben|false|no?)\\.?\\)?|[^-−(]*\\d[^-−)]*");
+          "(?iu)|\\+|\\(?(c|cr|crdt|cr[eé]dit|h|haben|false|no)\\.?\\)?|[^-−–(]*\\d[^-−–)]*"
+              + "|\\d+-\\d+-\\d+([ t].*)?");
 
-  private static final Pattern MENTIONS_SIGN =
-      Pattern.compile(
-          "d[eé]bit|(?<!\\p{L})(%s|c\\P{L}d|cd\\P{L}\\p{L}+)(?!\\p{L})".formatted(SIGN_WORD));
-
-  private static final Pattern SHORT_DEBIT =
-      Pattern.compile("(?iu)\\(?([ds]|[-−]1?|neg|negative|minus)\\.?\\)?");
-
-  /** A heading that asks whether something is a debit. */
-  private static final Pattern ASKS =
-      Pattern.compile("(?<!direct.?|auto.?|sepa.?)(d[eé]bit|soll)%s\\z".formatted(FILLERS));
-
-  private static final Pattern YES = Pattern.compile("(?iu)true|yes|ja|oui|[tyjx]");
+  /** Elsewhere an N may stand for "negative". */
+  private static final Pattern ASKS = Pattern.compile("(?!.*sign).*(d[eé]bit|soll).*");
 
   private DebitMarks() {}
 
   /** The heading is in lower case. */
   static boolean isDebit(String heading, String cell) {
-    return DEBIT.matcher(cell).matches()
-        || (SHORT_DEBIT.matcher(cell).matches() && MENTIONS_SIGN.matcher(heading).find())
-        || (YES.matcher(cell).matches() && ASKS.matcher(heading).find())
-        || (!NO_DEBIT.matcher(cell).matches() && NAMES_SIGN.matcher(heading).find());
+    if (DEBIT.matcher(cell).matches()) {
+      return true;
+    }
+    String words = HARMLESS.matcher(heading).replaceAll(" ");
+    if (!MAY_BE_SIGN.matcher(cell).matches()) {
+      words = CODE.matcher(words).replaceAll(" ");
+    }
+    return SIGN.matcher(words).find()
+        && !NO_DEBIT.matcher(cell).matches()
+        && !(cell.equalsIgnoreCase("n") && ASKS.matcher(words).matches());
   }
 }

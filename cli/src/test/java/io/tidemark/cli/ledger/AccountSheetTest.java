@@ -210,6 +210,7 @@ class AccountSheetTest {
             "debit_allowed;true",
             "Direct Debit;yes",
             "sign_off;J. Smith",
+            "Debit (Y/N);N",
             "DC office;Main")) {
       assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
     }
@@ -226,6 +227,13 @@ class AccountSheetTest {
             "CD;?",
             "nostro_dc;D",
             "nostro_debit;true",
+            "Sign;N",
+            "Debit (Y/N);Y",
+            "Soll (J/N);J",
+            "Ledger side;Dt",
+            "Sign of the balance;Debit balance",
+            "Account sign;–",
+            "ledger_cd;D",
             "sign of position;-")) {
       assertThat(beside(column)).as(column).asString().contains("as a debit");
     }
@@ -238,7 +246,15 @@ class AccountSheetTest {
       assertThat(read(row + address, UTF_8).get(2L))
           .isEqualTo(new Open.NewAccount("a/1", "EUR", 500, address));
     }
-    for (String rest : List.of("250 USD Dr", "250 Cr kr.", "250 euros", "50 Euro")) {
+    for (String rest :
+        List.of(
+            "250 USD Dr",
+            "250 Cr kr.",
+            "250 euros",
+            "50 Euro",
+            "250 kr DKK",
+            "250 EUR net",
+            "250 EUR OD")) {
       assertThat(read(row + rest, UTF_8).get(2L)).asString().contains("could be the one amount");
     }
   }

@@ -146,7 +146,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
 
   @Override
   public void answeredPending(TxId id) {
-    var _ = visit.answeredPending(id); // A session has nothing to wait for.
+    visit.answeredPending(id);
   }
 
   @Override

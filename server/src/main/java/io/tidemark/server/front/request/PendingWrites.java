@@ -10,6 +10,9 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.View;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,24 +32,49 @@ final class PendingWrites {
   /** The newest write from before this start, which the node may not have got back yet. */
   private final TxId recalled;
 
-  /** Has the scopes that outlast a restart written to disk. */
-  private final Supplier<CompletableFuture<Void>> save;
+  private final Keeper keeper;
 
-  PendingWrites(
-      Supplier<Standing> standing,
-      List<OwnWrites> scopes,
-      TxId recalled,
-      Supplier<CompletableFuture<Void>> save) {
+  /** Keeps what outlasts a restart. */
+  interface Keeper {
+    /** Puts a write on disk that no read is told of yet, since its caller has not heard of it. */
+    Hold hold(TxId id);
+
+    /** Has the scopes written to disk. */
+    void changed();
+  }
+
+  /**
+   * A write whose Pending reply has not left.
+   *
+   * @param saved complete once the reply may leave, and never if the disk is full
+   */
+  record Hold(TxId id, CompletableFuture<Void> saved, Runnable end) {}
+
+  PendingWrites(Supplier<Standing> standing, List<OwnWrites> scopes, TxId recalled, Keeper keeper) {
     this.standing = standing;
     this.scopes = scopes;
     this.recalled = recalled;
-    this.save = save;
+    this.keeper = keeper;
   }
 
-  /** Notes a write. The caller may be told that it is Pending once the result is complete. */
-  CompletableFuture<Void> add(TxId id) {
+  /** The caller is about to be told that this write is Pending. */
+  void add(TxId id) {
     inEachScope(own -> own.pending(id));
-    return save.get();
+  }
+
+  Hold hold(TxId id) {
+    return keeper.hold(id);
+  }
+
+  /** Ends a hold, as the caller is about to be told Pending, or something else. */
+  void release(Hold hold, boolean saysPending) {
+    if (saysPending) {
+      add(hold.id());
+      hold.end().run();
+    } else {
+      hold.end().run();
+      keeper.changed();
+    }
   }
 
   /**
@@ -70,20 +98,28 @@ final class PendingWrites {
 
   private void requireNoLoss(TxId version, ReadOptions options, boolean heard) {
     // Whoever names an ID from behind a pool is following its writes itself.
-    for (OwnWrites own : options.hasAfter() ? scopes.subList(0, 1) : scopes) {
-      TidemarkException notice;
+    List<OwnWrites> owed = options.hasAfter() ? scopes.subList(0, 1) : scopes;
+    List<TidemarkException> notices = new ArrayList<>(0);
+    Standing now = standing.get();
+    for (OwnWrites own : owed) {
       synchronized (own) {
-        settle(own, standing.get());
-        notice = own.notice();
+        settle(own, now);
+        TidemarkException notice = own.notice();
         if (notice == null) {
           own.requireSettledBefore(version, TxId.ZERO);
-          continue;
+        } else {
+          notices.add(notice);
         }
       }
+    }
+    if (!notices.isEmpty()) {
+      // The earliest speaks for the other scopes' too.
+      TidemarkException first =
+          Collections.min(notices, Comparator.comparing(each -> each.version().orElseThrow()));
       if (heard) {
-        notice.version().ifPresent(id -> told(each -> each.noticeGiven(id)));
+        told(own -> own.noticeGiven(first.version().orElseThrow()));
       }
-      throw notice;
+      throw first;
     }
   }
 
@@ -97,7 +133,7 @@ final class PendingWrites {
   /** The reply does not wait for the disk: a notice had better come twice than never. */
   private void told(Consumer<OwnWrites> news) {
     inEachScope(news);
-    var _ = save.get();
+    keeper.changed();
   }
 
   private void inEachScope(Consumer<OwnWrites> action) {

@@ -29,6 +29,41 @@ public final class PooledWrites {
 
   private static final String ANY_SOURCE = "*";
 
+  private static final PendingWrites.Keeper IN_MEMORY =
+      new PendingWrites.Keeper() {
+        @Override
+        public PendingWrites.Hold hold(TxId id) {
+          return new PendingWrites.Hold(id, CompletableFuture.completedFuture(null), () -> {});
+        }
+
+        @Override
+        public void changed() {}
+      };
+
+  /** One request's. */
+  private final class Saving implements PendingWrites.Keeper {
+    private final Principal identity;
+    private final String source;
+
+    Saving(Principal identity, String source) {
+      this.identity = identity;
+      this.source = source;
+    }
+
+    @Override
+    public PendingWrites.Hold hold(TxId id) {
+      var own = new OwnWrites();
+      own.pending(id);
+      held.put(own, this);
+      return new PendingWrites.Hold(id, saveSoon(), () -> held.remove(own));
+    }
+
+    @Override
+    public void changed() {
+      var _ = saveSoon();
+    }
+  }
+
   /** One identity's. */
   private static final class Pool {
     private final OwnWrites shared = new OwnWrites();
@@ -59,6 +94,10 @@ public final class PooledWrites {
   private final PendingFile file;
   private final Executor saver;
   private final Map<Principal, Pool> pools = new ConcurrentHashMap<>();
+
+  /** A write for each open request whose reply waits for the disk. */
+  private final Map<OwnWrites, Saving> held = new ConcurrentHashMap<>();
+
   private @Nullable CompletableFuture<Void> nextSave;
 
   /**
@@ -75,13 +114,15 @@ public final class PooledWrites {
   PendingWrites ofSingle(OwnWrites connection, Principal identity, String source) {
     Pool pool = pool(identity);
     return new PendingWrites(
-        standing, List.of(connection, pool.of(source), pool.shared), pool.recalled, this::saveSoon);
+        standing,
+        List.of(connection, pool.of(source), pool.shared),
+        pool.recalled,
+        new Saving(identity, source));
   }
 
   /** A session ends with its connection, so nothing of it is kept here. */
   PendingWrites ofSession(OwnWrites connection) {
-    return new PendingWrites(
-        standing, List.of(connection), TxId.ZERO, () -> CompletableFuture.completedFuture(null));
+    return new PendingWrites(standing, List.of(connection), TxId.ZERO, IN_MEMORY);
   }
 
   private Pool pool(Principal identity) {
@@ -113,6 +154,11 @@ public final class PooledWrites {
       nextSave = null;
     }
     var text = new StringBuilder();
+    // These first, as a write joins its pool before its hold ends.
+    held.forEach(
+        (own, by) ->
+            text.append(line(by.identity, by.source, own))
+                .append(line(by.identity, ANY_SOURCE, own)));
     pools.forEach(
         (identity, pool) ->
             pool.all().forEach((source, own) -> text.append(line(identity, source, own))));

@@ -10,6 +10,7 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TxReply;
+import io.tidemark.wire.v1.WriteReply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -27,8 +28,10 @@ public final class SingleRequest extends Origin {
   private @Nullable Future<?> deadline;
   private long delayNanos;
 
-  /** Complete once a reply may leave: a Pending write is on record for a restart, or Committed. */
-  private CompletableFuture<Void> remembered = CompletableFuture.completedFuture(null);
+  /** A Pending reply waits until its write is on record for a restart, or is final. */
+  private PendingWrites.@Nullable Hold hold;
+
+  private Reply held = Reply.getDefaultInstance();
 
   private SingleRequest(Visit visit) {
     super(visit.caller(), visit.mailbox());
@@ -51,10 +54,20 @@ public final class SingleRequest extends Origin {
   public void reply(Reply reply) {
     visit.replied(reply);
     visit.holdOutput(reply.getSerializedSize());
-    if (remembered.isDone()) {
+    if (hold == null) {
       send(reply);
     } else {
-      var _ = remembered.thenRun(() -> mailbox().post(() -> send(reply)));
+      held = reply;
+      var _ = hold.saved().thenRun(() -> mailbox().post(() -> release(held)));
+    }
+  }
+
+  /** Ends the hold with this reply, unless it has ended. */
+  private void release(Reply reply) {
+    if (hold != null) {
+      visit.pendingWrites().release(hold, reply.getWrite().getStatus() == Status.STATUS_PENDING);
+      hold = null;
+      send(reply);
     }
   }
 
@@ -76,13 +89,22 @@ public final class SingleRequest extends Origin {
 
   @Override
   public void answeredPending(TxId id) {
-    remembered = visit.answeredPending(id).copy();
+    if (!answer.isDone()) {
+      hold = visit.pendingWrites().hold(id);
+    }
   }
 
   @Override
   public void settled(TxReply status) {
     if (status.getStatus() == Status.STATUS_COMMITTED) {
-      remembered.complete(null);
+      release(held);
+    } else {
+      var invalid =
+          WriteReply.newBuilder()
+              .setTxid(status.getTxid())
+              .setStatus(status.getStatus())
+              .setDuplicate(held.getWrite().getDuplicate());
+      release(held.toBuilder().setWrite(invalid).build());
     }
   }
 
@@ -119,6 +141,8 @@ public final class SingleRequest extends Origin {
                         + id
                         + ", or send it again with the same request ID");
     var unknown = new TidemarkException(ErrorCode.UNKNOWN, message, Duration.ZERO, id);
-    answer.complete(Reply.newBuilder().setFailure(Wire.failure(unknown)).build());
+    Reply reply = Reply.newBuilder().setFailure(Wire.failure(unknown)).build();
+    release(reply);
+    answer.complete(reply);
   }
 }

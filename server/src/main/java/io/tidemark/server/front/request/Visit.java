@@ -7,7 +7,6 @@ import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +49,13 @@ public final class Visit {
     return mailbox;
   }
 
-  /** Notes a write. The caller may be told that it is Pending once the result is complete. */
-  public CompletableFuture<Void> answeredPending(TxId id) {
-    return pendingWrites.add(id);
+  /** The caller is about to be told that its write is Pending. */
+  public void answeredPending(TxId id) {
+    pendingWrites.add(id);
+  }
+
+  PendingWrites pendingWrites() {
+    return pendingWrites;
   }
 
   /** Throws if a current read may lack one of the caller's writes. Any thread may call this. */

@@ -73,6 +73,32 @@ class PooledWritesTest {
   }
 
   @Test
+  void theConnectionOfALaterWriteIsToldOnceOfThePoolsFirstLoss() {
+    write("1.12");
+    PendingWrites later = request(HERE);
+    later.add(TxId.parse("1.14"));
+    rollBack();
+    assertThat(read(later)).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(read(later)).isEqualTo("ok");
+  }
+
+  @Test
+  void noNoticeOvertakesItsReplyOrFollowsOneThatDoesNotSayPending() {
+    PendingWrites first = request(HERE);
+    PendingWrites second = request(HERE);
+    var invalid = first.hold(TxId.parse("1.12"));
+    var pending = second.hold(TxId.parse("1.14"));
+    runSaves();
+    rollBack();
+    assertThat(read(HERE)).isEqualTo("ok");
+
+    second.release(pending, true);
+    first.release(invalid, false);
+    restart();
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.14");
+  }
+
+  @Test
   void aRestartedNodeDoesNotAnswerUntilItHasTheWriteAgain() {
     write("1.8");
     restart();
@@ -85,12 +111,12 @@ class PooledWritesTest {
   @Test
   void pendingMayBeSaidOnlyOnceItIsOnDisk() {
     disk.setFull(true);
-    var unsaved = request(HERE).add(TxId.parse("1.12"));
+    var unsaved = request(HERE).hold(TxId.parse("1.12")).saved();
     runSaves();
     assertThat(unsaved).isNotDone();
 
     disk.setFull(false);
-    var saved = request(HERE).add(TxId.parse("1.13"));
+    var saved = request(HERE).hold(TxId.parse("1.13")).saved();
     assertThat(saved).isNotDone();
     runSaves();
     assertThat(saved).isDone();
@@ -163,9 +189,11 @@ class PooledWritesTest {
 
   private void write(String... ids) {
     for (String id : ids) {
-      var saved = request(HERE).add(TxId.parse(id));
+      PendingWrites request = request(HERE);
+      var hold = request.hold(TxId.parse(id));
       runSaves();
-      assertThat(saved).isDone();
+      assertThat(hold.saved()).isDone();
+      request.release(hold, true);
     }
   }
 
@@ -176,8 +204,12 @@ class PooledWritesTest {
   }
 
   private String read(String source) {
+    return read(request(source));
+  }
+
+  private String read(PendingWrites request) {
     try {
-      request(source).requireIn(standing.applied(), ReadOptions.getDefaultInstance(), true);
+      request.requireIn(standing.applied(), ReadOptions.getDefaultInstance(), true);
       return "ok";
     } catch (TidemarkException e) {
       return e.code() + " " + e.version().orElse(TxId.ZERO);
