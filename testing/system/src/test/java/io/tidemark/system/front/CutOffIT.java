@@ -159,11 +159,11 @@ class CutOffIT {
         .until(() -> asker.get("/v1/tx/" + lost.get(2)).text("status").equals("Invalid"));
 
     assertThat(asker.get("/v1/tx/0.0").code()).isEqualTo(404);
-    assertThat(asker.get(path).text("txid")).isEqualTo(lost.get(1));
     assertThat(namer.get(path + "?after=" + older).text("txid")).isEqualTo(lost.get(3));
     Answer another = rig.https(old, bank).get(path);
     assertThat(another.text("error")).isEqualTo("ROLLED_BACK");
     assertThat(another.text("txid")).isEqualTo(lost.getFirst());
+    assertThat(asker.get(path).text("txid")).isEqualTo(lost.get(1));
     assertThat(pooled.get(path).text("txid")).isEqualTo(lost.getFirst());
     for (Https each : List.of(asker, namer, pooled, rig.https(old, bank))) {
       assertThat(each.get(path).ok().value()).isEqualTo("before");
