@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,19 +59,14 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Waits for more changes, and returns none if the time runs out. A transaction's changes come
-   * together.
+   * Waits for more changes, and returns none if the time runs out, or on reaching a hole in the
+   * log. A transaction's changes come together.
    *
    * @throws TidemarkException {@code TOO_OLD} if no node keeps the position any more. {@code
    *     UNAVAILABLE} if none has served the feed for the client's timeout; it may be polled again
    */
   public List<Change> poll(Duration timeout) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
-    List<Change> changes = new ArrayList<>();
-    do {
-      read(deadlineNanos).forEach(transaction -> changes.addAll(transaction.changes()));
-    } while (changes.isEmpty() && deadlineNanos - System.nanoTime() > 0);
-    return changes;
+    return await(timeout, CommittedTransaction::changes);
   }
 
   /**
@@ -78,12 +74,25 @@ public final class Feed implements AutoCloseable {
    * own that changed nothing, such as declines; an auditor's has everybody's.
    */
   public List<CommittedTransaction> pollTransactions(Duration timeout) throws InterruptedException {
+    return await(timeout, List::of);
+  }
+
+  private <T> List<T> await(Duration timeout, Function<CommittedTransaction, List<T>> parts)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
-    List<CommittedTransaction> transactions;
-    do {
-      transactions = read(deadlineNanos);
-    } while (transactions.isEmpty() && deadlineNanos - System.nanoTime() > 0);
-    return transactions;
+    TxId before = position;
+    List<T> found = new ArrayList<>();
+    try {
+      do {
+        read(deadlineNanos).forEach(transaction -> found.addAll(parts.apply(transaction)));
+      } while (found.isEmpty() && deadlineNanos - System.nanoTime() > 0);
+    } catch (TidemarkException e) {
+      // The caller may need nothing beyond the new position. If it does, the next poll says this.
+      if (e.code() != ErrorCode.TOO_OLD || position.equals(before)) {
+        throw e;
+      }
+    }
+    return found;
   }
 
   @Override

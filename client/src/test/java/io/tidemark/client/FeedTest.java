@@ -46,6 +46,24 @@ class FeedTest extends ClientFixture {
   }
 
   @Test
+  void aReaderGetsAsFarAsAHoleBeforeItIsToldOfIt() throws InterruptedException {
+    for (var node : List.of(n1, n2, n3)) {
+      node.feed =
+          pages -> {
+            pages.onNext(FeedPage.newBuilder().setThrough(Wire.version(LATER)).build());
+            tooOld(pages);
+          };
+    }
+    connect(allNodes());
+
+    try (Feed feed = client.feed(START, List.of())) {
+      assertThat(feed.poll(Duration.ofMinutes(1))).isEmpty();
+      assertThat(feed.position()).isEqualTo(LATER);
+      assertThatThrownBy(() -> feed.poll(Duration.ofMinutes(1))).hasMessageContaining("gone");
+    }
+  }
+
+  @Test
   void aPollThatFindsNoNodeReturnsInItsOwnTime() throws InterruptedException {
     connect(allNodes().timeout(Duration.ofDays(1)));
     try (Feed feed = client.feed(START, List.of())) {

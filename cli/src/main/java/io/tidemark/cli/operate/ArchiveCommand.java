@@ -32,6 +32,7 @@ public final class ArchiveCommand {
     protected Exit run() throws IOException {
       TxId committed = client().version(View.LINEARIZABLE);
       TxId through = client().admin().syncArchive(committed, Duration.ofSeconds(waitSeconds));
+      requireFoldersArchiveKey();
       print(new Synced(through), () -> "The archive holds everything through " + through + ".");
       return Exit.OK;
     }

@@ -7,10 +7,12 @@ import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
@@ -85,6 +87,18 @@ public abstract class ClientCommand implements Callable<Integer> {
   /** The names of the clients that have a certificate in the cluster's folder, if there is one. */
   protected final List<String> issuedIdentities() throws IOException {
     return connection.issuedIdentities();
+  }
+
+  /** Throws if the archive is written with a key that a restore from the folder would not have. */
+  protected final void requireFoldersArchiveKey() throws IOException {
+    List<NodeStatus> users =
+        StatusCommand.askAll(client(), connection).values().stream()
+            .filter(node -> node.getArchive().getRestorable())
+            .toList();
+    Optional<String> mismatch = FolderKey.of(connection).mismatch(users);
+    if (mismatch.isPresent()) {
+      throw new IOException(mismatch.get());
+    }
   }
 
   protected final Duration timeout() {

@@ -7,6 +7,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
+import io.tidemark.wire.v1.Version;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +44,12 @@ record ClusterStatus(
    * The archive.
    *
    * @param through the last ID that any node has found in it
-   * @param problem the first node's to have one, with its name
+   * @param problem what the nodes' answers show, or the first node's to have one, with its name
    * @param diskLeftSeconds during a problem, when the first disk will be full
    */
   record Archive(
       String url, TxId through, @Nullable String problem, @Nullable Long diskLeftSeconds) {
-    static @Nullable Archive of(Collection<NodeStatus> answers) {
+    static @Nullable Archive of(Collection<NodeStatus> answers, FolderKey key) {
       List<NodeStatus> nodes = answers.stream().filter(NodeStatus::hasArchive).toList();
       List<ArchiveStatus> seen = nodes.stream().map(NodeStatus::getArchive).toList();
       if (seen.isEmpty()) {
@@ -55,16 +58,35 @@ record ClusterStatus(
       return new Archive(
           seen.getFirst().getUrl(),
           Collections.max(seen.stream().map(one -> Wire.txId(one.getThrough())).toList()),
-          nodes.stream()
-              .filter(node -> !node.getArchive().getProblem().isEmpty())
-              .map(node -> node.getArchive().getProblem() + " (says " + node.getNode() + ")")
-              .findFirst()
-              .orElse(null),
+          key.mismatch(nodes).or(() -> reported(nodes)).or(() -> beyond(answers)).orElse(null),
           seen.stream()
               .filter(ArchiveStatus::hasDiskLeftSeconds)
               .map(ArchiveStatus::getDiskLeftSeconds)
               .min(Comparator.naturalOrder())
               .orElse(null));
+    }
+
+    private static Optional<String> reported(List<NodeStatus> nodes) {
+      return nodes.stream()
+          .filter(node -> !node.getArchive().getProblem().isEmpty())
+          .map(node -> node.getArchive().getProblem() + " (says " + node.getNode() + ")")
+          .findFirst();
+    }
+
+    /** What an operator must know before giving up lost disks. */
+    private static Optional<String> beyond(Collection<NodeStatus> answers) {
+      TxId end = highest(answers, node -> node.getArchive().getEnd());
+      return answers.stream().allMatch(node -> node.getLeader().isEmpty())
+              && end.compareTo(highest(answers, NodeStatus::getDurable)) > 0
+          ? Optional.of(
+              ("it holds %s, which no node that answers has. If the disks that have it are lost,"
+                      + " restore from the archive; after 'recover' nothing would be served")
+                  .formatted(end))
+          : Optional.empty();
+    }
+
+    private static TxId highest(Collection<NodeStatus> answers, Function<NodeStatus, Version> id) {
+      return Collections.max(answers.stream().map(id).map(Wire::txId).toList());
     }
 
     String text() {
@@ -102,7 +124,7 @@ record ClusterStatus(
       @Nullable String limitedBy) {}
 
   /** Believes the leader of the highest term, or failing one, the node with the highest term. */
-  static ClusterStatus of(Map<String, NodeStatus> answers) {
+  static ClusterStatus of(Map<String, NodeStatus> answers, FolderKey key) {
     NodeStatus best =
         Collections.max(
             answers.values(),
@@ -121,7 +143,7 @@ record ClusterStatus(
             .map(status -> Wire.txId(status.getOldestPin()))
             .min(Comparator.naturalOrder())
             .orElse(null),
-        Archive.of(answers.values()),
+        Archive.of(answers.values(), key),
         DiskStatus.of(answers.values()),
         best.getReplicasList().stream()
             .map(replica -> node(replica, answers.get(replica.getName()), best))

@@ -24,7 +24,7 @@ public final class StatusCommand extends ClientCommand {
 
   @Override
   protected Exit run() throws IOException {
-    ClusterStatus status = ClusterStatus.of(askAll(client(), connection));
+    ClusterStatus status = ClusterStatus.of(askAll(client(), connection), FolderKey.of(connection));
     print(status, status::text);
     if (status.writable() && connection.direct == null) {
       spendPermits();

@@ -72,7 +72,7 @@ record Top(
         });
     List<Long> bounds = after.values().iterator().next().getTraffic().getWaitBoundsMsList();
     double[] total = identities.values().stream().reduce(new double[bounds.size() + 3], Top::sum);
-    ClusterStatus status = ClusterStatus.of(after);
+    ClusterStatus status = ClusterStatus.of(after, FolderKey.UNKNOWN);
     return new Top(
         status.writable(),
         status.limitedBy(),

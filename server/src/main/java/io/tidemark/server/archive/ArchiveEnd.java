@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * whenever commits may have been lost: at a start, and after a recovery. Thread-safe.
  */
 final class ArchiveEnd {
-  /** How long a node waits to learn it, before it serves without. */
+  /** How long a starting node waits to learn it, before it serves without. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   interface Finder {
@@ -22,6 +22,8 @@ final class ArchiveEnd {
   private final LongSupplier clock;
   private final Runnable onUnknown;
   private long recoveryTerm;
+  private boolean isStarting = true;
+  private boolean isRecovering;
   private long askedNanos;
   private @Nullable TxId end;
 
@@ -33,6 +35,11 @@ final class ArchiveEnd {
 
   synchronized @Nullable TxId known() {
     return end;
+  }
+
+  /** Whether the node has seen a recovery happen, and waits for the archive without a limit. */
+  synchronized boolean isAwaited() {
+    return isRecovering && end == null;
   }
 
   /** Waits for the archive, unless the answer is known. */
@@ -53,13 +60,16 @@ final class ArchiveEnd {
   /** Whether a node with this history may serve. It never waits. */
   synchronized boolean isWithin(TermHistory terms, TxId committed, boolean isArchiveDown) {
     if (terms.recoveryTerm() > recoveryTerm) {
+      // One that is on the disk at a start, or that later terms follow, is only history.
+      isRecovering = !isStarting && terms.recoveryTerm() == terms.lastTerm();
       recoveryTerm = terms.recoveryTerm();
       askedNanos = clock.getAsLong();
       end = null;
       onUnknown.run();
     }
+    isStarting = false;
     if (end == null) {
-      return isArchiveDown || clock.getAsLong() - askedNanos > PATIENCE_NANOS;
+      return !isRecovering && (isArchiveDown || clock.getAsLong() - askedNanos > PATIENCE_NANOS);
     }
     return end.seqno() <= committed.seqno() && terms.termAt(end.seqno()) == end.term();
   }

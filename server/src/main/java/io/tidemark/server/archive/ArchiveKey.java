@@ -64,6 +64,11 @@ public final class ArchiveKey {
     FileDisk.sync(file);
   }
 
+  /** Tells keys apart, and nothing else about them. */
+  public String fingerprint() {
+    return nameOf("fingerprint".getBytes(UTF_8));
+  }
+
   /** A name for some content, which tells nothing about it to those without the key. */
   String nameOf(byte[] content) {
     return Hashing.hmacSha256(secret).hashBytes(content).toString();

@@ -67,6 +67,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final LogReader log;
   private final LongSupplier clock;
   private final Archive archive;
+  private final KeyClaim claim;
   private final ArchiveHealth health;
   private final Bookmark bookmark;
   private final ArchivedLog archived;
@@ -93,6 +94,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     this.log = log;
     this.clock = clock;
     archive = Archive.open(settings.url(), settings.key(), config);
+    claim = new KeyClaim(archive);
     health = new ArchiveHealth(settings.delay());
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
@@ -164,7 +166,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     health.asking(true);
     try {
       makeFolderIfNew();
-      KeyClaim.require(archive);
+      claim.require();
       end.lookUp(() -> archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO));
       Standing standing = standing();
       if (!standing.serving()) {
@@ -212,7 +214,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     if (end.known() == null || !standing().serving()) {
       return BUSY_PAUSE;
     }
-    KeyClaim.require(archive);
+    claim.require();
     for (Row row : revocations.get()) {
       archive.mendRevocation(row.key(), row.value(), health::damaged);
     }
@@ -320,7 +322,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
             .describe()
             .setUrl(settings.url().toString())
             .setThrough(Wire.version(progress.through()))
-            .setRestorable(progress.restorable());
+            .setRestorable(progress.restorable())
+            .setKeyFingerprint(archive.key().fingerprint());
+    Optional.ofNullable(end.known()).map(Wire::version).ifPresent(status::setEnd);
+    if (end.isAwaited()) {
+      status.setProblem(
+          "it may hold commits that the recovery lost, so nothing is served until it answers, or the nodes are restarted%s"
+              .formatted(status.getProblem().isEmpty() ? "" : ": " + status.getProblem()));
+    }
     aheadBy().ifPresent(what -> status.setAhead(true).setProblem(what));
     return Optional.of(status.build());
   }

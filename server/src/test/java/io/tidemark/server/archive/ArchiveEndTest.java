@@ -40,9 +40,25 @@ class ArchiveEndTest {
   }
 
   @Test
-  void orIfTheArchiveGivesNoAnswer() {
-    nowNanos += Duration.ofSeconds(4).toNanos();
-    assertThat(mayServe()).isTrue();
+  void itWaitsForAnArchiveThatIsSlowOrFails() {
+    nowNanos += Duration.ofHours(1).toNanos();
+    assertThat(mayServe()).isFalse();
+    assertThat(end.isWithin(RECOVERED, COMMITTED, true)).isFalse();
+    assertThat(end.isWithin(RECOVERED.with(10, 7), new TxId(10, 7), true)).isFalse();
+    assertThat(end.isAwaited()).isTrue();
+  }
+
+  @Test
+  void aRestartEndsThatWait() {
+    var restarted = new ArchiveEnd(() -> nowNanos, () -> {});
+    assertThat(restarted.isWithin(RECOVERED, COMMITTED, true)).isTrue();
+  }
+
+  @Test
+  void aNodeThatJoinsInALaterTermDoesNotWait() {
+    var joining = new ArchiveEnd(() -> nowNanos, () -> {});
+    assertThat(joining.isWithin(TermHistory.EMPTY, TxId.ZERO, true)).isTrue();
+    assertThat(joining.isWithin(RECOVERED.with(10, 7), new TxId(10, 7), true)).isTrue();
   }
 
   private boolean mayServe() {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -302,11 +303,35 @@ class ArchiveTest {
     withChunks(founded(null), 2);
     var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
 
-    assertThatThrownBy(() -> KeyClaim.require(stranger)).hasMessageContaining("another key");
-    KeyClaim.require(archive);
+    assertThatThrownBy(new KeyClaim(stranger)::require).hasMessageContaining("another key");
+    new KeyClaim(archive).require();
     store.names("/").forEach(store::damage);
-    KeyClaim.require(archive);
-    assertThatThrownBy(() -> KeyClaim.require(stranger)).hasMessageContaining("another key");
+    new KeyClaim(archive).require();
+    assertThatThrownBy(new KeyClaim(stranger)::require).hasMessageContaining("another key");
+  }
+
+  @Test
+  void aClaimThatArrivesLateDoesNotOustTheKeyInUse() throws IOException {
+    var claim = new KeyClaim(archive);
+    claim.require();
+    withChunks(founded(null), 2);
+    ArchiveKey earlierByName =
+        Stream.generate(ArchiveKey::generate)
+            .filter(key -> key.fingerprint().compareTo(KEY.fingerprint()) < 0)
+            .findFirst()
+            .orElseThrow();
+    var late = new Archive(store, earlierByName, "c", 0);
+    late.put("c/key/" + earlierByName.fingerprint(), new byte[0]);
+
+    assertThatThrownBy(new KeyClaim(late)::require).hasMessageContaining("another key");
+    claim.require();
+  }
+
+  @Test
+  void aForeignObjectIsNoClaim() throws IOException {
+    store.put("c/key/-notes", new byte[1]);
+    new KeyClaim(archive).require();
+    assertThat(store.names("/key/")).contains("c/key/" + KEY.fingerprint());
   }
 
   @Test

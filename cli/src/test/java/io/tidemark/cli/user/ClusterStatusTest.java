@@ -1,0 +1,43 @@
+package io.tidemark.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ArchiveStatus;
+import io.tidemark.wire.v1.NodeStatus;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+  private static final FolderKey KEY = new FolderKey("right");
+  private static final TxId OLD = new TxId(2, 5);
+  private static final TxId NEW = new TxId(2, 35);
+
+  @Test
+  void beforeARecoveryItSaysThatTheArchiveHasMoreThanTheDisks() {
+    NodeStatus empty = node("b", TxId.ZERO, NEW, "right");
+
+    assertThat(text(node("a", OLD, OLD, "right"), empty))
+        .contains("it holds 2.35", "restore from the archive");
+    assertThat(text(node("a", NEW, OLD, "right"), empty)).doesNotContain("FAILING");
+  }
+
+  @Test
+  void itNamesTheNodeWhoseKeyIsNotTheFolders() {
+    assertThat(text(node("a", NEW, OLD, "right"), node("b", NEW, OLD, "wrong")))
+        .contains("the key of b is not certs/archive.key");
+  }
+
+  private static String text(NodeStatus a, NodeStatus b) {
+    return ClusterStatus.of(Map.of("a", a, "b", b), KEY).text();
+  }
+
+  private static NodeStatus node(String name, TxId durable, TxId end, String key) {
+    return NodeStatus.newBuilder()
+        .setNode(name)
+        .setDurable(Wire.version(durable))
+        .setArchive(ArchiveStatus.newBuilder().setEnd(Wire.version(end)).setKeyFingerprint(key))
+        .build();
+  }
+}
