@@ -9,8 +9,11 @@ for a restore, which lost those.
 
 **Cause.** A node looked up the archive's end only at its start, and the survivor had kept running.
 
-**Fix.** A node looks again, and does not serve meanwhile, when its log shows a new recovery. As at a start, it waits 3 s at most for an archive that does not answer.
+**Fix.** A node looks again, and does not serve meanwhile, when its log shows a new recovery. The first fix gave up after 3 s, or if any job of the archive was failing,
+which left the same loss to a slow or unreachable archive. Now only a restart ends the wait. Before the recovery, `status` says that the archive holds more than the disks.
 
-**Test.** `ArchiveEndTest`.
+**Test.** `ArchiveEndTest` and `ClusterStatusTest.beforeARecoveryItSaysThatTheArchiveHasMoreThanTheDisks`. The tester's script commits nothing after the recovery.
+Run with the archive's folder away, it found [another bug](joining-node-fills-an-empty-mount-point.md).
 
-**Cost.** Service after a recovery waits for one look at the archive.
+**Cost.** Service after a recovery waits for the archive, or for a restart, which takes the old risk. An empty node that joins in the recovery's own term waits too.
+The status has a new field.

@@ -10,7 +10,10 @@ Kind: loss. State: fixed.
 
 **Fix.** The archive has one name that is derived from its key, and a node that does not find its own does nothing there and says why. It is made by the first
 node that finds no chunk, or can open one. Being a name, it cannot rot and lock everybody out.
+At first, of two claims the first by name held, so one that arrived late could oust the key in use, and a stray file could lock all out. Now the key that opens a chunk holds.
+A node with a wrong key may still be the one that begins an archive. No node can know that, so `status` and `archive sync` compare the nodes' keys with the folder's, which a restore uses.
 
-**Test.** `ArchiveTest.aNodeWithAnotherKeyIsKeptOutWhetherOrNotTheArchiveIsClaimedYet`.
+**Test.** `ArchiveTest.aNodeWithAnotherKeyIsKeptOutWhetherOrNotTheArchiveIsClaimedYet`, `aClaimThatArrivesLateDoesNotOustTheKeyInUse` and `aForeignObjectIsNoClaim`;
+`ClusterStatusTest.itNamesTheNodeWhoseKeyIsNotTheFolders`. The tester's script now restores. The refusal of `sync` was seen on real nodes, and has no test.
 
-**Cost.** A new object, and one more listing in each of a node's steps. Two nodes that claim a new archive at once, with different keys, may both write for one step.
+**Cost.** A new object, a new field of the status, and one more listing in each of a node's steps. Two nodes that claim a new archive at once, with different keys, may both write for one step.

@@ -18,13 +18,18 @@ import java.util.function.Supplier;
 
 /** A node's archive, or its lack of one. No call waits for the archive, except on {@link #log}. */
 public interface ArchiveService extends AutoCloseable {
-  /** The clock is the one that leases run on. */
-  static ArchiveService of(NodeConfig config, Engine engine, LogReader log, LongSupplier clock)
+  /**
+   * The clock is the one that leases run on.
+   *
+   * @param isJoining whether the node starts empty, in a cluster that it does not found
+   */
+  static ArchiveService of(
+      NodeConfig config, Engine engine, LogReader log, LongSupplier clock, boolean isJoining)
       throws IOException {
     ArchiveConfig archive = config.archive();
     return archive == null
         ? new NoArchive(log)
-        : new LiveArchive(config, archive, engine, log, clock);
+        : new LiveArchive(config, archive, engine, log, clock, isJoining);
   }
 
   /**

@@ -22,7 +22,6 @@ import io.tidemark.store.os.Trees;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,6 +69,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final KeyClaim claim;
   private final ArchiveHealth health;
   private final Bookmark bookmark;
+  private final NewFolder newFolder;
   private final ArchivedLog archived;
   private final Retention retention;
   private final UnbrokenLog unbroken;
@@ -87,7 +87,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private volatile long revocationsSeqno;
 
   LiveArchive(
-      NodeConfig config, ArchiveConfig settings, Engine engine, LogReader log, LongSupplier clock)
+      NodeConfig config,
+      ArchiveConfig settings,
+      Engine engine,
+      LogReader log,
+      LongSupplier clock,
+      boolean isJoining)
       throws IOException {
     this.config = config;
     this.settings = settings;
@@ -98,6 +103,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     health = new ArchiveHealth(settings.delay());
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
+    newFolder = new NewFolder(bookmark, config.cluster(), isJoining);
     archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
     retention = new Retention(archive, settings.retention(), lasting);
@@ -165,7 +171,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     TxId before = archiver.progress().through();
     health.asking(true);
     try {
-      makeFolderIfNew();
+      newFolder.makeIfDue();
       claim.require();
       end.lookUp(() -> archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO));
       Standing standing = standing();
@@ -219,17 +225,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       archive.mendRevocation(row.key(), row.value(), health::damaged);
     }
     return REVOCATIONS_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
-  }
-
-  /**
-   * Only a node that has never used the folder makes it. To any other, its absence is an outage.
-   */
-  private void makeFolderIfNew() throws IOException {
-    if (end.known() == null
-        && "file".equals(settings.url().getScheme())
-        && bookmark.read().isEmpty()) {
-      Files.createDirectories(Path.of(settings.url()).resolve(config.cluster()));
-    }
   }
 
   private void saveRevocations(List<Row> rows) throws IOException {

@@ -115,10 +115,15 @@ final class Assembly implements AutoCloseable {
               .withClocks(clock, running::nowNanos)
               .withWallClockDoubt(clock::doubt);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
+      boolean isJoining = storage.log().log().last().seqno() == 0 && !storage.permit().isUnspent();
       archive =
           own(
               ArchiveService.of(
-                  config, storage.engine(), storage.log().reader(), BootClock::nowNanos));
+                  config,
+                  storage.engine(),
+                  storage.log().reader(),
+                  BootClock::nowNanos,
+                  isJoining));
       var core = new CoreThread(onFailure);
       var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());
       var transfers =
