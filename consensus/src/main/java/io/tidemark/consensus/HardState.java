@@ -249,7 +249,7 @@ final class HardState {
    */
   void noteRemoval(TxId commit) {
     Vote vote = disk.vote();
-    if (vote.intact() && vote.missed().equals(TxId.ZERO) && commit.seqno() > log.last().seqno()) {
+    if (vote.intact() && vote.missed().equals(TxId.ZERO) && commit.compareTo(log.last()) > 0) {
       disk.saveVote(vote.withMissed(commit));
       host.note("has been removed or replaced");
     }

@@ -154,6 +154,15 @@ final class ReplicatedLog {
       Check.that(seqno <= last().seqno(), "the watermark is in the log", seqno, last().seqno());
       committed = idAt(seqno);
       log.release(seqno);
+      forgetARemovalThatIsOver();
+    }
+  }
+
+  /** A node that has been added again must be able to note its next removal. */
+  private void forgetARemovalThatIsOver() {
+    TxId missed = log.vote().missed();
+    if (missed.seqno() > 0 && missed.compareTo(committed) <= 0) {
+      log.saveVote(log.vote().withMissed(TxId.ZERO));
     }
   }
 

@@ -14,7 +14,7 @@ public record Logbooks(Path folder) {
   /** The service has no home, and its other folder holds the data. */
   public static Logbooks here() {
     String given = System.getenv(VARIABLE);
-    if (given != null) {
+    if (given != null && !given.isEmpty()) {
       return new Logbooks(Path.of(given));
     }
     String ofService = System.getenv("CACHE_DIRECTORY");

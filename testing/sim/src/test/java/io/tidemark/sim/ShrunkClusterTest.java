@@ -1,5 +1,6 @@
 package io.tidemark.sim;
 
+import static io.tidemark.consensus.MemberChange.Kind.PROMOTE;
 import static io.tidemark.consensus.MemberChange.Kind.REMOVE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +31,26 @@ class ShrunkClusterTest {
     a.wipe();
 
     assertThatItWaits();
+  }
+
+  @Test
+  void norIfThatOneHadBeenRemovedBeforeAndCameBackWithItsFolder() {
+    remove(b);
+    s.run(ofSeconds(1));
+    b.powerOff();
+    Machine again = s.add(b.name());
+    again.goBackTo(b.image());
+    again.start();
+    s.run(ofSeconds(3));
+    assertThat(s.change(PROMOTE, again.name())).isCompleted();
+    remove(c);
+    remove(again);
+    s.commit(a);
+    s.run(ofSeconds(1));
+    a.powerOff();
+    a.wipe();
+
+    assertThatItWaitsBeside(again);
   }
 
   @Test
@@ -76,10 +97,14 @@ class ShrunkClusterTest {
   }
 
   private void assertThatItWaits() {
+    assertThatItWaitsBeside(b);
+  }
+
+  private void assertThatItWaitsBeside(Machine removed) {
     c.kill();
     s.cluster.setTap((_, _, _) -> true);
     s.cluster.configure(Cluster.Files.STALE);
-    s.cluster.heal(List.of(a, b));
+    s.cluster.heal(List.of(a, removed));
     s.run(ofSeconds(5));
 
     assertThat(s.cluster.leaders()).isEmpty();
