@@ -22,10 +22,8 @@ Each has its page under [bugs](bugs/README.md).
 
 ## Leads that nobody has tried
 
-- A leader that has just started may use its own clock for 250 ms.
 - A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
-- `status` names no limit while a deadline is refused because clocks disagree.
 - The import may refuse a whole-number balance that a cell such as `12 Elm St` follows.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 

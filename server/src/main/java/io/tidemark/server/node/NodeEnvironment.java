@@ -18,6 +18,7 @@ import io.tidemark.server.replica.Environment;
 import io.tidemark.server.replica.ReadIndex;
 import io.tidemark.server.replica.Sequenced;
 import io.tidemark.wire.v1.Peer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -138,6 +139,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       LOG.warn("{}. It will be trimmed", e.getMessage());
     }
     return List.of();
+  }
+
+  @Override
+  public Duration clockDoubt() {
+    return storage.clock().doubt();
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.transfer.InstalledPosition;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
@@ -23,7 +24,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.InstantSource;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's engine and log, known to belong together.
  *
+ * @param clock by which the engine dates and expires its history
  * @param hasState false if the engine is an empty one, which stands in for a state that is lost
  */
 record Storage(
@@ -41,6 +42,7 @@ record Storage(
     Witness witness,
     Logbook logbook,
     FoundingPermit permit,
+    MajorityClock clock,
     boolean hasState)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
@@ -51,7 +53,7 @@ record Storage(
       DataFolder folder,
       Witness witness,
       FoundingPermit permit,
-      InstantSource clock,
+      MajorityClock clock,
       boolean hasState) {
     folder.requireIdentity();
     NodeConfig.Budget budget = config.budget();
@@ -94,7 +96,8 @@ record Storage(
         folder.requireMembers(config.memberNames(), log.isIntact());
       }
       Logbook logbook = Logbooks.here().open(config);
-      var storage = new Storage(folder, engine, log, flushed, witness, logbook, permit, hasState);
+      var storage =
+          new Storage(folder, engine, log, flushed, witness, logbook, permit, clock, hasState);
       storage.spendPermitIfConfirmed();
       log.distrustIfBehind(logbook);
       storage.distrustACopy();
