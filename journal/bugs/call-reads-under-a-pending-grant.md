@@ -13,6 +13,6 @@ The grant then turned Invalid. The same request as a query was refused.
 **Fix.** In a client's call, each look-up through `rights()` is repeated in the committed part of the snapshot. If a Pending write has changed it, the call is
 `UNAVAILABLE`. The run's own writes count, and the embedded store is as it was.
 
-**Test.** `ClientRightsTest.aGrantCountsInACallOnlyOnceItIsCommitted`.
+**Test.** `ClientRightsTest.aGrantCountsInACallOnlyOnceItIsCommitted`. Seen to fail without the fix.
 
 **Cost.** A grantee's call reads its grant twice, and is refused for the one round trip in which that grant is being changed.

@@ -12,7 +12,7 @@ committed reads.
 **Fix.** A node shows members and auditors data only if it has applied a watermark that it knew under a lease in the last 10 s. That covers gets,
 scans, indexes, queries, history, tables, digests and feeds. A lease alone would not do: a follower that gets heartbeats and no entries has one.
 
-**Tests.** `RecentRightsTest`, and `CutOffIT.aCutOffNodeShowsARevokedBankNothing`, which was a known issue. That test asked for the refusal as soon as the
+**Tests.** `RecentRightsTest`, seen to fail without the fix, and `CutOffIT.aCutOffNodeShowsARevokedBankNothing`, which was a known issue. That test asked for the refusal as soon as the
 lease had ended, and now waits for it.
 
 **Cost.** After 10 s without a majority, members and auditors get `UNAVAILABLE` for committed reads, which 0.1.0 served for as long as the outage lasted.

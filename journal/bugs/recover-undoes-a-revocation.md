@@ -27,7 +27,7 @@ A caller whom the folder has revoked is refused.
 
 ## The test
 
-`LostRevocationIT`. It recovers one node of three, so that no leader is possible, and asks all three as each revoked name.
+`LostRevocationIT`. It recovers one node of three, so that no leader is possible, and asks all three as each revoked name. It was seen to fail without the second round.
 
 ## The cost
 

@@ -13,7 +13,7 @@ dead history. The writes that were Committed since the recovery were then on K a
 One that lies beyond the log must also be of the node's present term, or come from the member whose log it copies. That covers an empty or lagging node,
 whose log fits both histories.
 
-**Tests.** `LossyRecoverTest.noNodeTakesTheStateOfAMemberThatWasGivenUp` for the rule, and `TransfersTest.nothingIsFetchedOfACheckpointThatOnlyTheLeaderCouldVouchFor`.
+**Tests.** `LossyRecoverTest.noNodeTakesTheStateOfAMemberThatWasGivenUp` for the rule, and `TransfersTest.nothingIsFetchedOfACheckpointThatOnlyTheLeaderCouldVouchFor`. Both were seen to fail without the fix.
 
 **Cost.** Just after an election, a follower's checkpoint may still be of the earlier term, and the copy then comes from another node.
 

@@ -13,6 +13,6 @@ transfers through it were Committed.
 has any run made again that missed one. That covers `revoke` itself. A change of members, which is no write, checks the caller at the watermark.
 An earlier attempt's outcome still goes first, so a payment that was made is not called refused.
 
-**Test.** `ClientRightsTest.aRunThatMissedTheRevocationOfItsCallerIsRefused`, for a run on the leader, a shipped run and a forwarded request.
+**Test.** `ClientRightsTest.aRunThatMissedTheRevocationOfItsCallerIsRefused`, for a run on the leader, a shipped run and a forwarded request. Seen to fail without the fix.
 
 **Cost.** Two look-ups in memory for each write. A forwarded request, and a shipped run that read something, are about 33 bytes longer, in a form that f571b86 cannot read.
