@@ -10,6 +10,8 @@ Kind: loss. State: fixed.
 
 **Fix.** Only log before the newest copy that is older than the retention is excused. `Retention` answers that for the writer, for retirement and for readers.
 
-**Test.** `ArchiveTest.aMissingChunkIsWrittenAgainThoughACopyOfTheStateFollowsIt`.
+**A wrong turn.** The tester's script still failed after that. The rereading followed new chunks, one in each step, and so came round to the old ones late or never. A pass now ends where the archive did when it began.
+
+**Test.** `ArchiveTest.aMissingChunkIsWrittenAgainThoughACopyOfTheStateFollowsIt` and `RereadingTest`.
 
 **Cost.** None.

@@ -108,6 +108,9 @@ public final class Archiver {
   private long scrubbedSeqno;
   private long scrubDueNanos;
 
+  /** Where the present pass ends. One that followed new chunks might never come round again. */
+  private long scrubEnd;
+
   /** Chunks that the scrub has found damaged, and this node's log could not supply. */
   private final Set<Span> rotten = new HashSet<>();
 
@@ -394,13 +397,14 @@ public final class Archiver {
     if (host.nowNanos() - scrubDueNanos < 0) {
       return;
     }
+    scrubEnd = scrubbedSeqno == 0 ? progress.through().seqno() : scrubEnd;
     long from = Math.max(scrubbedSeqno, Math.min(restoreStart, log.base().seqno()));
     Span span =
         archive.chunksFrom(from + 1).stream()
             .filter(listed -> listed.last() <= progress.through().seqno())
             .min(Comparator.comparingLong(listed -> Math.max(listed.first(), from + 1)))
             .orElse(null);
-    if (span == null || from >= progress.through().seqno()) {
+    if (span == null || from >= Math.min(scrubEnd, progress.through().seqno())) {
       scrubbedSeqno = 0;
       return;
     }
