@@ -79,7 +79,12 @@ public final class Write {
   }
 
   static Write cancellation(String requestId) {
-    return new Write(WriteRequest.newBuilder().setCancel(true).setAheadOfReads(true).build())
+    return new Write(
+            WriteRequest.newBuilder()
+                .setCancel(true)
+                .setAheadOfReads(true)
+                .setUntracked(true)
+                .build())
         .withRequestId(requestId);
   }
 
@@ -113,6 +118,7 @@ public final class Write {
     return WriteRequest.newBuilder()
         .setRequestId(Wire.bytes(RequestIds.next(nowMs)))
         .setFirstAttemptMs(nowMs)
-        .setAheadOfReads(true);
+        .setAheadOfReads(true)
+        .setUntracked(true);
   }
 }

@@ -195,7 +195,7 @@ public final class Replica {
   }
 
   public Report report() {
-    return reporter.report(standing, clock.getAsLong());
+    return reporter.report(standing, farBehind, clock.getAsLong());
   }
 
   /** Any thread may ask. */

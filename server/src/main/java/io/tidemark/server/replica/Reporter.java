@@ -35,7 +35,7 @@ final class Reporter {
     }
   }
 
-  Report report(Standing standing, long nowNanos) {
+  Report report(Standing standing, boolean farBehind, long nowNanos) {
     Overview overview = consensus.overview();
     Applier.Rollbacks rollbacks = applier.rollbacks();
     boolean hasLease = standing.hasLease(nowNanos);
@@ -44,7 +44,10 @@ final class Reporter {
         overview.confirmed() ? overview.role() : "unconfirmed",
         overview.durable(),
         hasLease,
-        hasLease && !store.isFull() && (!standing.leading() || consensus.canPropose()),
+        hasLease
+            && !farBehind
+            && !store.isFull()
+            && (!standing.leading() || consensus.canPropose()),
         Math.max(0, overview.spareMembers()),
         limit(standing, overview, hasLease),
         overview.members(),

@@ -2,6 +2,7 @@ package io.tidemark.sim;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
@@ -41,6 +42,17 @@ class RecentRightsTest {
 
     assertThat(follower.running().reception().hasLease()).isTrue();
     assertThat(served(follower)).containsExactly(Role.OPERATOR, Role.ADMIN);
+  }
+
+  @Test
+  void aFollowerThatRefusesWritesForItsLagDoesNotReportThatItTakesThem() {
+    s.cluster.setTap((_, to, message) -> !(to.equals(follower) && message instanceof Message.Bulk));
+    s.commit(leader);
+    s.run(ofSeconds(2));
+
+    assertThatThrownBy(follower.running().reception()::requireKeepingUp)
+        .hasMessageContaining("far behind");
+    assertThat(follower.running().replica().report().writable()).isFalse();
   }
 
   @Test

@@ -30,7 +30,7 @@ final class ClientWrite implements Write {
   private final Wait wait;
 
   /** Whether the client sees to it that its reads include this write. */
-  private final boolean aheadOfReads;
+  private final boolean untracked;
 
   private final long bytes;
   private final Tally tally;
@@ -50,14 +50,14 @@ final class ClientWrite implements Write {
     this.tag = message.getTag();
     this.request =
         WriteRequests.parse(origin.caller().principal(), write).certified(origin.caller().serial());
-    this.aheadOfReads = write.getAheadOfReads();
+    this.untracked = write.getUntracked();
     this.bytes = bytes;
     this.tally = tally;
     this.meters = meters;
     if (write.getWait() == io.tidemark.wire.v1.Wait.WAIT_PENDING) {
       wait = Wait.PENDING;
     } else {
-      wait = aheadOfReads ? Wait.FINAL_AHEAD_OF_READS : Wait.FINAL;
+      wait = write.getAheadOfReads() ? Wait.FINAL_AHEAD_OF_READS : Wait.FINAL;
     }
   }
 
@@ -102,7 +102,7 @@ final class ClientWrite implements Write {
         outcome,
         () -> {
           answered = true;
-          if (!aheadOfReads) {
+          if (!untracked) {
             origin.answeredPending(outcome.id());
           }
           reply(outcome, Status.STATUS_PENDING);

@@ -1,5 +1,6 @@
 package io.tidemark.system.front;
 
+import io.tidemark.admin.Await;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -34,7 +35,7 @@ final class Rig implements AutoCloseable {
       var store = context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL);
       Rig rig = store.computeIfAbsent(Rig.class, _ -> new Rig(), Rig.class);
       rig.cluster.network().heal();
-      rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+      rig.awaitCaughtUp();
       return rig;
     }
   }
@@ -55,6 +56,19 @@ final class Rig implements AutoCloseable {
     } catch (IOException e) {
       throw new AssertionError(e);
     }
+  }
+
+  /** A node that has just returned takes writes for a second, and then refuses if it is stuck. */
+  void awaitCaughtUp() {
+    var nodes = cluster.nodes();
+    long committed = nodes.awaitStatus(leader()).getCommitted().getSeqno();
+    for (String node : cluster.file().names()) {
+      Await.until(
+          node + " to catch up",
+          Duration.ofMinutes(2),
+          () -> nodes.awaitStatus(node).getCommitted().getSeqno() >= committed);
+    }
+    nodes.awaitHealthy(cluster.file().names());
   }
 
   String leader() {
