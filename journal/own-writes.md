@@ -16,7 +16,7 @@ read there can lack it only through a rollback.
 
 | Caller | Remembered by |
 | --- | --- |
-| The Java client | Itself, across nodes. Its writes carry `ahead_of_reads`, so the node keeps no record and it is not told twice |
+| The Java client | Itself, across nodes. Its writes carry `untracked`, so the node keeps no record and it is not told twice |
 | A session | Its connection |
 | HTTPS and unary gRPC | The connection. As a pool reads on any of its connections, also the certificate at its address, and the identity, both [on the node's disk](bugs/restart-forgets-a-notice.md) |
 

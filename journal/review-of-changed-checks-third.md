@@ -29,7 +29,7 @@ At a67a63e the flag had no effect on a Pending write, and `data.proto` still say
 The node's exception and the manual's "no node tracks them for you" both came with 73a7f00. So the excuse rests on a promise that was narrowed.
 In its favour, both versions of the manual offer the flag only to a client that passes its IDs as `after`, and the tester's load does not.
 A session that sets the flag on a Pending write, and reads without `after`, steps back in silence. The Java client keeps its own record.
-A check as strict would pass `after` for those writes, and require the notice. That has not been written.
+The product has [since been mended](bugs/flag-switches-off-the-notice.md), and the excuse is no longer needed.
 
 ## What was done about it
 
@@ -41,5 +41,5 @@ A check as strict would pass `after` for those writes, and require the notice. T
 None asserts nothing, and those that start nodes keep the logbooks in their own folders. `MosaicTest`, `SlowTransactionsTest` and the new case of
 `UpkeepTest` depend on background threads, and passed 15 runs at a load average of about 50. These risks are left:
 
-- `NodesTest` picks the wrong leader if the follower alone takes over 1 s to give its status. So would the command.
+- `NodesTest` picked the wrong leader if the follower alone took over 1 s to give its status. A tie is now waited out.
 - `DataFolderTest` needs a `/dev/shm` that is on another volume than the temporary folder.
