@@ -10,6 +10,6 @@ Kind: crash or hang. State: fixed.
 
 **Fix.** This release speaks only version 5, so the two refuse each other in words. No release has spoken 4. Data folders that name it open, and their mark is raised.
 
-**Test.** `PeersTest` has the refusal, and `FrozenFormatsIT` such a folder. No test notices a change of the protocol that leaves its version alone.
+**Test.** `AdmissionTest` has the refusal, and `FrozenFormatsIT` such a folder. No test notices a change of the protocol that leaves its version alone.
 
 **Cost.** To upgrade from a build that speaks 4, stop all nodes, as from 0.1.0.

@@ -8,7 +8,7 @@ Kind: security. State: fixed.
 
 **Cause.** The [earlier fix](clients-trust-a-revoked-node.md) mended the Java client. `cert`, `replace` and `member` have their own line to the nodes, which asked the leader of the highest term.
 
-**Fix.** They ask no node whose certificate the cluster's folder has revoked. Of the other leaders they ask the one that most nodes follow, which covers a revocation made from another copy of the folder.
+**Fix.** They ask no node whose certificate the cluster's folder has revoked. Of the other leaders they ask the one that most nodes follow, which covers a revocation made from another copy of the folder. A tie is waited out; the first version gave it to the higher term, as a reviewer saw.
 
 **Tests.** The two in `NodesTest` of `admin`, seen to fail without the fix.
 

@@ -223,16 +223,22 @@ public final class Nodes implements AutoCloseable {
 
   /**
    * A machine that was shut out can lead a cluster of its own at any term. So this is the leader
-   * that most follow, of those whose certificate the cluster's folder has not revoked.
+   * that most follow, of those whose certificate the cluster's folder has not revoked. A tie is
+   * waited out.
    */
   private Optional<String> rightfulLeader() {
     Collection<NodeStatus> all = statuses(names()).values();
     ToLongFunction<NodeStatus> followers =
         leader -> all.stream().filter(each -> each.getLeader().equals(leader.getNode())).count();
-    return all.stream()
-        .filter(status -> leads(status) && !mayBeRevoked(status.getNode()))
-        .max(Comparator.comparingLong(followers).thenComparingLong(NodeStatus::getTerm))
-        .map(NodeStatus::getNode);
+    List<NodeStatus> ranked =
+        all.stream()
+            .filter(status -> leads(status) && !mayBeRevoked(status.getNode()))
+            .sorted(Comparator.comparingLong(followers).reversed())
+            .toList();
+    boolean tied =
+        ranked.size() > 1
+            && followers.applyAsLong(ranked.get(0)) == followers.applyAsLong(ranked.get(1));
+    return tied ? Optional.empty() : ranked.stream().findFirst().map(NodeStatus::getNode);
   }
 
   private static boolean leads(NodeStatus status) {
