@@ -16,14 +16,27 @@ together did not give that gain back. They do not cover queries, which a member 
 
 The host withheld far more processor time during the first set, so the two rows say nothing about each other. A whole run took about 12 s longer than one of 0.1.0, outside the measured part. This release checks more at its end; whether that is all of it was not traced.
 
+The later fixes, up to 8cee71d, ran in turn with f571b86, by the same method. All six runs held the rate with no violation, and the difference is within their spread.
+
+| Commit | Excess p99 of each run, ms | Leader's µs | A follower's |
+| --- | --- | --- | --- |
+| f571b86 | 82, 17, 18 | 52, 45, 43 | 56, 50, 49 |
+| 8cee71d | 20, 17, 17 | 47, 46, 41 | 53, 51, 47 |
+
+The host withheld the most time in the first run of each. Not timed: a Pending reply over HTTPS or unary gRPC now waits for one local sync, and each commit of an embedded store makes two more small synced writes.
+
 ## Availability
 
 - A node waits, where it used to go on, if its folder is a copy, if its newest log file is missing, or if it is a lone voter whose other nodes are silent.
 - Deadlines are refused after a start until a majority's clocks have been heard.
 - A conflict is answered one commit later, and a new client's first call may wait 1 s.
-- Nothing retires past a hole in the archive's log.
+- With several nodes, nothing retires past a hole in the archive's log.
+- A node that has been cut off or behind for 10 s refuses members' and auditors' reads.
+- A node serves only once it has heard a majority's clocks, and after `recover` only once the archive has answered.
+- A slow procedure may hold its keys' writers for 5 s, within a ration, where it was 250 ms.
+- Data that is set back on purpose needs `recover`.
 
 ## Formats
 
-No version has changed since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
-`flushed`, `revoked`, `pins`, `restored`, `log/newest-N` and `log/born-N`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.
+The peer protocol went from 4 to 5. No stored format has changed its version since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
+`flushed`, `revoked`, `pins`, `restored`, `log/newest-N`, `log/born-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, the archive's `appends/` and `key/`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.

@@ -9,6 +9,7 @@ All testers so far were models that had not written the code. They show a find o
 ## Promises
 
 [Guarantees](../docs/guarantees.md) has the main ones. Testers drew these from the rest of the manual at b58e6aa: [the core](promises/core.md), [the clients](promises/clients.md) and [the operator's tools](promises/operator.md).
+Later testers also get the [changelog](../CHANGELOG.md), whose every line is a promise.
 
 ## Finds
 
@@ -19,15 +20,28 @@ Each has its page under [bugs](bugs/README.md).
 | 9bd4e92 | 5 | 14 | 11 |
 | b58e6aa | 8 | 13 | 8 |
 | Just before 7b7273e, aimed at the fixes | 2 | 3 | Not tested |
+| f571b86 | 5 | 7 | 10 |
+| Between 0e09e60 and 54b15f1, aimed at the fixes | 7 | 4 | 3 |
 
 ## Leads that nobody has tried
 
 - A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
-- The import may refuse a whole-number balance that a cell such as `12 Elm St` follows.
+- Checkpoints may cross between nodes that were restored at different points.
+- `member remove` may revoke a bank that has the node's name.
+- Pinned states are dropped when under 2 GiB are free. After its log is damaged, a node renews a pin whose feed is `TOO_OLD`.
+- The name of a hold that closed under 0.1.0 is free at once after the upgrade.
+- A founding node whose share is not mounted makes the archive's folder locally. The retention may never prune earlier incarnations.
+- The wait for the archive after `recover` may be skipped if any of the archive's jobs has failed.
+- A read-only logbook is ignored, and an empty `TIDEMARK_LOGBOOKS` means the working folder.
+- Members can make pins on a node that has been cut off for over 10 s, and its `/readyz/reads` stays 200.
+- The HTTPS feed refuses `appends_only`. `init --new-authority` is accepted without `--from`.
+- The embedded store still charges a procedure for a pause of its process.
+- Seen once each: a flipped length in the archive writer's `MANIFEST` made a restore fail; an unreadable tail of the log made a node exit with 70; a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
 ## What no tester has exercised
 
-Nobody has tried to break the fixes to the archive's checks, to repairs and to full disks. Nor has a tester run high rates, rollbacks of more than 40,000 versions, `replace` on seven nodes, drift of monotonic clocks, S3, the archive's `retention`, `sys.forget` and `cert rotate`.
+Nobody has tried to break c93a78c, 83769dc or any later fix, which cover the logbook's name, leases under drift, the wait for a majority's clocks, the notices' order and the archive after `recover`.
+Nor has a tester run high rates on seven nodes, drift of monotonic clocks, real reboots and snapshots, a service user, or a kill while a state is being put together.
 Data many times larger than memory, and growth over hours, were not run again either.

@@ -7,7 +7,7 @@ Kind: test. State: partly fixed.
 | Test | Cause | Now |
 | --- | --- | --- |
 | `MigrationTest` of the example | The product: [a slow procedure starves](slow-procedure-starves.md) | See there |
-| `OutsideCheckIT`, `clear-errors` | The product: the time that a node was paused counted as its query's | See the page on paused queries in the [list](README.md) |
+| `OutsideCheckIT`, `clear-errors` | The product: the time that a node was paused counted as its query's | [Fixed](paused-query-is-blamed.md) |
 | `OutsideCheckIT`, `cycles` | [The checker](outside-check-blames-an-opening-entry.md) | Fixed |
 | `DamagedReplicaIT`, the flipped bit | The test took the repair to begin after it had seen the node healthy. The uptime was 6 s longer than that. Probably the node's own check had met the damage first; its log was not kept | The uptime must be shorter than the time since the log's line on the damage |
 | `RetirementIT` | It took period 0 to have rows. It was sealed at 1.1, before the first write, and an empty period matches its hash with no archive | No period from the first row on may be reported |

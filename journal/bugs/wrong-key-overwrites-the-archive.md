@@ -1,6 +1,6 @@
 # A node with a wrong `archive.key` wrote over the others' sound chunks
 
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** a model testing the operator's tools at f571b86.
 
@@ -17,3 +17,7 @@ A node with a wrong key may still be the one that begins an archive. No node can
 `ClusterStatusTest.itNamesTheNodeWhoseKeyIsNotTheFolders`. The tester's script now restores. The refusal of `sync` was seen on real nodes, and has no test.
 
 **Cost.** A new object, a new field of the status, and one more listing in each of a node's steps. Two nodes that claim a new archive at once, with different keys, may both write for one step.
+
+**Still open.** A model that tried to break this fix found that a node with a wrong key claims a new archive if it comes first. The others are locked out and keep their logs.
+If it leads, payments retire under its key alone, and they are lost if that key is thrown away and those logs go too. `status` and `archive sync` now compare its key with the folder's.
+`ArchiveTest.evenIfItComesFirst` is expected to fail. Not tried: a claim that needs a majority, or the key's fingerprint in `node.toml`.

@@ -107,7 +107,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
     retention = new Retention(archive, settings.retention(), lasting);
-    unbroken = new UnbrokenLog(archive, retention, engine, clock, health::damaged);
+    unbroken =
+        new UnbrokenLog(
+            archive, retention, engine, () -> members().size() == 1, clock, health::damaged);
     TxId through = bookmark.read().orElse(log.base());
     archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
     Trees.delete(folder.resolve("state"));
@@ -355,14 +357,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   @Override
   public int turn() {
     String leader = standing().leader();
-    List<Overview.Member> members =
-        requireNonNull(replica)
-            .report()
-            .thenApply(Report::members)
-            .completeOnTimeout(List.of(), 1, TimeUnit.SECONDS)
-            .join();
     return Stream.concat(
-            members.stream().filter(Overview.Member::reachable).map(Overview.Member::name),
+            members().stream().filter(Overview.Member::reachable).map(Overview.Member::name),
             Stream.of(config.name()))
         .distinct()
         .sorted(
@@ -370,6 +366,15 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
                 .thenComparing(Comparator.naturalOrder()))
         .toList()
         .indexOf(config.name());
+  }
+
+  /** None if the core does not answer. */
+  private List<Overview.Member> members() {
+    return requireNonNull(replica)
+        .report()
+        .thenApply(Report::members)
+        .completeOnTimeout(List.of(), 1, TimeUnit.SECONDS)
+        .join();
   }
 
   @Override

@@ -9,13 +9,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Sees to it that the archive has the rows that are due to retire, just before they leave the
- * nodes. It reads their log, as a later reader would. Where that is missing or damaged, it stores
- * an {@link AppendsChunk} and reads that. One thread calls {@link #survey}, and any other the rest.
+ * nodes. It reads their log, as a later reader would. Where that is missing or damaged, a node that
+ * is alone stores an {@link AppendsChunk} and reads that. One thread calls {@link #survey}, and any
+ * other the rest.
  */
 final class UnbrokenLog {
   private record Stretch(long after, long through) {}
@@ -32,6 +34,7 @@ final class UnbrokenLog {
   private final ArchivedLog log;
   private final Retention retention;
   private final Engine engine;
+  private final BooleanSupplier alone;
   private final LongSupplier clock;
   private final AtomicLong doubts = new AtomicLong();
   private volatile Stretch wanted = new Stretch(0, 0);
@@ -41,12 +44,14 @@ final class UnbrokenLog {
       Archive archive,
       Retention retention,
       Engine engine,
+      BooleanSupplier alone,
       LongSupplier nanoClock,
       Consumer<DamagedObjectException> onDamage) {
     this.archive = archive;
     this.log = new ArchivedLog(archive, onDamage);
     this.retention = retention;
     this.engine = engine;
+    this.alone = alone;
     this.clock = nanoClock;
   }
 
@@ -119,7 +124,8 @@ final class UnbrokenLog {
       long next = readAfter(terms, reached);
       next = next > reached ? next : retention.givenUpThrough();
       if (next <= reached) {
-        if (!fill(terms, reached, limit)) {
+        // No peer would read what is stored, so a leader's wrong folder or key would go unseen.
+        if (!alone.getAsBoolean() || !fill(terms, reached, limit)) {
           break;
         }
         next = readAfter(terms, reached);

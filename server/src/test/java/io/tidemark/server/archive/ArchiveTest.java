@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
@@ -307,6 +308,14 @@ class ArchiveTest {
     new KeyClaim(archive).require();
     store.names("/").forEach(store::damage);
     new KeyClaim(archive).require();
+    assertThatThrownBy(new KeyClaim(stranger)::require).hasMessageContaining("another key");
+  }
+
+  @Test
+  @KnownIssue("A node with a wrong key that comes first claims a new archive")
+  void evenIfItComesFirst() {
+    var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
+
     assertThatThrownBy(new KeyClaim(stranger)::require).hasMessageContaining("another key");
   }
 

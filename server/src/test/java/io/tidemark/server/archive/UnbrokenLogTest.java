@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Entry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -37,6 +38,7 @@ class UnbrokenLogTest {
   private final FaultyStore store = new FaultyStore(random);
   private final Archive archive = new Archive(store, ArchiveKey.generate(), "c", 0);
   private ArchivedCluster cluster;
+  private boolean alone = true;
   @TempDir Path scratch;
 
   @BeforeEach
@@ -85,6 +87,24 @@ class UnbrokenLogTest {
 
     assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
     assertThat(store.names("/appends/")).hasSizeGreaterThan(2);
+    assertArchiveHasEveryRow();
+  }
+
+  @Test
+  void nothingRetiresOnWhatOnlyTheLeaderOfSeveralHasStored() throws IOException {
+    alone = false;
+    emptyTheArchive();
+
+    assertThat(retirable(unbroken(cluster.committed, null))).isZero();
+  }
+
+  @Test
+  @KnownIssue("In a cluster of several nodes, nothing retires after a hole in the archive's log")
+  void aHoleIsFilledInAClusterOfSeveralToo() throws IOException {
+    alone = false;
+    emptyTheArchive();
+
+    var _ = retirable(unbroken(cluster.committed, null));
     assertArchiveHasEveryRow();
   }
 
@@ -170,7 +190,7 @@ class UnbrokenLogTest {
     var retention =
         new Retention(cluster.archive, kept, () -> Instant.ofEpochMilli(cluster.millis));
     return new UnbrokenLog(
-        cluster.archive, retention, state, () -> cluster.millis * 1_000_000, _ -> {});
+        cluster.archive, retention, state, () -> alone, () -> cluster.millis * 1_000_000, _ -> {});
   }
 
   private long retirable(UnbrokenLog unbroken) throws IOException {
