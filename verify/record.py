@@ -87,7 +87,7 @@ class Op:
     - restore: to, the ID; it lasts from the old cluster's end until the new one answers
     - fate: txid, an ID of the old cluster, whose status the new one is asked
     - fault: name, and `no_majority`, `lost_disk`, `lost_majority` or `would_not_start`: the nodes
-      so afflicted from start to end
+      so afflicted from start to end; `old_disk`: those of `lost_disk` that have an earlier copy
 
     `final` is set on what is asked after the writes have stopped and all faults have ended.
     `java` is set on a call of the Java client, which may make many attempts. Then `connection`

@@ -11,6 +11,17 @@ from verify.record import CURRENCY, Json, Op, TxId, bank_of
 
 
 @dataclass
+class Needs:
+    """What must be covered once all of a transaction's calls have run.
+
+    An account needs funds only if its payments sum to a debit, even if it is beyond its credit.
+    """
+
+    paid: Counter[str] = field(default_factory=Counter)
+    defunded: set[str] = field(default_factory=set)
+
+
+@dataclass
 class State:
     """The books after a transaction, with its `entries` and any reasons to decline it."""
 
@@ -23,32 +34,33 @@ class State:
 
     def after(self, procedure: str, arguments: Json) -> "State":
         kept = (self.balances, self.credit, self.positions, self.frozen)
-        state, floors = State(*deepcopy(kept)), list[tuple[str, int]]()
-        state.run(procedure, arguments, floors)
+        state, needs = State(*deepcopy(kept)), Needs()
+        state.run(procedure, arguments, needs)
+        floors = [(a, -state.credit[a]) for a, total in needs.paid.items() if total < 0]
+        floors += [(account, 0) for account in needs.defunded]
         if any(state.balances[account] < floor for account, floor in floors):
             state.declines.add("insufficient_funds")
         return State(*kept, declines=state.declines) if state.declines else state
 
-    def run(self, procedure: str, arguments: Json, floors: list[tuple[str, int]]) -> None:
-        """Adds to `floors` the least balance that each debit allows once all calls have run."""
+    def run(self, procedure: str, arguments: Json, needs: Needs) -> None:
         match procedure.removeprefix("ledger."):
             case "open":
                 for account in arguments["accounts"]:
                     self._move(account["account"], account["balance"])
             case "batch":
                 for call in arguments["calls"]:
-                    self.run(call["procedure"], call["arguments"], floors)
+                    self.run(call["procedure"], call["arguments"], needs)
             case "transfer":
-                self._pay(arguments["from"], -arguments["amount"], floors)
-                self._pay(arguments["to"], arguments["amount"], floors)
+                self._pay(arguments["from"], -arguments["amount"], needs)
+                self._pay(arguments["to"], arguments["amount"], needs)
             case "net":
                 for leg in arguments["legs"]:
-                    self._pay(leg["account"], leg["amount"], floors)
+                    self._pay(leg["account"], leg["amount"], needs)
             case "fund":
                 self._move(arguments["account"], arguments["amount"])
             case "defund":
                 self._move(arguments["account"], -arguments["amount"])
-                floors.append((arguments["account"], 0))
+                needs.defunded.add(arguments["account"])
             case "limit":
                 self.credit[arguments["account"]] = arguments["credit"]
             case "freeze":
@@ -57,11 +69,10 @@ class State:
     def of_bank(self, bank: str) -> dict[str, int]:
         return {name: n for name, n in sorted(self.balances.items()) if bank_of(name) == bank}
 
-    def _pay(self, account: str, amount: int, floors: list[tuple[str, int]]) -> None:
+    def _pay(self, account: str, amount: int, needs: Needs) -> None:
         self._move(account, amount)
         self.positions[bank_of(account)] += amount
-        if amount < 0:
-            floors.append((account, -self.credit[account]))
+        needs.paid[account] += amount
 
     def _move(self, account: str, amount: int) -> None:
         self.balances[account] += amount

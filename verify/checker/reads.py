@@ -225,7 +225,7 @@ def _own_rollbacks(facts: Facts, verdict: Verdict) -> None:
                 continue
             before, told[op.node, txid] = told.get((op.node, txid)), op
             if before and any(
-                op.node in fault.ask.get("lost_disk", []) and before.end < fault.start < op.end
+                op.node in fault.ask.get("old_disk", []) and before.end < fault.start < op.end
                 for fault in facts.of_kind["fault"]
             ):
                 continue

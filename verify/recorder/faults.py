@@ -150,7 +150,7 @@ class Faults:
             shutil.rmtree(data)
             copy.rename(data)
 
-        self._forget(node, put_back)
+        self._forget(node, put_back, old=True)
 
     def damage(self) -> None:
         def overwrite(data: Path) -> None:
@@ -162,7 +162,9 @@ class Faults:
 
         self._forget(self._random.choice(self._nodes), overwrite, certain=False)
 
-    def _forget(self, node: str, spoil: Callable[[Path], None], certain: bool = True) -> None:
+    def _forget(
+        self, node: str, spoil: Callable[[Path], None], certain: bool = True, old: bool = False
+    ) -> None:
         """A bare majority commits and dies. One of it returns without those writes, and with the
         nodes that never had them it would make a majority. Unless the loss is `certain`, the node
         may have lost nothing, and then that majority is a true one."""
@@ -176,6 +178,7 @@ class Faults:
         if self._random.random() < 0.5:
             shutil.rmtree(self._witness(node))
         afflicted = {"lost_disk": [node], "no_majority": self._nodes} if certain else {}
+        afflicted |= {"old_disk": [node]} if old else {}
         with self._noting("return", **afflicted):
             self._start_spoiled(node)
             time.sleep(6)

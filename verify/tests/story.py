@@ -36,6 +36,13 @@ def call(request: str, procedure: str, **arguments: Any) -> Json:
     return {"id": request, "op": f"ledger.{procedure}", "args": arguments}
 
 
+def _passing_on(paid: int, passed_on: int) -> list[Json]:
+    return [
+        {"procedure": "ledger.transfer", "arguments": {"from": payer, "to": payee, "amount": n}}
+        for payer, payee, n in (("e/a", "d/a", paid), ("d/a", "e/a", passed_on))
+    ]
+
+
 def done(txid: str, status: str = "Committed", decline: str = "", duplicate: bool = False) -> Json:
     outcome = {"result": {"declined": decline} if decline else None, "declined": bool(decline)}
     return {"txid": txid, "status": status, "duplicate": duplicate, **outcome}
@@ -272,6 +279,12 @@ class Story(dict[str, Op]):
         ]
         balances = {"opening": {"VFY": 10}, "closing": {"VFY": -15}}
         query("statement", {"entries": entries, "more": False} | balances, cycle="c")
+        thaw = {"procedure": "ledger.freeze", "arguments": {"bank": "d", "frozen": False}}
+        cut = {"procedure": "ledger.limit", "arguments": {"account": "d/a", "credit": 0}}
+        write("cut credit", "2.37", "batch", calls=[thaw, cut])
+        write("passes on less", "2.38", "batch", calls=_passing_on(paid=10, passed_on=4))
+        more = _passing_on(paid=10, passed_on=11)
+        write("passes on more", "2.39", "batch", "insufficient_funds", calls=more)
 
     def _listings(self) -> None:
         ask = {"args": {"payer": "m", "payee": "n"}, "past": "1.3"}

@@ -80,6 +80,14 @@ class CheckerTest(unittest.TestCase):
             self.answer(name, done(self.story[name].reply["txid"]))
             self.assert_breaks(Promise.OPERATORS_DAY)
 
+    def test_an_account_beyond_its_credit_passes_on_more_than_it_is_paid(self) -> None:
+        self.answer("passes on more", done("2.39"))
+        self.assert_breaks(Promise.OPERATORS_DAY)
+
+    def test_an_account_beyond_its_credit_is_refused_a_batch_that_pays_it(self) -> None:
+        self.answer("passes on less", done("2.38", decline="insufficient_funds"))
+        self.assert_breaks(Promise.OPERATORS_DAY)
+
     def test_a_funding_is_missing_from_a_balance(self) -> None:
         self.story["day's balances"].reply["result"]["balances"][0]["balance"] = -20
         self.assert_breaks(Promise.OPERATORS_DAY)
@@ -500,10 +508,12 @@ class CheckerTest(unittest.TestCase):
         self.answer("cut-off read", self.story["told"].reply, 409)
         self.assertEqual(set(), judge(NODES, list(self.story.values())).broken())
 
-    def test_an_old_disk_repeats_a_notice_only_once(self) -> None:
+    def test_an_old_disk_repeats_a_notice_only_once_and_an_empty_one_never(self) -> None:
         told = self.story["told"]
         self.answer("cut-off read", told.reply, 409)
         self.story.add("again", "read", "a", told.ask, told.reply, 409)
+        self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
+        self.story["wipe"].ask["old_disk"] = ["a"]
         self.assertEqual(set(), judge(NODES, list(self.story.values())).broken())
         self.story.add("a third time", "read", "a", told.ask, told.reply, 409)
         self.assert_breaks(Promise.TOLD_OF_ROLLBACK)
