@@ -1,6 +1,6 @@
 # A node with a wrong `archive.key` wrote over the others' sound chunks
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model testing the operator's tools at f571b86.
 
@@ -8,16 +8,18 @@ Kind: loss. State: partly fixed.
 
 **Cause.** A wrong key and damage look alike, and nothing checked the key.
 
-**Fix.** The archive has one name that is derived from its key, and a node that does not find its own does nothing there and says why. It is made by the first
-node that finds no chunk, or can open one. Being a name, it cannot rot and lock everybody out.
-At first, of two claims the first by name held, so one that arrived late could oust the key in use, and a stray file could lock all out. Now the key that opens a chunk holds.
-A node with a wrong key may still be the one that begins an archive. No node can know that, so `status` and `archive sync` compare the nodes' keys with the folder's, which a restore uses.
+**Fix.** The archive has one name that is derived from its key, and a node that does not find its own does nothing there and says why. Being a name, it cannot rot and lock everybody out.
+In an archive with chunks, a node that can open one makes it. In a new archive each node leaves an empty object under its own name and key, and the claim is made by a node that can open those of a majority of the voters.
+No node can know whether a majority, or a cluster of one, has the key of the operator's folder. So `status` and `archive sync` compare the two.
 
-**Test.** `ArchiveTest.aNodeWithAnotherKeyIsKeptOutWhetherOrNotTheArchiveIsClaimedYet`, `aClaimThatArrivesLateDoesNotOustTheKeyInUse` and `aForeignObjectIsNoClaim`;
-`ClusterStatusTest.itNamesTheNodeWhoseKeyIsNotTheFolders`. The tester's script now restores. The refusal of `sync` was seen on real nodes, and has no test.
+**Failed tries.** At first, of two claims the first by name held, so one that arrived late could oust the key in use, and a stray file could lock all out. Now the key that opens a chunk holds.
+Then the first node to reach a new archive claimed it. A model that tried to break that fix gave this node the wrong key: the others were locked out, and payments retired under its key alone.
 
-**Cost.** A new object, a new field of the status, and one more listing in each of a node's steps. Two nodes that claim a new archive at once, with different keys, may both write for one step.
+**What else was weighed.** The key's fingerprint in `node.toml`. An archive that is added later is configured by hand, which is where keys go wrong, and would have had none.
 
-**Still open.** A model that tried to break this fix found that a node with a wrong key claims a new archive if it comes first. The others are locked out and keep their logs.
-If it leads, payments retire under its key alone, and they are lost if that key is thrown away and those logs go too. `status` and `archive sync` now compare its key with the folder's.
-`ArchiveTest.evenIfItComesFirst` is expected to fail. Not tried: a claim that needs a majority, or the key's fingerprint in `node.toml`.
+**Test.** `ArchiveTest.aNodeWithAnotherKeyIsKeptOutWhetherOrNotTheArchiveIsClaimedYet`, `evenIfItComesFirst`, which failed before, `aKeyThatANodeHasGivenUpOrThatANonVoterHasDoesNotCount`,
+`aClaimThatArrivesLateDoesNotOustTheKeyInUse` and `aForeignObjectIsNoClaim`; `ClusterStatusTest.itNamesTheNodeWhoseKeyIsNotTheFolders`; `LostArchiveIT.syncDoesNotVouchForAnArchiveThatTheFoldersKeyCannotOpen`.
+
+On real nodes, with the first one's key changed, a restore failed before and now works.
+
+**Cost.** Two new kinds of object, a new field of the status, and one more listing in each of a node's steps. An archive that is added later begins only once a majority has been restarted with it.

@@ -69,8 +69,8 @@ final class ArchiveHealth {
     }
   }
 
-  synchronized boolean hasFailed() {
-    return !failures.isEmpty();
+  synchronized boolean fails(String job) {
+    return failures.containsKey(job);
   }
 
   synchronized void succeeded(String job) {

@@ -8,6 +8,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
 import io.tidemark.log.LogReader;
+import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.ArchiveConfig;
@@ -99,7 +100,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     this.log = log;
     this.clock = clock;
     archive = Archive.open(settings.url(), settings.key(), config);
-    claim = new KeyClaim(archive);
+    claim = new KeyClaim(archive, config.name());
     health = new ArchiveHealth(settings.delay());
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
@@ -174,11 +175,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     health.asking(true);
     try {
       newFolder.makeIfDue();
-      claim.require();
+      boolean isClaimed = claim.holds();
       end.lookUp(() -> archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO));
       Standing standing = standing();
       if (!standing.serving()) {
         return end.known() == null ? Duration.ZERO : STARTING_PAUSE;
+      }
+      if (!isClaimed) {
+        claim.require(voters());
       }
       saveRevocations(revocations.get());
       revocationsSeqno = standing.committed().seqno();
@@ -219,10 +223,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   /** Every restore needs them all, and no copy of the state replaces them. */
   private Duration mendRevocations(Supplier<List<Row>> revocations) throws IOException {
     long start = System.nanoTime();
-    if (end.known() == null || !standing().serving()) {
+    if (end.known() == null || !standing().serving() || !claim.holds()) {
       return BUSY_PAUSE;
     }
-    claim.require();
     for (Row row : revocations.get()) {
       archive.mendRevocation(row.key(), row.value(), health::damaged);
     }
@@ -268,7 +271,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public boolean agreesWith(TermHistory terms, TxId committed) {
-    return end.isWithin(terms, committed, health.hasFailed()) && contradiction == null;
+    return end.isWithin(terms, committed, health.fails(LOG_JOB)) && contradiction == null;
   }
 
   @Override
@@ -366,6 +369,13 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
                 .thenComparing(Comparator.naturalOrder()))
         .toList()
         .indexOf(config.name());
+  }
+
+  private List<String> voters() {
+    return members().stream()
+        .filter(member -> member.suffrage() == Suffrage.VOTER)
+        .map(Overview.Member::name)
+        .toList();
   }
 
   /** None if the core does not answer. */

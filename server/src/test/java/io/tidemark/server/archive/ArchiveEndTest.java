@@ -55,6 +55,16 @@ class ArchiveEndTest {
   }
 
   @Test
+  void aStartingNodeWaitsThreeSecondsForAnArchiveThatGivesNoAnswer() {
+    var restarted = new ArchiveEnd(() -> nowNanos, () -> {});
+    assertThat(restarted.isWithin(RECOVERED, COMMITTED, false)).isFalse();
+    nowNanos += Duration.ofSeconds(3).toNanos();
+    assertThat(restarted.isWithin(RECOVERED, COMMITTED, false)).isFalse();
+    nowNanos++;
+    assertThat(restarted.isWithin(RECOVERED, COMMITTED, false)).isTrue();
+  }
+
+  @Test
   void aNodeThatJoinsInALaterTermDoesNotWait() {
     var joining = new ArchiveEnd(() -> nowNanos, () -> {});
     assertThat(joining.isWithin(TermHistory.EMPTY, TxId.ZERO, true)).isTrue();

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
@@ -304,25 +303,53 @@ class ArchiveTest {
     withChunks(founded(null), 2);
     var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
 
-    assertThatThrownBy(new KeyClaim(stranger)::require).hasMessageContaining("another key");
-    new KeyClaim(archive).require();
+    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageContaining("another key");
+    claim(archive, "b");
     store.names("/").forEach(store::damage);
-    new KeyClaim(archive).require();
-    assertThatThrownBy(new KeyClaim(stranger)::require).hasMessageContaining("another key");
+    claim(archive, "b");
+    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageContaining("another key");
   }
 
   @Test
-  @KnownIssue("A node with a wrong key that comes first claims a new archive")
-  void evenIfItComesFirst() {
+  void evenIfItComesFirst() throws IOException {
     var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
 
-    assertThatThrownBy(new KeyClaim(stranger)::require).hasMessageContaining("another key");
+    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageEndingWith("key: b, c");
+    assertThatThrownBy(() -> claim(archive, "b")).hasMessageEndingWith("key: a, c");
+    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageContaining("a majority");
+    claim(archive, "c");
+    claim(archive, "b");
+    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageContaining("another key");
+  }
+
+  @Test
+  void aKeyThatANodeHasGivenUpOrThatANonVoterHasDoesNotCount() throws IOException {
+    var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
+    assertThat(new KeyClaim(stranger, "a").holds()).isFalse();
+    assertThat(new KeyClaim(archive, "a").holds()).isFalse();
+    assertThat(new KeyClaim(stranger, "learner").holds()).isFalse();
+
+    assertThatThrownBy(() -> claim(stranger, "b")).hasMessageContaining("a majority");
+    claim(archive, "c");
+  }
+
+  @Test
+  void aFolderThatOnlyOneNodeHasIsNotBegun() throws IOException {
+    var local = new Archive(new FaultyStore(random), KEY, "c", 0);
+    assertThat(new KeyClaim(archive, "b").holds()).isFalse();
+    claim(archive, "c");
+
+    assertThatThrownBy(() -> claim(local, "a")).hasMessageContaining("a majority");
+    assertThatThrownBy(() -> new KeyClaim(local, "a").require(List.of("a", "b")))
+        .hasMessageContaining("a majority");
+    assertThatThrownBy(() -> new KeyClaim(local, "a").require(List.of()))
+        .hasMessageContaining("a majority");
   }
 
   @Test
   void aClaimThatArrivesLateDoesNotOustTheKeyInUse() throws IOException {
-    var claim = new KeyClaim(archive);
-    claim.require();
+    var claim = new KeyClaim(archive, "a");
+    claim.require(List.of("a"));
     withChunks(founded(null), 2);
     ArchiveKey earlierByName =
         Stream.generate(ArchiveKey::generate)
@@ -332,15 +359,19 @@ class ArchiveTest {
     var late = new Archive(store, earlierByName, "c", 0);
     late.put("c/key/" + earlierByName.fingerprint(), new byte[0]);
 
-    assertThatThrownBy(new KeyClaim(late)::require).hasMessageContaining("another key");
-    claim.require();
+    assertThatThrownBy(() -> claim(late, "b")).hasMessageContaining("another key");
+    assertThat(claim.holds()).isTrue();
   }
 
   @Test
   void aForeignObjectIsNoClaim() throws IOException {
     store.put("c/key/-notes", new byte[1]);
-    new KeyClaim(archive).require();
+    new KeyClaim(archive, "a").require(List.of("a"));
     assertThat(store.names("/key/")).contains("c/key/" + KEY.fingerprint());
+  }
+
+  private static void claim(Archive asItSeesIt, String node) throws IOException {
+    new KeyClaim(asItSeesIt, node).require(List.of("a", "b", "c"));
   }
 
   @Test

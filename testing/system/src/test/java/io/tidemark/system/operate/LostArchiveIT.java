@@ -46,7 +46,8 @@ class LostArchiveIT {
   private static Shell shell;
   private static TxId lacking;
   private static TxId archived;
-  private static Shell.Result syncWhileLost;
+  private static String syncWhileLost;
+  private static Shell.Result syncWithAnotherKey;
   private static List<Path> inTheMountPoint;
 
   @BeforeAll
@@ -71,8 +72,15 @@ class LostArchiveIT {
     writeUntil("the log to be trimmed", noise(), () -> !Files.exists(firstSegment));
     shell.ok("tidemark archive sync --dir c");
 
+    Path key = folder.resolve("c/certs/archive.key");
+    String rightKey = Files.readString(key);
+    Files.writeString(key, "0".repeat(64));
+    syncWithAnotherKey = shell.run("tidemark archive sync --dir c --wait 200 --timeout 200");
+    Files.writeString(key, rightKey);
+
     Files.move(archive, folder.resolve("lost"));
-    syncWhileLost = shell.run("tidemark archive sync --dir c --wait 3");
+    syncWhileLost =
+        shell.failsInTheEnd("tidemark archive sync --dir c --wait", "not known to hold");
 
     cluster.process(node.name()).kill();
     Files.createDirectory(archive);
@@ -103,7 +111,15 @@ class LostArchiveIT {
 
   @Test
   void theCommandsSayWhatIsGone() {
-    assertThat(syncWhileLost.output()).contains("not known to hold");
+    assertThat(syncWhileLost).contains("not known to hold").doesNotContain("holds everything");
+  }
+
+  @Test
+  void syncDoesNotVouchForAnArchiveThatTheFoldersKeyCannotOpen() {
+    assertThat(syncWithAnotherKey.exitCode()).isOne();
+    assertThat(syncWithAnotherKey.output())
+        .contains("is not certs/archive.key")
+        .doesNotContain("holds everything");
   }
 
   @Test

@@ -101,6 +101,24 @@ public record Shell(Path folder) {
     return run(command).succeeded();
   }
 
+  /**
+   * Runs a command that must fail when its time is up, and say {@code why}. A slow machine may not
+   * get that far in time, so it is then given twice as long. Every run must fail.
+   *
+   * @param command ends with the option that takes the seconds
+   * @return the output of all runs
+   */
+  public String failsInTheEnd(String command, String why) throws IOException {
+    var output = new StringBuilder();
+    for (int seconds = 3; seconds < 100 && output.indexOf(why) < 0; seconds *= 2) {
+      Result result = run(command + " " + seconds);
+      assertThat(result.exitCode()).as(result.output()).isNotZero();
+      output.append(result.output());
+    }
+    assertThat(output).contains(why);
+    return output.toString();
+  }
+
   /** Runs a command until its output has {@code text} in it. */
   public void eventually(String command, String text) {
     Await.until(

@@ -155,8 +155,8 @@ class RetirementIT {
 
       // The nodes still have the whole log, which must not stand in for the archive.
       Files.move(folder.resolve("archive"), folder.resolve("away"));
-      String checked = shell.run("tidemark archive check --dir c --timeout 3").output();
-      assertThat(checked).contains("cannot read now");
+      String checked =
+          shell.failsInTheEnd("tidemark archive check --dir c --timeout", "cannot read now");
       assertThat(Pattern.compile("Period \\d+, through (\\S+),").matcher(checked).results())
           .as("only a period with no rows needs no archive")
           .allMatch(period -> TxId.parse(period.group(1)).compareTo(opened) < 0);
