@@ -23,5 +23,5 @@ the Java client `WritesTest.aCancelStatesAFirstAttemptOnlyIfItIsGivenOne`, and t
 **No general fix exists.** That test and `aNewUndatedIdRunsWhereTheFirstReleaseHasForgottenOthers` give the same store the same request, and need opposite answers. To refuse both would stop
 every HTTPS program at the upgrade.
 
-**Not tried.** The ledger's payments and nettings of 0.1.0 do leave a trace: their keys hold the request ID, after the time. Finding one takes a pass over all of a pair's rows, or an index
-that the upgrade would have to build over the whole record while it refuses new payments. That would cover no other write.
+**Payments are mended.** Settled transfers, captures and nettings left their IDs in the record, and [are now refused](forgotten-payment-pays-again.md). What is left wrote no
+such row: declines, holds, releases, openings, grants, plain writes and other applications' calls. Of those, a declined payment can move money when it is resent.

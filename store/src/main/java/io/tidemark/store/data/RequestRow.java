@@ -23,6 +23,13 @@ public record RequestRow(Bytes value) {
   private static final int BODY_APART = 8;
   private static final int ROLE_SHIFT = 4;
 
+  /**
+   * Stands for a request of which release 0.1.0 kept only the payment. No request has this
+   * fingerprint, but by a chance of 2^-64.
+   */
+  public static final RequestRow FORGOTTEN =
+      new RequestRow(Bytes.wrap(encode(0, -2, Verdict.RETURNED, new byte[0], 0, 0, 0)));
+
   /** The row of the transaction with this sequence number. */
   public static RequestRow of(Envelope envelope, Verdict verdict, Bytes body, long seqno) {
     int role = Envelope.codeOf(envelope.caller().role());

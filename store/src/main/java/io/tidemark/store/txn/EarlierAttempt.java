@@ -40,6 +40,12 @@ record EarlierAttempt(Versioned stored, Function<StoredKey, @Nullable Versioned>
   /** Its outcome as a duplicate's, or a refusal with this code if the state lacks its result. */
   Outcome outcome(ErrorCode ifNoResult) {
     RequestRow row = row();
+    if (row.equals(RequestRow.FORGOTTEN)) {
+      String message =
+          "a payment or netting with this request ID took effect as %s, under release 0.1.0. If this is its resend, do not send it again. Only a new request needs a new ID"
+              .formatted(id());
+      return new Outcome.Refused(TidemarkException.about(ifNoResult, id(), message));
+    }
     if (row.verdict() == Verdict.READ) {
       String message =
           "this request ran as %s and changed nothing. Its result was too long to keep; resend it to read again"

@@ -10,6 +10,7 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.RequestRow;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.window.StoredKey;
@@ -144,7 +145,10 @@ final class RequestRecord {
     if (earlier == null) {
       return null;
     }
-    boolean anyOperation = isCancellation() || earlier.row().verdict() == Verdict.CANCELLED;
+    boolean anyOperation =
+        isCancellation()
+            || earlier.row().verdict() == Verdict.CANCELLED
+            || earlier.row().equals(RequestRow.FORGOTTEN);
     if (!earlier.row().isFrom(envelope.caller().role())
         || (!anyOperation && !matches(earlier.row().fingerprint()))) {
       return new Outcome.Refused(

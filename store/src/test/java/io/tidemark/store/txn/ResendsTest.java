@@ -252,7 +252,7 @@ class ResendsTest {
   }
 
   @Test
-  @KnownIssue("A resend of an ID that 0.1.0 forgot runs again unless it states its first attempt")
+  @KnownIssue("A resend that 0.1.0 forgot runs again, unless it paid or states its first attempt")
   void whatTheFirstReleaseForgotIsRefusedWithoutAStatedTimeToo(@TempDir Path folder) {
     try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
       engine.raiseRequestFloor(System.currentTimeMillis() - 2 * DAY);

@@ -73,6 +73,7 @@ final class OpenState implements AutoCloseable {
   private final PastSlices pastSlices = new PastSlices();
   private final long pieceBytes;
   private final long historyBytes;
+  private final boolean lacksForgottenPayments;
   private boolean spillFailed;
 
   OpenState(
@@ -85,6 +86,7 @@ final class OpenState implements AutoCloseable {
     Head head = Head.read(database.live());
     long lastFlush = StagedFiles.recover(database);
     long bufferBytes = Tuning.writeBufferBytes(options.memoryBytes());
+    lacksForgottenPayments = ForgottenPayments.areDue(database);
     this.database = database;
     this.freeBytes = freeBytes;
     this.clock = clock;
@@ -119,6 +121,10 @@ final class OpenState implements AutoCloseable {
 
   Database database() {
     return database;
+  }
+
+  boolean lacksForgottenPayments() {
+    return lacksForgottenPayments;
   }
 
   Scrubber scrubber() {

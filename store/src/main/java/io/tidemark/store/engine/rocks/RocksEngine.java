@@ -310,7 +310,15 @@ public final class RocksEngine implements Engine {
   }
 
   private OpenState openState() {
-    return openState(folder.prepare(), options.memoryBytes());
+    Path path = folder.prepare();
+    OpenState opened = openState(path, options.memoryBytes());
+    if (!opened.lacksForgottenPayments()) {
+      return opened;
+    }
+    try (opened) {
+      ForgottenPayments.recall(opened);
+    }
+    return openState(path, options.memoryBytes());
   }
 
   private OpenState openState(Path path, long memoryBytes) {

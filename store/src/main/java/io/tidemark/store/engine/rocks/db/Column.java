@@ -14,7 +14,7 @@ public enum Column {
   SMALL("small"),
   LARGE("large"),
   APPEND("append"),
-  /** The request IDs of release 0.1.0. Nothing is added to them, and nothing leaves. */
+  /** The request IDs of release 0.1.0. No transaction adds to them, and nothing leaves. */
   REQUESTS("requests"),
   /** Appended rows, each behind the number of its segment. */
   RECORD("record"),

@@ -12,6 +12,8 @@ public enum MetaKey {
   STAGED_FILES('g'),
   /** The date before which release 0.1.0 may have forgotten. It also left records t and s. */
   REQUEST_FLOOR('e'),
+  /** Present once the IDs of the payments that release 0.1.0 forgot have been taken back. */
+  PAYMENTS_RECALLED('p'),
   /** The latest date among the request IDs of each group of callers. */
   LATEST_DATES('d'),
   /** One segment of the record, under its number. */
