@@ -14,10 +14,23 @@ Kind: promise. State: open.
 | `drill operations`, three nodes, 500 writes a second | About 50 | No violation. Gaps of up to 0.9 s around hand-overs, and one of 2.9 s in the rolling restart |
 | The same with seven nodes and 3,000 a second | 60 to 170 | Two hand-overs failed, a restart took up to two minutes to settle, and the term reached 76 in eight minutes. I stopped it |
 
-**Cause.** Not traced. In the last run a node's log showed it losing its leader every second or two, as it must if either gets no processor for the lease of 400 ms. A node that has just started also needs far more
+**Cause.** On real nodes it was not traced. In the last run a node's log showed it losing its leader every second or two, as it must if either gets no processor for the lease of 400 ms. A node that has just started also needs far more
 processor time than a warm one.
 
 **Fix.** None. A longer lease would make every failover slower.
 
-**Test.** None shows it, since the simulator has no shortage of processors. There, `OutageTest.handOversStopCommitsOnlyForMoments` finds gaps of 0.2 s on seven nodes.
+**In the simulator.** Each process runs for 50 ms at a time, and is paused in between. These are the longest gaps between commits on three nodes, in one exploring run each. Seven nodes were much the same.
+
+| Pauses | No step | A hand-over | A restart of the leader |
+| --- | --- | --- | --- |
+| 100 to 200 ms | 0.5 s | 0.5 s | 1.1 s |
+| 200 to 400 ms | 0.9 s | 1.3 s | 2.0 s |
+| 250 to 500 ms | 1.7 s | 4.8 s | 5.0 s, three terms |
+
+So the trouble begins where a pause can outlast the lease. With pauses of up to 700 ms, an idle cluster went through twelve terms in a minute.
+
+**Not tried.** A node could leave its own pauses out of the time for which it has heard nothing. That would not help when the silent node is the starved one.
+
+**Tests.** In `OutageTest`, `andSoTheyDoThroughAHandOver`, `andThroughARestartOfTheLeader` and `nodesThatAreAllStarvedAlikeKeepTheirLeader` are known issues, and `starvedNodesGoOnCommitting` is their control.
+With processors to spare, `handOversStopCommitsOnlyForMoments` finds gaps of 0.2 s on seven nodes.
 That no write fails is [another page](hand-over-fails-writes.md).

@@ -17,6 +17,6 @@ a witness too, and with no peer in reach sees just what this survivor sees. It w
 reboot, and helps only the quickest restarts.
 
 **Tests.** `RejoinTest.aSurvivorThatIsRestartedWithoutAMajorityGivesFinalStatusesAndNamedVersions`, seen to fail without the fix.
-`aSurvivorThatIsRestartedWithoutAMajorityServesCommittedReads` is a known issue.
+`aSurvivorThatIsRestartedWithoutAMajorityServesCommittedReads` is a known issue: its read gets `UNAVAILABLE`.
 
 **Cost.** A witness slot is 16 bytes longer; older ones are still read. A member that `recover` gave up now remembers its last commits through a restart, and so more often needs an empty folder.

@@ -24,8 +24,29 @@ as long, and a commits nothing. With b cut off meanwhile and a dead afterwards, 
 `RejoinTest.aMajorityOfProcessesRestartsWithoutWaitingForAMemberThatIsGone`: a cluster of three stops at every pause that a crash follows. A threshold would
 only trade one for the other, and a guest's clock need not show the pause at all.
 
-**Not tried.** A hypervisor's generation ID is the one thing that differs between the two runs. Reading it is particular to the hypervisor and the kernel, and there was no virtual machine
-that could be snapshotted to test it on.
+**Failed try: a jump between the clocks.** In the simulator, a witness was not believed if the wall clock had since moved by over a second against the monotonic one. That stands still while a snapshot lies.
+
+| Story | Result |
+| --- | --- |
+| Set back, and the wall clock is set as the machine resumes | No leader, which is right |
+| Set back, and the wall clock is set only later, as by NTP | It votes as before |
+| Never set back: the machine was paused for 5 s, and the leader died | No leader until that one returns, or `recover` |
+| Never set back: one wall clock was stepped by 2 s, and the leader died | The same |
+
+So it misses a snapshot unless the clock is set before the first vote, and lets one node's clock stop a majority. The boot clock adds only time for which the guest suspended itself.
+
+**Failed try: the hypervisor's generation ID.** It does differ between the two runs, but Linux does not give it to a service. This was looked at as an unprivileged user on Linux 7.3
+under Firecracker, and read in the kernel's drivers. No machine was snapshotted.
+
+| Source | Found |
+| --- | --- |
+| The `vmgenid` device | It was there, with its driver. Its folders in `/sys` have no file with the ID: the driver only reseeds the kernel's random numbers. An event for user space came in Linux 6.8, and was taken out in 6.9 |
+| The kernel's log | Closed to the unprivileged (`dmesg_restrict`), and written only once the notice has been handled, which a vote may precede |
+| The ACPI tables, which give the ID's address | Readable by root alone, as is the memory at that address |
+| `/dev/vmclock0`, whose counter changes before a resumed guest runs | It would do. But it needs Linux 7.0, a hypervisor that fills it in, and an administrator's grant, as the driver makes it root's. Here the device was offered, the kernel had no driver, and the file did not exist |
+
+Code for the last could not have been run against the device, and would do nothing on a default install, so none was written. Where it becomes usual, the witness should keep the counter, and
+`HardState.restartIfOutdated` should compare it at each step.
 
 **Tests.** `MovedMemberTest.aResumedSnapshotDoesNotVoteIfAPeerHasSinceHeardWhatItHeld` and `norIfAPeerHasOnlyJustHeardOfTheCommit` failed before their fixes.
 `norIfNoneHas` is the open case, marked as a known issue, and `butIfItWasNeverSetBackTheyMustElect` is its twin. They restore the disk and the witness, and start a new process.

@@ -25,7 +25,8 @@ class DataFolderTest {
   @Test
   void anEngineOnAnotherVolumeIsRefused() throws IOException {
     DataFolder.open(folder, "c1", "n1").close();
-    Files.createSymbolicLink(folder.resolve("engine"), Path.of("/dev/shm"));
+    // A file system of its own everywhere, and one that cannot hold the temporary folder.
+    Files.createSymbolicLink(folder.resolve("engine"), Path.of("/proc"));
 
     assertThatThrownBy(() -> DataFolder.open(folder, "c1", "n1"))
         .hasMessageContaining("another volume");

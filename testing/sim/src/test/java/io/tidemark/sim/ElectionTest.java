@@ -188,6 +188,26 @@ class ElectionTest {
     s.leaderAmong(s.allBut(old));
   }
 
+  /** The rollback drill asks this too, but has to excuse a machine that starves its nodes. */
+  @Test
+  void aThrottledLeaderKeepsItsLeaseWhileItRunsThousandsOfVersionsAhead() {
+    var s = new Scenario(5);
+    List<Machine> east = s.region("east");
+    Machine leader = east.getFirst();
+    var _ = s.leader().running().reception().transferLeadership(leader.name());
+    s.leaderAmong(List.of(leader));
+    s.network.between(east, s.cluster.allBut(east), link -> link.throttle(10_000));
+    s.clients.start(World.MS / 2);
+
+    s.await(
+        "a deep tail",
+        () -> {
+          assertThat(Scenario.inOffice(leader)).as("in office").isTrue();
+          var standing = leader.running().standing();
+          return standing.applied().seqno() - standing.committed().seqno() > 3000;
+        });
+  }
+
   /** Found by a seed: the successor holds a backlog that takes it over ten seconds to ship. */
   @Test
   void aSuccessorIsNotDeposedWhileItWorksOffTheBacklogThatItInherited() {

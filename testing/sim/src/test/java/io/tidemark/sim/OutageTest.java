@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.server.replica.View;
 import io.tidemark.server.replica.Write;
 import java.time.Duration;
@@ -99,6 +100,74 @@ class OutageTest {
     }
 
     assertThat(traffic.longestGap()).isLessThan(ofMillis(500));
+  }
+
+  @Test
+  void starvedNodesGoOnCommitting() {
+    assertThat(longestGapWhileStarved(_ -> {})).isLessThan(ofSeconds(2));
+  }
+
+  @Test
+  @KnownIssue("on starved machines, a hand-over stops commits for seconds")
+  void andSoTheyDoThroughAHandOver() {
+    Duration gap =
+        longestGapWhileStarved(
+            s -> {
+              String next = s.allBut(s.leader()).getFirst().name();
+              var _ = s.leader().running().reception().transferLeadership(next);
+            });
+
+    assertThat(gap).isLessThan(ofSeconds(2));
+  }
+
+  @Test
+  @KnownIssue("on starved machines, a restart of the leader stops commits for seconds")
+  void andThroughARestartOfTheLeader() {
+    Duration gap =
+        longestGapWhileStarved(
+            s -> {
+              Machine leader = s.leader();
+              leader.kill();
+              leader.start();
+            });
+
+    // A second more, which is what a leader's death may cost on any machine.
+    assertThat(gap).isLessThan(ofSeconds(3));
+  }
+
+  @Test
+  @KnownIssue("nodes that wait longer than a lease for a processor keep electing")
+  void nodesThatAreAllStarvedAlikeKeepTheirLeader() {
+    var s = new Scenario(3);
+    long term = s.term();
+    s.cluster.machines().forEach(machine -> starve(s, machine, 700));
+
+    s.run(ofSeconds(60));
+
+    assertThat(s.cluster.nodes()).extracting(node -> node.standing().term()).containsOnly(term);
+  }
+
+  private static Duration longestGapWhileStarved(Consumer<Scenario> step) {
+    var s = new Scenario(3);
+    Machine writer = s.allBut(s.leader()).getLast();
+    s.cluster.machines().forEach(machine -> starve(s, machine, 500));
+    var traffic = new Traffic(s, writer, Write.Wait.FINAL);
+    traffic.run(ofSeconds(1));
+    step.accept(s);
+    traffic.run(ofSeconds(10));
+    return traffic.longestGap();
+  }
+
+  /** From now on its process runs for 50 ms at a time, and waits at least half of this between. */
+  private static void starve(Scenario s, Machine machine, double longestWaitMillis) {
+    Node node = machine.running();
+    node.pause();
+    s.world.after(
+        s.world.millis(longestWaitMillis / 2, longestWaitMillis),
+        () -> {
+          node.resume();
+          s.world.after(50 * World.MS, () -> starve(s, machine, longestWaitMillis));
+        });
   }
 
   @Test

@@ -327,9 +327,12 @@ class RejoinTest {
   void aSurvivorThatIsRestartedWithoutAMajorityServesCommittedReads() {
     var s = new Scenario(3);
     Machine survivor = s.leader();
-    commitAndRestartAlone(s, survivor);
+    TxId id = commitAndRestartAlone(s, survivor);
 
-    assertThat(survivor.running().standing().serving()).isTrue();
+    Question read = s.read(survivor, View.COMMITTED, null);
+
+    assertThat(read.error()).isNull();
+    assertThat(read.version()).isGreaterThanOrEqualTo(id);
   }
 
   /** The twin of the known issue: the first machine has and hears what that survivor does. */

@@ -5,6 +5,7 @@ import io.tidemark.lab.link.Link;
 import io.tidemark.lab.link.LinkEmulator;
 import io.tidemark.server.config.Address;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,11 @@ public final class Network implements AutoCloseable {
   /** The nodes that are not in {@code group}. */
   public List<String> others(Collection<String> group) {
     return regionOf.keySet().stream().filter(name -> !group.contains(name)).toList();
+  }
+
+  /** The longest that links stood still since the last call, with no fault asked for. */
+  public Duration takeLongestStall() {
+    return emulator.takeLongestStall();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tidemark.lab.drill;
 
+import static io.tidemark.consensus.Settings.chosenLease;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.admin.Await;
 import io.tidemark.api.TxId;
@@ -33,6 +35,8 @@ final class Rollback {
 
   private static final int MOST_ROUNDS = 3;
   private static final String REPLAYED = "rounds_replayed";
+  private static final int MOST_STARVED_ROUNDS = 10;
+  private static final String STARVED = "rounds_starved";
 
   private record Outcome(long versions, double millis, double healedToRightMillis) {
     void describe(ObjectNode figures) {
@@ -43,10 +47,18 @@ final class Rollback {
     }
   }
 
+  private static final class StoppedLeading extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    StoppedLeading(String message) {
+      super(message);
+    }
+  }
+
   private Rollback() {}
 
   static void play(Stage stage) throws IOException {
-    stage.trial.figures().put(REPLAYED, 0);
+    stage.trial.figures().put(REPLAYED, 0).put(STARVED, 0);
     Outcome alive = deposeDeepEnough(stage, false);
     Outcome dead = deposeDeepEnough(stage, true);
     new Outcome(
@@ -61,7 +73,7 @@ final class Rollback {
   /**
    * The links go on delivering between the last look at the tail and the cut, so only the nodes can
    * say how deep a round was, afterwards. One that fell short is judged like any other, and is
-   * followed by one that aims further. A leader that stops leading fails the drill.
+   * followed by one that aims further.
    */
   private static Outcome deposeDeepEnough(Stage stage, boolean kill) throws IOException {
     long depth = stage.settings.depth();
@@ -79,17 +91,19 @@ final class Rollback {
         throw new IllegalStateException(MOST_ROUNDS + " rounds fell short; last, " + shortfall);
       }
       stage.trial.note("the round fell short: " + shortfall);
-      stage.trial.figures().put(REPLAYED, stage.trial.figures().get(REPLAYED).asInt() + 1);
+      count(stage, REPLAYED);
     }
+  }
+
+  private static void count(Stage stage, String figure) {
+    stage.trial.figures().put(figure, stage.trial.figures().get(figure).asInt() + 1);
   }
 
   private static Outcome depose(Stage stage, boolean kill, long wanted) throws IOException {
     // Left to itself, leadership drifts to the best placed region, and might do so in mid-run.
     String leader = stage.all.getFirst();
-    stage.handOver(leader);
-    stage.hold(0.15);
     List<String> region = stage.regionOf(leader);
-    TxId doomed = runAhead(stage, leader, region, wanted);
+    TxId doomed = leadAndRunAhead(stage, leader, region, wanted);
     stage.network.partition(region);
     if (kill) {
       stage.cluster.process(leader).kill();
@@ -132,6 +146,30 @@ final class Rollback {
         healedToRightMillis);
   }
 
+  /** A leader that stops leading fails the drill, unless the machine's own delays explain it. */
+  private static TxId leadAndRunAhead(
+      Stage stage, String leader, List<String> region, long wanted) {
+    while (true) {
+      var starvation = new Starvation(stage);
+      stage.handOver(leader);
+      stage.hold(0.15);
+      try {
+        return runAhead(stage, leader, region, wanted);
+      } catch (StoppedLeading e) {
+        Duration starved = starvation.worst();
+        stage.trial.note(
+            e.getMessage() + "; the machine starved the drill for " + starved.toMillis() + " ms");
+        if (starved.compareTo(chosenLease().dividedBy(2)) < 0
+            || stage.trial.figures().get(STARVED).asInt() == MOST_STARVED_ROUNDS) {
+          throw e;
+        }
+        count(stage, STARVED);
+        stage.network.heal();
+        stage.awaitHealthy();
+      }
+    }
+  }
+
   /**
    * Throttles until the leader is deep enough ahead, and returns an ID from the end of its tail.
    */
@@ -149,10 +187,22 @@ final class Rollback {
     return Await.value(
         leader + " to issue an ID",
         PATIENCE,
-        () ->
-            line.write(stage.trial.probes.newWrite(), false) instanceof Event.Issued issued
-                ? Optional.of(issued.id())
-                : Optional.empty());
+        () -> {
+          var answer = line.write(stage.trial.probes.newWrite(), false);
+          // One that no longer leads forwards the write, which may then commit.
+          return statusAsLeader(stage, leader).isPresent() && answer instanceof Event.Issued issued
+              ? Optional.of(issued.id())
+              : Optional.empty();
+        });
+  }
+
+  private static Optional<NodeStatus> statusAsLeader(Stage stage, String leader) {
+    Optional<NodeStatus> status = stage.nodes.status(leader);
+    if (status.isPresent() && !status.get().getRole().equals("leader")) {
+      throw new StoppedLeading(
+          leader + " stopped leading " + status.get().getPending() + " versions ahead");
+    }
+    return status;
   }
 
   /**
@@ -160,11 +210,7 @@ final class Rollback {
    * more than that: it includes those whose acknowledgement is on its way, and they will survive.
    */
   private static long versionsAhead(Stage stage, String leader, List<String> region) {
-    Optional<NodeStatus> status = stage.nodes.status(leader);
-    if (status.isPresent() && !status.get().getRole().equals("leader")) {
-      throw new IllegalStateException(
-          leader + " stopped leading " + status.get().getPending() + " versions ahead");
-    }
+    Optional<NodeStatus> status = statusAsLeader(stage, leader);
     List<String> others = stage.network.others(region);
     Map<String, NodeStatus> outside = stage.nodes.statuses(others);
     if (status.isEmpty() || outside.size() < others.size()) {

@@ -20,6 +20,10 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -34,6 +38,7 @@ public final class LinkEmulator implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final SplittableRandom seeds;
+  private final List<StallWatch> watches = new ArrayList<>();
 
   /** Starts the event loops. Jitter and loss are drawn from {@code seed}. */
   public LinkEmulator(int threads, long seed) {
@@ -43,6 +48,12 @@ public final class LinkEmulator implements AutoCloseable {
             threads,
             new DefaultThreadFactory("link", true),
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    loops.forEach(loop -> watches.add(new StallWatch(loop)));
+  }
+
+  /** The longest that any links stood still since the last call, for want of a running thread. */
+  public Duration takeLongestStall() {
+    return Collections.max(watches.stream().map(StallWatch::takeLongest).toList());
   }
 
   /**

@@ -94,14 +94,26 @@ class FullDiskIT {
     }
   }
 
+  /** A machine that writes more slowly than history expires needs a longer retention to fill up. */
   @Test
   void historyThatHasFilledTheDiskGoesOnceItHasExpired() throws IOException {
+    assertThat(fillsAndGoesOn(5) || fillsAndGoesOn(20) || fillsAndGoesOn(80))
+        .as("the disk was full")
+        .isTrue();
+  }
+
+  /**
+   * Writes more history than the disk takes, all of which must commit. Says if it was ever full.
+   */
+  private static boolean fillsAndGoesOn(int retentionSeconds) throws IOException {
     var usual = ClusterOptions.BUDGET;
     var brief =
         usual
             .withLogDisk(16 << 20)
             .withRetentions(
-                Duration.ofSeconds(5), usual.requestRetention(), usual.recordRetention());
+                Duration.ofSeconds(retentionSeconds),
+                usual.requestRetention(),
+                usual.recordRetention());
     var options = LocalCluster.options().voters(1).budget(brief).small().faultyDisks(true);
     try (var cluster = options.start();
         var notes = Notes.in(cluster)) {
@@ -110,7 +122,7 @@ class FullDiskIT {
       for (int i = 0; i < 150; i++) {
         notes.client().write(Write.put("notes", Bytes.utf8("one"), Notes.noise(i)));
       }
-      assertThat(node.log()).content().contains("The disk is full");
+      return Files.readString(node.log()).contains("The disk is full");
     }
   }
 
