@@ -150,9 +150,9 @@ public final class EmbeddedStore implements AutoCloseable {
     try {
       EmbeddedStore store = new EmbeddedStore(engine, folder, code, options);
       engine.holdHistory(() -> store.durable.seqno());
-      store.execute(Request.of(OWNER, Terms.beginAfter(store.store.head())));
+      store.beginTerm();
       store.activate(code);
-      store.commit(); // The new term is durable before it names anything, so no ID is ever reused.
+      store.commit();
       return store;
     } catch (RuntimeException e) {
       engine.close();
@@ -254,6 +254,14 @@ public final class EmbeddedStore implements AutoCloseable {
   @CanIgnoreReturnValue
   public Outcome.Applied execute(Request request) {
     LocalWriter current = writer;
+    if (durable.term() < current.term()) {
+      beginTerm();
+    }
+    return run(request, current);
+  }
+
+  @CanIgnoreReturnValue
+  private Outcome.Applied run(Request request, LocalWriter current) {
     Prepared<LocalWriter.Reply> prepared;
     try (Snapshot snapshot = head()) {
       prepared = preparer.prepare(snapshot, request, new LocalWriter.Reply());
@@ -300,7 +308,10 @@ public final class EmbeddedStore implements AutoCloseable {
     }
   }
 
-  /** Undoes every pending transaction. One that is running meanwhile is refused. */
+  /**
+   * Undoes every pending transaction. One that is running meanwhile is refused. If the disk fails,
+   * they are undone all the same, and new ones throw until it works again.
+   */
   public void rollback() {
     synchronized (drainLock) {
       requireOpen();
@@ -314,9 +325,23 @@ public final class EmbeddedStore implements AutoCloseable {
         writer.close();
         store.rollbackTo(store.committed());
         writer = new LocalWriter(store, term, writerLock);
-        execute(Request.of(OWNER, Terms.beginAfter(store.head())));
-        store.commit(store.head());
-        makeDurable();
+        beginTerm();
+      }
+    }
+  }
+
+  /** A term is durable before it names anything, so no ID is ever reused. Repeat it if it fails. */
+  private void beginTerm() {
+    synchronized (drainLock) {
+      requireOpen();
+      synchronized (writerLock) {
+        if (store.head().term() < writer.term()) {
+          run(Request.of(OWNER, Terms.beginAfter(store.head())), writer);
+        }
+        if (durable.term() < writer.term()) {
+          store.commit(store.head());
+          makeDurable();
+        }
       }
     }
   }

@@ -28,13 +28,19 @@ final class LocalWriter {
     private @Nullable Outcome outcome;
   }
 
+  private final long term;
   private final Object lock;
   private final Sequencer<Reply> sequencer;
   private final List<Rerun<Reply>> reruns = new ArrayList<>();
 
   LocalWriter(Store store, long term, Object lock) {
+    this.term = term;
     this.lock = lock;
     this.sequencer = new Sequencer<>(store, term, new Delivery());
+  }
+
+  long term() {
+    return term;
   }
 
   Outcome sequence(Prepared<Reply> prepared) {

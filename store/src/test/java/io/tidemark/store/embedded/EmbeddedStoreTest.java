@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -111,22 +112,52 @@ class EmbeddedStoreTest {
     }
   }
 
-  @Test
-  void aRollbackAfterAFailedCommitDoesNotPretend() {
-    AtomicBoolean failing = new AtomicBoolean();
+  /** Its flushes fail while {@code failing} is set, and otherwise go to {@code onDisk}. */
+  private static EmbeddedStore onAFillingDisk(AtomicBoolean failing, Consumer<TxId> onDisk) {
     Engine real = new MemoryEngine();
     Engine engine =
         Reflection.newProxy(
             Engine.class,
             (_, method, arguments) -> {
-              if (failing.get() && method.getName().equals("flush")) {
-                throw new IllegalStateException("the disk is full");
+              if (method.getName().equals("flush")) {
+                if (failing.get()) {
+                  throw new IllegalStateException("the disk is full");
+                }
+                onDisk.accept(real.position());
               }
               return method.invoke(real, arguments);
             });
+    return EmbeddedStore.start(engine, OwnCode.of(List.of()), TransactionOptions.DEFAULT);
+  }
+
+  @Test
+  void afterAFailedRollbackNoIdIsGivenInATermThatACrashWouldForget() {
+    AtomicBoolean failing = new AtomicBoolean();
+    List<TxId> onDisk = new ArrayList<>();
     Table plain = Table.of("plain", Table.Layout.LARGE);
-    try (var store =
-        EmbeddedStore.start(engine, OwnCode.of(List.of()), TransactionOptions.DEFAULT)) {
+    try (var store = onAFillingDisk(failing, onDisk::add)) {
+      TxId undone = store.put(plain, APPLE, RED);
+      failing.set(true);
+      try {
+        assertThatThrownBy(store::rollback).hasMessageContaining("full");
+        assertThatThrownBy(() -> store.put(plain, APPLE, RED)).hasMessageContaining("full");
+        assertThat(store.get(plain, APPLE)).isNull();
+      } finally {
+        failing.set(false);
+      }
+
+      TxId later = store.put(plain, APPLE, GREEN);
+      assertThat(later.term()).isGreaterThan(undone.term()).isEqualTo(onDisk.getLast().term());
+      store.rollback();
+      assertThat(store.get(plain, APPLE)).isNull();
+    }
+  }
+
+  @Test
+  void aRollbackAfterAFailedCommitDoesNotPretend() {
+    AtomicBoolean failing = new AtomicBoolean();
+    Table plain = Table.of("plain", Table.Layout.LARGE);
+    try (var store = onAFillingDisk(failing, _ -> {})) {
       store.put(plain, APPLE, RED);
       failing.set(true);
       assertThatThrownBy(store::commit).hasMessageContaining("full");
