@@ -50,19 +50,22 @@ final class AccountSheet {
   private static final Pattern SPLIT_NUMBER = Pattern.compile(GROUPED + "|" + DECIMAL);
 
   private static final String LONG_WORD =
-      "(?iu:debit|credit|soll|haben|(euro|dollar|pound|franc|peso|rupee)s?|franken|kron[eo]r)";
+      "(?iu:debit|credit|soll|haben|overdrawn|(euro|dollar|pound|franc|peso|rupee)s?|franken|kron[eo]r)";
 
-  /** The same with decimals, a sign or a currency after it, whether or not those are good. */
+  /**
+   * The same with decimals, a sign or a currency after it, whether or not those are good. Thousands
+   * may be followed by any words.
+   */
   private static final Pattern SPLIT_AMOUNT =
       Pattern.compile(
           GROUPED
-              + "\\.\\d.*|(%s)(\\h*([^\\p{L}\\d\\h]|(\\p{L}{1,3}|%s)\\b)){1,4}"
+              + "(\\.\\d|\\h).*|(%s)((\\h*([^\\p{L}\\d\\h]|(\\p{L}{1,3}|%s)\\b)){1,4}|\\h(.*\\h)?%2$s\\b.*)"
                   .formatted(SPLIT_NUMBER, LONG_WORD));
 
   /** A number and a street, whose short words would pass for a currency and a sign. */
   private static final Pattern ADDRESS =
       Pattern.compile(
-          "(?iu)\\d+\\h+(\\p{L}.*\\h(st|rd|ave?|ln|way|ct|pl|sq|row)\\.?|(rue|via|ave?|st)\\.?\\h\\p{L}.*)");
+          "(?iu)\\d+\\h+(\\p{L}.*\\h(st|street|rd|road|ave?|avenue|ln|lane|way|ct|pl|sq|row)\\.?|(rue|via|ave?|st)\\.?\\h\\p{L}.*)");
 
   private static final Pattern TOTAL =
       Pattern.compile(
@@ -79,7 +82,8 @@ final class AccountSheet {
     void badRow(long line, String why);
   }
 
-  private record Header(long line, CSVFormat format, List<String> columns) {
+  /** The columns are in lower case, and the headings as they were written. */
+  private record Header(long line, CSVFormat format, List<String> columns, List<String> headings) {
     /** The cell under the column; empty if the row stops short or the sheet has no such column. */
     String cell(CSVRecord row, String column) {
       int index = columns.indexOf(column);
@@ -185,13 +189,14 @@ final class AccountSheet {
   private Header header(long number, String line, char delimiter) throws IOException {
     CSVFormat format =
         CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get();
-    List<String> columns = names(CSVParser.parse(line, format).iterator().next().stream());
+    List<String> headings = CSVParser.parse(line, format).iterator().next().toList();
+    List<String> columns = names(headings.stream());
     for (String name : Stream.concat(REQUIRED.stream(), OPTIONAL.stream()).toList()) {
       if (Collections.frequency(columns, name) > 1) {
         throw new IOException("%s:%d: two columns are named %s".formatted(file, number, name));
       }
     }
-    return new Header(number, format, columns);
+    return new Header(number, format, columns, headings);
   }
 
   private void visit(Header header, CSVRecord row, long line, Visitor visitor) throws IOException {
@@ -264,6 +269,7 @@ final class AccountSheet {
       joined += "," + trim(row.get(i));
       // The options say how to read a number beside another column's, but details are text.
       if (amounts.couldBeAmount(joined, currency)
+          || SPLIT_NUMBER.matcher(before(joined, currency)).matches()
           || (SPLIT_AMOUNT.matcher(joined).matches()
               && !ADDRESS.matcher(trim(row.get(i))).matches())
           || (i == header.columns().indexOf("details") && SPLIT_NUMBER.matcher(joined).matches())) {
@@ -275,11 +281,17 @@ final class AccountSheet {
     }
   }
 
+  /** The text up to a currency's code, or nothing if it has none. */
+  private static String before(String text, String currency) {
+    return trim(text.substring(0, Math.max(0, text.indexOf(currency))));
+  }
+
   /** Bank exports often keep an amount's sign in a column of its own. */
   private static void requireNoDebitMark(Header header, CSVRecord row) {
     for (int i = 0; i < Math.min(row.size(), header.columns().size()); i++) {
       String column = header.columns().get(i);
-      if (isIgnored(column) && DebitMarks.isDebit(column, trim(row.get(i)))) {
+      if (isIgnored(column)
+          && DebitMarks.isDebit(trim(header.headings().get(i)), trim(row.get(i)))) {
         throw new IllegalArgumentException(
             ("the column \"%s\" marks the balance as a debit, and an account cannot open"
                     + " overdrawn; remove the column if it means something else")

@@ -1,21 +1,36 @@
 package io.tidemark.cli.ledger;
 
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
  * Tells whether a cell beside a balance may mark it as a debit. A wrong opening balance is for
- * good, so a word for a sign counts in any heading, unless it is known to mean something else
- * there.
+ * good, so a word for a sign counts in any heading, and a mark of one under any heading, unless it
+ * is known to mean something else there.
  */
 final class DebitMarks {
   /** A debit under any heading. */
   private static final Pattern DEBIT =
-      Pattern.compile("(?iu)\\(?(dr|db|dbit|d[eé]bit|soll)\\.?\\)?");
+      Pattern.compile("(?iu)\\(?(dr|db|dbit|d[eé]b[ie]t|soll|overdrawn|negative)\\.?\\)?");
+
+  /** A debit under any heading but one of {@link #OTHER_MATTER}. */
+  private static final Pattern MARK =
+      Pattern.compile("(?iu)\\(?([-−–]|d|dt|dbt|deb|s|od|neg|minus|d[eé]b[ie]t.balance)\\.?\\)?");
+
+  /** Here a dash stands for an empty cell, and a letter for a code or a name. */
+  private static final Pattern OTHER_MATTER =
+      Pattern.compile(
+          "(?!.*(balance|bal\\b|saldo|amount|amt)).*(?<!\\p{L})((acct|account).type|status|class|grade"
+              + "|rating|segment|product|branch|office|region|country|city|address|phone|fax|e.?mail"
+              + "|name|initial|owner|note|comment|remark|memo|description|ref(erence)?|date|iban|bic"
+              + "|limit)s?(?!\\p{L}).*");
+
+  private static final Pattern WORD_START = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})");
 
   /** Under such a heading, all is a debit that {@link #NO_DEBIT} does not match. */
   private static final Pattern SIGN =
       Pattern.compile(
-          "cdt.?dbt|d[eé]bit"
+          "cdt.?dbt|d[eé]b[ie]t|overdrawn|negative(?!.(rate|interest))|\\+\\P{L}*-|-\\P{L}*\\+"
               + "|(?<!\\p{L})(dr\\P{L}*cr|cr\\P{L}*dr|d\\P{L}?c|c\\P{L}?d|s\\P{L}?h|soll|sign|side)(?!\\p{L})");
 
   /** The parts of a heading in which such a word names no sign. */
@@ -38,21 +53,46 @@ final class DebitMarks {
               + "|\\d+-\\d+-\\d+([ t].*)?");
 
   /** Elsewhere an N may stand for "negative". */
-  private static final Pattern ASKS = Pattern.compile("(?!.*sign).*(d[eé]bit|soll).*");
+  private static final Pattern ASKS =
+      Pattern.compile("(?!.*sign).*(d[eé]b[ie]t|soll|overdrawn|negative).*");
+
+  /** A flag, a posting key, or a number with a word for a debit. Only its writer knows which. */
+  private static final Pattern NUMBERED =
+      Pattern.compile(
+          "(?iu)\\D*\\d{1,2}(\\.0)?\\D*|.*(?<!\\p{L})(dr?|db|s|soll|d[eé]b\\p{L}*)\\b.*");
+
+  /** Here 1 is the opposite of -1. */
+  private static final Pattern PLAIN_SIGN = Pattern.compile("(?!.*(d[eé]b|neg))\\D*sign\\D*");
+
+  /** Here 0 is a no. */
+  private static final Pattern PLAIN_QUESTION = Pattern.compile("(?!.*(cr[eé]dit|haben))\\D*");
+
+  private static final Pattern ASKS_THE_OPPOSITE = Pattern.compile("(is|in).?(credit|positive)");
+  private static final Pattern NO = Pattern.compile("(?i)false|no?|f|0(\\.0)?");
 
   private DebitMarks() {}
 
-  /** The heading is in lower case. */
-  static boolean isDebit(String heading, String cell) {
-    if (DEBIT.matcher(cell).matches()) {
+  static boolean isDebit(String written, String cell) {
+    String heading = WORD_START.matcher(written).replaceAll(" ").toLowerCase(Locale.ROOT);
+    if (DEBIT.matcher(cell).matches()
+        || (MARK.matcher(cell).matches() && !OTHER_MATTER.matcher(heading).matches())
+        || (ASKS_THE_OPPOSITE.matcher(heading).matches() && NO.matcher(cell).matches())) {
       return true;
     }
     String words = HARMLESS.matcher(heading).replaceAll(" ");
     if (!MAY_BE_SIGN.matcher(cell).matches()) {
       words = CODE.matcher(words).replaceAll(" ");
     }
-    return SIGN.matcher(words).find()
-        && !NO_DEBIT.matcher(cell).matches()
-        && !(cell.equalsIgnoreCase("n") && ASKS.matcher(words).matches());
+    return SIGN.matcher(words).find() && !isKnownCredit(words, cell);
+  }
+
+  private static boolean isKnownCredit(String words, String cell) {
+    boolean asks = ASKS.matcher(words).matches();
+    return switch (cell) {
+      case "n", "N" -> asks;
+      case "0" -> asks && PLAIN_QUESTION.matcher(words).matches();
+      case "1", "+1" -> PLAIN_SIGN.matcher(words).matches();
+      default -> NO_DEBIT.matcher(cell).matches() && !NUMBERED.matcher(cell).matches();
+    };
   }
 }

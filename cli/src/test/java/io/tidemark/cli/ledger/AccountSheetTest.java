@@ -240,6 +240,74 @@ class AccountSheetTest {
   }
 
   @Test
+  void aMarkOfADebitCountsUnderAnyHeadingThatIsNotKnownToMeanSomethingElse() throws IOException {
+    for (String column :
+        List.of(
+            "BalanceSign;-",
+            "BalanceSign;?",
+            "DrCrInd;D",
+            "DRCRIND;D",
+            "SollHaben;S",
+            "+/-;-",
+            "Debet/Credit;Debet",
+            "Balance type;D",
+            "Balance status;D",
+            "Vorzeichen;-",
+            "status;overdrawn",
+            "overdrawn;Y",
+            "is_credit;false")) {
+      assertThat(beside(column)).as(column).asString().contains("as a debit");
+    }
+    for (String column :
+        List.of(
+            "BalanceSign;+",
+            "DrCrInd;C",
+            "+/-;+",
+            "Balance type;C",
+            "Notes;-",
+            "MiddleInitial;D",
+            "DirectDebit;yes",
+            "overdrawn;N",
+            "is_credit;true")) {
+      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
+    }
+  }
+
+  @Test
+  void aNumberUnderAHeadingForTheSignIsACreditOnlyWhereItCanBeNothingElse() throws IOException {
+    for (String column :
+        List.of(
+            "is_debit;1",
+            "is_debit;1.0",
+            "Sign (0=credit 1=debit);1",
+            "Sign (0=debit 1=credit);0",
+            "Debit/Credit;0",
+            "D/C;2 Debit",
+            "D/C;40",
+            "D/C;100,00 DR")) {
+      assertThat(beside(column)).as(column).asString().contains("as a debit");
+    }
+    for (String column : List.of("is_debit;0", "Sign;+1", "debits;250", "debits;0,00")) {
+      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
+    }
+  }
+
+  @Test
+  void aSplitAmountIsFoundBeforeLongerWordsToo() throws IOException {
+    String row = "account,currency,balance,details\na/1,EUR,5,";
+    for (String rest :
+        List.of(
+            "250 EUR overdrawn",
+            "250 Swiss francs",
+            "250 im Minus",
+            "50 EUR opening",
+            "50 Swiss francs")) {
+      assertThat(read(row + rest, UTF_8).get(2L)).asString().contains("could be the one amount");
+    }
+    assertThat(read(row + "250 High Street", UTF_8).get(2L)).isInstanceOf(Open.NewAccount.class);
+  }
+
+  @Test
   void anAddressAfterAWholeBalanceIsNoAmount() throws IOException {
     String row = "account,currency,balance,details\na/1,EUR,5,";
     for (String address : List.of("12 Elm St", "250 Oak Rd.", "7 Rue du Bac", "12 Broadway")) {
