@@ -26,6 +26,7 @@ NO_REPLY = 0
 JAVA = "java"
 UNARY = "unary"
 ANY_NODE = "any"
+CANCELLED = {"declined": "request_cancelled"}
 
 # The errors that a well-formed, permitted request can get.
 ERRORS = {

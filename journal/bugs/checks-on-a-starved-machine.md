@@ -24,6 +24,11 @@ It fails with [the reviewer's planted leader](../review-of-changed-checks-first.
 
 **Failed try.** Watching only the links. At a load average of 155 the drill failed though they never stood still for over 67 ms: the nodes themselves were starved.
 
+## The failover drill
+
+At eca52f2 and a load average of 180 to 230, `DrillsIT.failover` had no violation, but no probe had been told Invalid. A probe's write is doomed only if it reaches the cut-off leader in the
+400 ms that its lease still runs. The run's record was not kept, so that this was missed is inferred. The drill now plays the cut again if nobody was told Invalid, at most twice, and judges every round. The test's assertions are unchanged.
+
 ## Two more, found by reviewers
 
 | Test | Cause | Now |

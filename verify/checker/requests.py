@@ -6,9 +6,7 @@ from verify.checker.facts import COMMITTED, Facts, shown
 from verify.checker.model import Model
 from verify.checker.verdict import Promise, Verdict
 from verify.checker.writes import LONG_READS, reads_again, right_result
-from verify.record import Op, TxId, request_id
-
-CANCELLED = {"declined": "request_cancelled"}
+from verify.record import CANCELLED, Op, TxId, request_id
 
 
 def check(facts: Facts, model: Model, verdict: Verdict) -> None:

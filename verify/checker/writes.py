@@ -11,6 +11,7 @@ from verify.checker.rows import rows_of
 from verify.checker.verdict import Promise, Verdict
 from verify.record import (
     ANY_NODE,
+    CANCELLED,
     CONCLUSIVE,
     PAYMENTS,
     Json,
@@ -137,7 +138,7 @@ def _refused(attempts: list[Op], values: set[str], facts: Facts, verdict: Verdic
     """A refused write that took effect would also put the replay out of step with every read."""
     if not any(op.refused for op in attempts):
         return
-    live = [op for op in attempts if not op.refused and shown(op) not in facts.cancellations]
+    live = [op for op in attempts if not op.refused and not _met_a_cancellation(op, facts)]
     holds = not live or not all(op.reply.get("duplicate") and not op.java for op in live)
     if not live:
         arguments = attempts[0].ask["args"]
@@ -146,6 +147,25 @@ def _refused(attempts: list[Op], values: set[str], facts: Facts, verdict: Verdic
         ]
         holds = values.isdisjoint([arguments.get("value"), *puts])
     verdict.expect(Promise.REFUSED_NO_EFFECT, holds, "a refused attempt took effect", *attempts)
+
+
+def _met_a_cancellation(op: Op, facts: Facts) -> bool:
+    """One that was then undone is never called `cancelled`, and its sender may never hear its ID.
+    A Pending reply gives it as the reason to decline, and an Invalid one has no result."""
+    txid = shown(op)
+    if txid in facts.cancellations:
+        return True
+    return (
+        txid is not None
+        and facts.fate(txid) == INVALID
+        and (op.reply.get("status") == INVALID or op.reply.get("result") == CANCELLED)
+        and any(
+            request_id(cancel.ask) == request_id(op.ask)
+            and not cancel.refused
+            and cancel.start < op.end
+            for cancel in facts.of_kind["cancel"]
+        )
+    )
 
 
 def _retried(attempts: list[Op], facts: Facts, verdict: Verdict) -> None:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from verify.checker import judge
 from verify.checker.verdict import Promise
-from verify.record import ANY_NODE, Json, Op, RecordWriter, encode, load, of_counter
+from verify.record import ANY_NODE, NO_REPLY, Json, Op, RecordWriter, encode, load, of_counter
 from verify.tests.story import NODES, OTHER, Story, done, put, rows, value
 
 
@@ -238,6 +238,24 @@ class CheckerTest(unittest.TestCase):
     def test_a_refused_write_is_seen(self) -> None:
         self.story["speculative read"].reply["value"] = encode("refused")
         self.assert_breaks(Promise.REFUSED_NO_EFFECT)
+
+    def test_a_refused_write_may_meet_a_cancellation_that_is_then_undone(self) -> None:
+        pending = done("1.10", "Pending", "request_cancelled", duplicate=True)
+        for reply in (pending, {"txid": "1.10", "status": "Invalid", "duplicate": True}):
+            self.assertFalse(self.blames_the_refusal(reply, cancelled=True))
+            self.assertTrue(self.blames_the_refusal(reply, cancelled=False))
+
+    def test_a_refused_write_runs_beside_a_cancellation_and_is_undone(self) -> None:
+        ran = done("1.10", "Pending", duplicate=True)
+        self.assertTrue(self.blames_the_refusal(ran, cancelled=True))
+
+    def blames_the_refusal(self, reply_to_resend: Json, cancelled: bool) -> bool:
+        self.setUp()
+        ask = self.story["refusal"].ask
+        if cancelled:
+            self.story.add("unheard", "cancel", "b", {"request_id": ask["id"]}, {}, NO_REPLY)
+        self.story.add("resend", "write", "a", ask, reply_to_resend)
+        return Promise.REFUSED_NO_EFFECT in judge(NODES, list(self.story.values())).broken()
 
     def test_a_refused_write_has_a_duplicate(self) -> None:
         ask = self.story["refusal"].ask

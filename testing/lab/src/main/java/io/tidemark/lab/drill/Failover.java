@@ -1,6 +1,8 @@
 package io.tidemark.lab.drill;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.api.TxStatus;
+import io.tidemark.lab.history.Event;
 import io.tidemark.lab.load.report.Figures;
 import java.io.IOException;
 import java.util.List;
@@ -11,12 +13,30 @@ import java.util.function.Consumer;
  * while clients still reach it; and killed. Each time it comes back believing that it leads.
  */
 final class Failover {
+  private static final int MOST_REPLAYS = 2;
+
   private Failover() {}
 
   static void play(Stage stage) throws IOException {
     lose(stage, "frozen", leader -> stage.cluster.process(leader).pause());
-    lose(stage, "cut_off", leader -> stage.network.partition(List.of(leader)));
+    cutOff(stage);
     lose(stage, "killed", leader -> stage.cluster.process(leader).kill());
+    // A write is doomed only if it reaches the leader before its lease ends, which is partly luck.
+    int replayed = 0;
+    for (; replayed < MOST_REPLAYS && !sawAnInvalidId(stage); replayed++) {
+      stage.trial.note("no probe has been told Invalid");
+      cutOff(stage);
+    }
+    stage.trial.figures().put("rounds_replayed", replayed);
+  }
+
+  private static void cutOff(Stage stage) throws IOException {
+    lose(stage, "cut_off", leader -> stage.network.partition(List.of(leader)));
+  }
+
+  private static boolean sawAnInvalidId(Stage stage) {
+    return stage.trial.history.events().stream()
+        .anyMatch(event -> event instanceof Event.Told told && told.status() == TxStatus.INVALID);
   }
 
   private static void lose(Stage stage, String how, Consumer<String> fault) throws IOException {
