@@ -31,13 +31,10 @@ Each has its page under [bugs](bugs/README.md).
 - `member remove` may revoke a bank that has the node's name.
 - Pinned states are dropped when under 2 GiB are free. After its log is damaged, a node renews a pin whose feed is `TOO_OLD`.
 - The name of a hold that closed under 0.1.0 is free at once after the upgrade.
-- A founding node whose share is not mounted makes the archive's folder locally. The retention may never prune earlier incarnations.
-- The wait for the archive after `recover` may be skipped if any of the archive's jobs has failed.
-- A read-only logbook is ignored, and an empty `TIDEMARK_LOGBOOKS` means the working folder.
 - Members can make pins on a node that has been cut off for over 10 s, and its `/readyz/reads` stays 200.
-- The HTTPS feed refuses `appends_only`. `init --new-authority` is accepted without `--from`.
+- The HTTPS feed refuses `appends_only`.
 - The embedded store still charges a procedure for a pause of its process.
-- Seen once each: a flipped length in the archive writer's `MANIFEST` made a restore fail; an unreadable tail of the log made a node exit with 70; a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
+- Seen once each: an unreadable tail of the log made a node exit with 70; a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
 ## What no tester has exercised

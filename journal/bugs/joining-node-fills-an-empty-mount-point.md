@@ -10,8 +10,8 @@ By reading, a new machine whose share is not mounted would do the same at its st
 **Cause.** Any node without a bookmark took the archive for new, and did so again at each look for its end.
 
 **Fix.** A node makes the folder once, and not at all if it starts empty without a founding permit. Such a node writes a bookmark at once, for its next start.
-A founder whose share is not mounted still makes the folder. But it archives nothing there, keeps its log and says why, as [a majority must reach a new archive](wrong-key-overwrites-the-archive.md). A cluster of one cannot tell.
+A founder whose share is not mounted was [another bug](founder-archives-to-its-own-disk.md).
 
-**Test.** `NewFolderTest` and `ArchiveTest.aFolderThatOnlyOneNodeHasIsNotBegun`.
+**Test.** `NewFolderTest`.
 
 **Cost.** None known.

@@ -15,5 +15,5 @@ which left the same loss to a slow or unreachable archive. Now only a restart en
 **Test.** `ArchiveEndTest` and `ClusterStatusTest.beforeARecoveryItSaysThatTheArchiveHasMoreThanTheDisks`. The tester's script commits nothing after the recovery.
 Run with the archive's folder away, it found [another bug](joining-node-fills-an-empty-mount-point.md).
 
-**Cost.** Service after a recovery waits for the archive, or for a restart, which takes the old risk. An empty node that joins in the recovery's own term waits too.
+**Cost.** Service after a recovery waits for the archive, or for a restart, which takes the old risk. An empty node that joins [waits too](late-node-takes-a-recovery-for-history.md).
 The status has a new field.

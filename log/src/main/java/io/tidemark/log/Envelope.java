@@ -63,7 +63,7 @@ public record Envelope(String magic, int oldestVersion, int version, String what
     if (!disk.list().contains(name)) {
       return Optional.empty();
     }
-    try (Disk.File file = disk.open(name)) {
+    try (Disk.File file = disk.openToRead(name)) {
       return read(file);
     }
   }

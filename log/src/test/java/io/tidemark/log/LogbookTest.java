@@ -1,13 +1,21 @@
 package io.tidemark.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
+import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.log.disk.SimulatedDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.channels.NonWritableChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -68,6 +76,30 @@ class LogbookTest {
     logbook.note(new TxId(1, 2));
     logbook.note(new TxId(1, 2));
     assertThat(open().isBlank()).isFalse();
+  }
+
+  /** No permission stops the user root, so the refusals are played. */
+  @Test
+  void oneThatCannotBeWrittenStillShowsThatALogIsOld() {
+    open().note(new TxId(1, 5));
+    var folder = new FileDisk(root.resolve("books"));
+    InvocationHandler refusing =
+        (_, method, arguments) -> {
+          if (!Set.of("list", "openToRead").contains(method.getName())) {
+            throw new UncheckedIOException(new IOException("Read-only file system"));
+          }
+          return method.invoke(folder, arguments);
+        };
+    var readOnly =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, refusing);
+
+    assertThat(new Logbook(() -> readOnly, "a").missingFrom(log)).contains(new TxId(1, 5));
+    try (Disk.File file = folder.openToRead("a")) {
+      assertThatThrownBy(() -> file.write(0, ByteBuffer.allocate(1)))
+          .isInstanceOf(NonWritableChannelException.class);
+    }
   }
 
   private Logbook open() {

@@ -107,6 +107,10 @@ public final class InitCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           folder + " holds a cluster already; 'tidemark replace' changes one of its machines");
     }
+    if (newAuthority && from == null) {
+      throw new IllegalArgumentException(
+          "--new-authority needs --from OLD; without that, the new cluster could not read the old one's archive");
+    }
     List<NodeConfig> old = from == null ? List.of() : votersOf(ClusterFolder.open(from));
     if (regions.isEmpty() && old.isEmpty()) {
       throw new IllegalArgumentException("name each region's machines, such as east=e1,e2,e3");

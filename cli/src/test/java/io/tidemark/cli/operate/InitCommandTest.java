@@ -58,6 +58,12 @@ class InitCommandTest {
     assertThat(successor.resolve("a-1/node.toml")).content().contains("witness = \"/run/w\"");
   }
 
+  @Test
+  void aNewAuthorityWithoutTheOldFolderIsRefused() {
+    assertThat(init("--dir", successor.toString(), "--new-authority", "a=a.invalid")).isNotZero();
+    assertThat(successor).doesNotExist();
+  }
+
   private static int init(String... arguments) {
     return new CommandLine(new InitCommand()).execute(arguments);
   }

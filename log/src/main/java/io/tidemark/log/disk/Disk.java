@@ -20,6 +20,11 @@ public interface Disk {
   /** Opens a file that exists. */
   File open(String name);
 
+  /** The same, for a file that may be read-only. */
+  default File openToRead(String name) {
+    return open(name);
+  }
+
   /**
    * Opens a file that exists, to read it or append to it past the page cache. A write may zero the
    * rest of its last 4 KiB block, and grow the file by that much.

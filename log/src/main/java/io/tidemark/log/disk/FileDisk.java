@@ -84,6 +84,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public File openToRead(String name) {
+    return openWith(name, READ);
+  }
+
+  @Override
   public File openUncached(String name) {
     Path path = folder.resolve(name);
     try {

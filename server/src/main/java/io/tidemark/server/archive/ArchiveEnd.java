@@ -21,20 +21,28 @@ final class ArchiveEnd {
 
   private final LongSupplier clock;
   private final Runnable onUnknown;
+  private final long startedNanos;
   private long recoveryTerm;
   private boolean isStarting = true;
   private boolean isRecovering;
-  private long askedNanos;
   private @Nullable TxId end;
 
-  ArchiveEnd(LongSupplier nanoClock, Runnable onUnknown) {
+  /** The archive reached this far when it last answered, perhaps before this start. */
+  private TxId lastSeen;
+
+  ArchiveEnd(TxId lastSeen, LongSupplier nanoClock, Runnable onUnknown) {
+    this.lastSeen = lastSeen;
     this.clock = nanoClock;
     this.onUnknown = onUnknown;
-    askedNanos = nanoClock.getAsLong();
+    startedNanos = nanoClock.getAsLong();
   }
 
   synchronized @Nullable TxId known() {
     return end;
+  }
+
+  synchronized TxId lastSeen() {
+    return lastSeen;
   }
 
   /** Whether the node has seen a recovery happen, and waits for the archive without a limit. */
@@ -54,23 +62,30 @@ final class ArchiveEnd {
     TxId found = finder.find();
     synchronized (this) {
       end = term == recoveryTerm ? found : null;
+      lastSeen = found;
     }
   }
 
   /** Whether a node with this history may serve. It never waits. */
   synchronized boolean isWithin(TermHistory terms, TxId committed, boolean isArchiveDown) {
     if (terms.recoveryTerm() > recoveryTerm) {
-      // One that is on the disk at a start, or that later terms follow, is only history.
-      isRecovering = !isStarting && terms.recoveryTerm() == terms.lastTerm();
       recoveryTerm = terms.recoveryTerm();
-      askedNanos = clock.getAsLong();
-      end = null;
-      onUnknown.run();
+      // One that is on the disk at a start, or in the archive, is only history.
+      if (!isStarting && (end == null || end.term() < recoveryTerm)) {
+        isRecovering = true;
+        end = null;
+        onUnknown.run();
+      }
     }
     isStarting = false;
-    if (end == null) {
-      return !isRecovering && (isArchiveDown || clock.getAsLong() - askedNanos > PATIENCE_NANOS);
-    }
-    return end.seqno() <= committed.seqno() && terms.termAt(end.seqno()) == end.term();
+    boolean waits =
+        end == null
+            && (isRecovering
+                || (!isArchiveDown && clock.getAsLong() - startedNanos <= PATIENCE_NANOS));
+    return !waits && isIn(lastSeen, terms, committed);
+  }
+
+  static boolean isIn(TxId id, TermHistory terms, TxId committed) {
+    return id.seqno() <= committed.seqno() && terms.termAt(id.seqno()) == id.term();
   }
 }

@@ -14,7 +14,7 @@ record ArchiveReader(ArchivedLog log, Retention retention, Reading reading) {
   /** None if the next entry is lacking, and {@code TOO_OLD} if the retention has deleted it. */
   List<Entry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
     List<Entry> entries = stored(terms, seqno, maxBytes);
-    StateCopy edge = entries.isEmpty() ? retention.edge().orElse(null) : null;
+    StateCopy edge = entries.isEmpty() ? retention.edge(terms).orElse(null) : null;
     if (edge == null || edge.position().seqno() <= seqno) {
       return entries;
     }

@@ -81,7 +81,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final Semaphore wake = new Semaphore(0);
   private final Semaphore wakeRevocations = new Semaphore(0);
   private final Set<String> savedRevocations = new HashSet<>();
-  private final ArchiveEnd end = new ArchiveEnd(System::nanoTime, wake::release);
+  private final Bookmark endMark;
+  private final ArchiveEnd end;
   private volatile @Nullable ReplicaService replica;
 
   private volatile @Nullable String contradiction;
@@ -104,6 +105,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     health = new ArchiveHealth(settings.delay());
     Path folder = config.data().resolve("archive");
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
+    endMark = new Bookmark(bookmark.disk(), settings.url(), "end");
+    end = new ArchiveEnd(endMark.read().orElse(TxId.ZERO), System::nanoTime, wake::release);
     newFolder = new NewFolder(bookmark, config.cluster(), isJoining);
     archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
@@ -176,7 +179,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     try {
       newFolder.makeIfDue();
       boolean isClaimed = claim.holds();
-      end.lookUp(() -> archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO));
+      end.lookUp(this::findEnd);
       Standing standing = standing();
       if (!standing.serving()) {
         return end.known() == null ? Duration.ZERO : STARTING_PAUSE;
@@ -203,6 +206,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
         bookmark.write(archiver.progress().through());
       }
     }
+  }
+
+  private TxId findEnd() throws IOException {
+    TxId found = archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO);
+    endMark.write(found);
+    return found;
   }
 
   private Duration takeState() throws IOException {
@@ -337,16 +346,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   /** A node that lacks the archive's end may only be behind, until a leader has shown otherwise. */
   private Optional<String> aheadBy() {
     Standing standing = standing();
-    TxId last = end.known();
+    TxId last = end.lastSeen();
     TxId committed = standing.committed();
     boolean settled =
-        last != null
-            && (committed.term() > last.term()
-                || committed.seqno() >= last.seqno()
-                || (config.name().equals(standing.leader())
-                    && committed.term() == standing.term()));
+        committed.term() > last.term()
+            || committed.seqno() >= last.seqno()
+            || (config.name().equals(standing.leader()) && committed.term() == standing.term());
     return Optional.ofNullable(
-        contradiction == null && last != null && settled && !agreesWith(standing.terms(), committed)
+        contradiction == null && settled && !ArchiveEnd.isIn(last, standing.terms(), committed)
             ? new Archiver.AheadException(last).getMessage()
             : contradiction);
   }
@@ -401,7 +408,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public long givenUpThrough() throws IOException {
-    return retention.givenUpThrough();
+    return retention.givenUpThrough(standing().terms());
   }
 
   @Override

@@ -109,7 +109,7 @@ final class UnbrokenLog {
         next = Math.max(next, part.reachAfter(reached, through));
       }
       next = Math.min(next, terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1);
-      next = next > reached ? next : retention.givenUpThrough();
+      next = next > reached ? next : retention.givenUpThrough(terms);
       if (next <= reached) {
         break;
       }
@@ -122,7 +122,7 @@ final class UnbrokenLog {
     long reached = after;
     for (int i = 0; i < CHUNKS_IN_A_SURVEY && reached < limit; i++) {
       long next = readAfter(terms, reached);
-      next = next > reached ? next : retention.givenUpThrough();
+      next = next > reached ? next : retention.givenUpThrough(terms);
       if (next <= reached) {
         // No peer would read what is stored, so a leader's wrong folder or key would go unseen.
         if (!alone.getAsBoolean() || !fill(terms, reached, limit)) {

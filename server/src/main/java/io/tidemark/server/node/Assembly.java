@@ -278,7 +278,8 @@ final class Assembly implements AutoCloseable {
    * A later incarnation has only restored states, so one with older terms was founded by mistake.
    */
   private boolean mayServe(TermHistory terms, TxId committed) {
-    return committed.term() >= config.incarnation() && archive.agreesWith(terms, committed);
+    // The archive is asked first, as it must see the history that the node started with.
+    return archive.agreesWith(terms, committed) && committed.term() >= config.incarnation();
   }
 
   private <T extends AutoCloseable> T own(T part) {

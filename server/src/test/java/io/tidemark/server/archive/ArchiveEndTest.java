@@ -16,7 +16,7 @@ class ArchiveEndTest {
   private static final TxId COMMITTED = new TxId(9, 6);
 
   private long nowNanos;
-  private final ArchiveEnd end = new ArchiveEnd(() -> nowNanos, () -> {});
+  private final ArchiveEnd end = start(TxId.ZERO);
 
   @BeforeEach
   void recover() throws IOException {
@@ -50,13 +50,13 @@ class ArchiveEndTest {
 
   @Test
   void aRestartEndsThatWait() {
-    var restarted = new ArchiveEnd(() -> nowNanos, () -> {});
+    ArchiveEnd restarted = start(end.lastSeen());
     assertThat(restarted.isWithin(RECOVERED, COMMITTED, true)).isTrue();
   }
 
   @Test
   void aStartingNodeWaitsThreeSecondsForAnArchiveThatGivesNoAnswer() {
-    var restarted = new ArchiveEnd(() -> nowNanos, () -> {});
+    ArchiveEnd restarted = start(end.lastSeen());
     assertThat(restarted.isWithin(RECOVERED, COMMITTED, false)).isFalse();
     nowNanos += Duration.ofSeconds(3).toNanos();
     assertThat(restarted.isWithin(RECOVERED, COMMITTED, false)).isFalse();
@@ -65,10 +65,34 @@ class ArchiveEndTest {
   }
 
   @Test
-  void aNodeThatJoinsInALaterTermDoesNotWait() {
-    var joining = new ArchiveEnd(() -> nowNanos, () -> {});
+  void aRestartDoesNotMakeItForgetThatTheArchiveHasMore() throws IOException {
+    end.lookUp(() -> new TxId(2, 35));
+    ArchiveEnd restarted = start(end.lastSeen());
+    nowNanos += Duration.ofHours(1).toNanos();
+    assertThat(restarted.isWithin(RECOVERED, COMMITTED, true)).isFalse();
+
+    restarted.lookUp(() -> TxId.ZERO);
+    assertThat(restarted.isWithin(RECOVERED, COMMITTED, false)).as("once it is emptied").isTrue();
+  }
+
+  @Test
+  void aNodeThatCatchesUpAcrossAnElectionWaitsToo() {
+    ArchiveEnd joining = start(TxId.ZERO);
     assertThat(joining.isWithin(TermHistory.EMPTY, TxId.ZERO, true)).isTrue();
+    assertThat(joining.isWithin(RECOVERED.with(10, 7), new TxId(10, 7), true)).isFalse();
+    assertThat(joining.isAwaited()).isTrue();
+  }
+
+  @Test
+  void unlessItHasSeenTheRecoveryInTheArchive() throws IOException {
+    ArchiveEnd joining = start(TxId.ZERO);
+    joining.lookUp(() -> COMMITTED);
+    assertThat(joining.isWithin(TermHistory.EMPTY, TxId.ZERO, false)).isFalse();
     assertThat(joining.isWithin(RECOVERED.with(10, 7), new TxId(10, 7), true)).isTrue();
+  }
+
+  private ArchiveEnd start(TxId lastSeen) {
+    return new ArchiveEnd(lastSeen, () -> nowNanos, () -> {});
   }
 
   private boolean mayServe() {

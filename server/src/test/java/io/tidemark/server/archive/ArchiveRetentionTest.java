@@ -7,6 +7,8 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.log.Entry;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
@@ -15,7 +17,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,8 +109,85 @@ class ArchiveRetentionTest {
   @Test
   void aReaderIsToldWhatTheRetentionGaveUpAndPassesOverItIfThatIsEarlyEnough() throws IOException {
     commitFor(RETENTION.multipliedBy(3));
-    StateCopy edge = cluster.retention().edge().orElseThrow();
+    assertGivenUpThrough(cluster.retention().edge(cluster.terms()).orElseThrow());
+  }
 
+  @Test
+  void soIsOneAfterARestore() throws IOException {
+    commitFor(RETENTION.multipliedBy(3));
+    StateCopy edge = cluster.retention().edge(cluster.terms()).orElseThrow();
+    long millis = cluster.millis;
+
+    cluster = restored(cluster);
+    cluster.commit();
+    cluster.settle();
+    cluster.millis = millis;
+
+    assertGivenUpThrough(edge);
+  }
+
+  @Test
+  void theCopiesOfAnotherHistoryGiveUpNothing() throws IOException {
+    commitUntilThereAreCopies(1);
+    ArchivedCluster rehearsal = restored(cluster);
+    store.names("/state/").forEach(store.objects::remove);
+    commitFor(RETENTION.multipliedBy(3));
+
+    assertThat(cluster.retention().edge(cluster.terms())).isPresent();
+    assertThat(cluster.retention().edge(rehearsal.terms())).isEmpty();
+  }
+
+  @Test
+  void whatCameBeforeARestoreIsDeletedOnceItIsTooOld() throws IOException {
+    commitUntilThereAreCopies(2);
+    TxId before = cluster.committed.position();
+    cluster = restored(cluster);
+
+    commitFor(RETENTION.minusMinutes(1));
+    assertRestores(before);
+
+    commitFor(RETENTION.multipliedBy(2));
+    assertThat(archive.incarnations()).containsExactly(cluster.archive.incarnation());
+    assertRestores(cluster.committed.position());
+    assertGivenUpThrough(cluster.retention().edge(cluster.terms()).orElseThrow());
+  }
+
+  @Test
+  void butNotByARehearsalBesideAClusterThatGoesOn() throws IOException {
+    commitUntilThereAreCopies(1);
+    TxId early = cluster.committed.position();
+    ArchivedCluster live = restored(cluster, null);
+    live.commit();
+    live.settle();
+    cluster = restored(live);
+
+    for (int minute = 0; minute < 3 * RETENTION.toMinutes(); minute++) {
+      commitFor(Duration.ofMinutes(1));
+      live.millis = cluster.millis;
+      live.commit();
+      live.settle();
+    }
+
+    assertThat(cluster.archive.chunksFrom(0).getFirst().first()).isGreaterThan(early.seqno() + 20);
+    assertRestores(early);
+  }
+
+  private ArchivedCluster restored(ArchivedCluster old) throws IOException {
+    return restored(old, RETENTION);
+  }
+
+  private ArchivedCluster restored(ArchivedCluster old, @Nullable Duration retention)
+      throws IOException {
+    var engine = new MemoryEngine();
+    TermHistory terms = restore(old.committed.position(), engine);
+    LogPosition start = Restoration.resume(engine, terms, old.millis, Map.of());
+    var next =
+        new ArchivedCluster(archive.in(old.millis), engine, start, retention, random, scratch);
+    next.millis = old.millis;
+    return next;
+  }
+
+  private void assertGivenUpThrough(StateCopy edge) throws IOException {
     assertThatThrownBy(() -> readFromTheStart(edge.millis()))
         .isInstanceOfSatisfying(
             TidemarkException.class, e -> assertThat(e.version()).contains(edge.position()));
@@ -153,11 +234,14 @@ class ArchiveRetentionTest {
     }
   }
 
+  private TermHistory restore(TxId id, MemoryEngine engine) throws IOException {
+    return ArchiveRestore.to(archive, id)
+        .into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+  }
+
   private void assertRestores(TxId id) throws IOException {
     var engine = new MemoryEngine();
-    var _ =
-        ArchiveRestore.to(archive, id)
-            .into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+    var _ = restore(id, engine);
     assertThat(StateDigest.of(engine.view()))
         .isEqualTo(StateDigest.of(cluster.committed.viewAt(id)));
   }

@@ -234,7 +234,7 @@ final class ArchivedCluster {
 
     @Override
     public long givenUpThrough() throws IOException {
-      return retention().givenUpThrough();
+      return retention().givenUpThrough(standing().terms());
     }
   }
 }

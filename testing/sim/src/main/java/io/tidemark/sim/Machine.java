@@ -52,6 +52,7 @@ final class Machine {
   private boolean engineStalled;
   private boolean forgetful;
   private boolean permit;
+  private boolean behindItsArchive;
   private int protocol = Membership.FIRST_PROTOCOL;
 
   Machine(Cluster cluster, NodeId id, int index) {
@@ -73,6 +74,15 @@ final class Machine {
   /** Whether it has its founding permit still. */
   boolean mayFound() {
     return permit && logbook.isBlank();
+  }
+
+  /** Whether its node has found commits in the archive that the cluster lacks. */
+  boolean isBehindItsArchive() {
+    return behindItsArchive;
+  }
+
+  void setBehindItsArchive(boolean behind) {
+    behindItsArchive = behind;
   }
 
   Logbook logbook() {

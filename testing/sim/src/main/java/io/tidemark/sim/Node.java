@@ -1,10 +1,12 @@
 package io.tidemark.sim;
 
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.Settings;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Membership;
+import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
 import io.tidemark.server.replica.Core;
 import io.tidemark.server.replica.Delegated;
@@ -279,6 +281,11 @@ final class Node implements Core {
   }
 
   private final class NodeEnvironment implements Environment {
+    @Override
+    public boolean mayServe(TermHistory terms, TxId committed) {
+      return !machine.isBehindItsArchive();
+    }
+
     @Override
     public void send(String to, Message.Control message) {
       cluster.send(machine, to, message);

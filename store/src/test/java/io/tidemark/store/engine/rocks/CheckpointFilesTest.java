@@ -7,15 +7,20 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.StateFile;
+import io.tidemark.store.engine.rocks.db.ManifestFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +62,35 @@ class CheckpointFilesTest {
       Files.write(file, bytes);
     }
     assertThat(RocksEngine.positionOf(checkpoint)).isEqualTo(new TxId(1, 2));
+  }
+
+  @Test
+  void soDoesALengthInTheListOfFilesThatPassesForAnUnfinishedWrite() throws IOException {
+    Path file = checkpoint.resolve(Files.readString(checkpoint.resolve("CURRENT")).strip());
+    byte[] whole = Files.readAllBytes(file);
+    var fields = ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN);
+    for (int at = 0; at < whole.length; at += 7 + fields.getChar(at + 4)) {
+      byte[] damaged = whole.clone();
+      damaged[at + 5] ^= 0x40;
+      Files.write(file, damaged);
+      // That is all that a running database's list is checked by.
+      assertDamaged(at, () -> ManifestFile.verify(checkpoint));
+
+      damaged[at] ^= 1;
+      Files.write(file, damaged);
+      assertDamaged(at, () -> RocksEngine.positionOf(checkpoint));
+      assertDamaged(at, () -> RocksEngine.filesOf(checkpoint));
+
+      Files.write(file, Arrays.copyOf(whole, at + 8));
+      ManifestFile.verify(checkpoint);
+    }
+  }
+
+  private static void assertDamaged(int record, ThrowingCallable check) {
+    assertThatThrownBy(check, "the record at %d", record)
+        .isInstanceOfSatisfying(
+            EngineException.class,
+            e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
   }
 
   @Test

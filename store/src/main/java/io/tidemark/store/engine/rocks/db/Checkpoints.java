@@ -36,6 +36,7 @@ public final class Checkpoints {
 
   /** Reads every data file, and throws {@code DAMAGED} unless all are as they were written. */
   public static Head verify(Path folder) {
+    ManifestFile.verifyFinished(folder);
     Contents contents = open(folder);
     contents.files.forEach((name, sum) -> DataFiles.check(folder.resolve(name), sum, _ -> {}));
     return contents.head;
@@ -46,6 +47,7 @@ public final class Checkpoints {
    * are checked first, or the checksum would vouch for their damage.
    */
   public static List<StateFile> filesOf(Path folder) {
+    ManifestFile.verifyFinished(folder);
     Map<String, OptionalInt> recorded = open(folder).files;
     List<StateFile> files = new ArrayList<>();
     try {

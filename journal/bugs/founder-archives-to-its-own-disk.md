@@ -1,0 +1,17 @@
+# A founder whose share was not mounted archived to its own disk, and `archive sync` vouched for that
+
+Kind: loss. State: fixed.
+
+**Found by** a model testing the operator's tools at eca52f2, from an earlier lead.
+
+**How it showed.** `status` was content, and `sync` through that node said that the archive held everything. A restore from the share lacked the last 21 transactions.
+
+**Cause.** An empty mount point looks like a new folder, and one node could begin an archive.
+
+**Fix.** [A majority must reach a new archive](wrong-key-overwrites-the-archive.md). That node archives nothing, keeps its log, refuses `sync` and says why.
+
+**What is left.** A cluster of one has nobody to compare with. Making the operator create the folder would not help, as the same empty mount point takes a `mkdir` too.
+
+**Test.** `ArchiveTest.aFolderThatOnlyOneNodeHasIsNotBegun`.
+
+**Cost.** That of the other fix.
