@@ -43,19 +43,23 @@ def _answer(op: Op, outcomes: dict[TxId, Op], facts: Facts, model: Model, verdic
         newest = facts.newest_committed(op.start)
         holds = not (first and newest and first <= newest[0])
         verdict.expect(Promise.LOOK_UP, holds, f"it misses {first}", op, *outcomes.values())
-    elif op.reply.get("error") == "TOO_OLD":
-        verdict.require(Promise.LOOK_UP, False, "its ID has not expired", op)
+    elif op.reply.get("error") in ("TOO_OLD", "REQUEST_EXPIRED"):
+        holds = _ran_long(outcomes, model) or _may_be_long(op, facts)
+        verdict.require(Promise.LOOK_UP, holds, "its ID has not expired, nor was it long", op)
     elif op.ok and txid not in outcomes:
         verdict.require(Promise.LOOK_UP, op.kind == "cancel", "it is not Committed", op)
     elif op.ok and txid and txid not in facts.cancellations:
         write = model.writes.get(txid)
         if write and request_id(write) == request_id(op.ask):
-            effect = model.effects[txid]
-            holds = right_result(op, effect) or reads_again(effect)
+            holds = right_result(op, model.effects[txid])
         else:  # The reply to a call that was read again may have been lost.
-            holds = any(reads_again(model.effects[i]) for i in outcomes if i in model.effects)
-            holds |= not write and _may_be_long(op, facts)
+            holds = _ran_long(outcomes, model) or (not write and _may_be_long(op, facts))
         verdict.expect(Promise.LOOK_UP, holds, "no attempt of the request ended so", op)
+
+
+def _ran_long(outcomes: dict[TxId, Op], model: Model) -> bool:
+    """Whether the request only read, and gave a result that is too long to keep."""
+    return any(reads_again(model.effects[i]) for i in outcomes if i in model.effects)
 
 
 def _may_be_long(op: Op, facts: Facts) -> bool:

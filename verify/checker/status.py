@@ -16,7 +16,8 @@ def check(facts: Facts, verdict: Verdict) -> None:
         if op.http not in (200, NO_REPLY):
             known = ERRORS.get(op.reply.get("error", "")) == op.http
             if op.reply.get("error") == "REQUEST_EXPIRED":
-                known &= op.ask.get("form") in ("expiring", "expired")
+                # That of a cancel is judged with the look-ups.
+                known &= op.ask.get("form") in ("expiring", "expired") or op.kind == "cancel"
             known |= op.kind == "prying" and op.http == 403
             verdict.expect(Promise.CLEAR_ERRORS, known, "an error that it should not get", op)
     for op in facts.of_kind["tx"]:

@@ -113,7 +113,10 @@ class Settlement:
         """Learns which IDs name cancellations, as an unknown write may have been given one."""
         self._until(
             lambda: self._roam(connection, connection.cancel(request)),
-            lambda op: op.reply.get("status") == "Committed",
+            # The error says that it ran, with a result that is too long to keep.
+            lambda op: (
+                op.reply.get("status") == "Committed" or op.reply.get("error") == "REQUEST_EXPIRED"
+            ),
         )
 
     def _read_tallies(self) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 from verify.checker import judge
 from verify.checker.verdict import Promise
 from verify.record import ANY_NODE, NO_REPLY, Json, Op, RecordWriter, encode, load, of_counter
-from verify.tests.story import NODES, OTHER, Story, done, put, rows, value
+from verify.tests.story import NODES, OTHER, Story, call, done, put, rows, value
 
 
 class CheckerTest(unittest.TestCase):
@@ -437,6 +437,29 @@ class CheckerTest(unittest.TestCase):
     def test_a_late_cancellation_calls_a_decline_a_payment(self) -> None:
         self.answer("late cancel", done("1.4"))
         self.assert_breaks(Promise.LOOK_UP)
+
+    def test_only_a_long_result_may_be_too_old_to_look_up_or_cancel(self) -> None:
+        too_old = ("lookup", {"error": "TOO_OLD"}, 410)
+        expired = ("cancel", {"error": "REQUEST_EXPIRED", "outcome": "refused"}, 422)
+        for kind, reply, http in (too_old, expired):
+            self.assertEqual(set(), self.broken_by_asking(1100, kind, reply, http))
+            self.assertEqual({Promise.LOOK_UP}, self.broken_by_asking(10, kind, reply, http))
+
+    def test_a_look_up_calls_a_long_result_null(self) -> None:
+        self.assertEqual({Promise.LOOK_UP}, self.broken_by_asking(1100, "lookup", done("3.51")))
+
+    def broken_by_asking(self, size: int, kind: str, reply: Json, http: int = 200) -> set[Promise]:
+        """About a call that only read, and whose result had details of this size."""
+        self.setUp()
+        change = {"account": "m/x", "details": "x" * size}
+        amend = call("amend", "amend", changes=[change])
+        self.story.add("amend", "write", "a", amend, done("3.50"))
+        funds = {"available": 64, "held": 0, "balance": 64, "revision": 3}
+        result = {"result": funds | {"details": change["details"]}}
+        inquiry = call("inquiry", "account", account="m/x")
+        self.story.add("inquiry", "write", "a", inquiry, done("3.51") | result)
+        self.story.add("about it", kind, "a", {"request_id": "inquiry"}, reply, http)
+        return judge(NODES, list(self.story.values())).broken()
 
     def test_a_cancelled_request_runs(self) -> None:
         self.answer("cancelled put", done("2.30"))

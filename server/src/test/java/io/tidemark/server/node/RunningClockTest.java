@@ -9,18 +9,29 @@ import io.tidemark.api.Role;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.os.Scheduler;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.window.WindowLimits;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,5 +90,50 @@ class RunningClockTest {
         };
 
     assertThatThrownBy(() -> query(running)).hasMessageContaining("past its limit");
+  }
+
+  /** It needs 20 ms, at the lowest priority, on a processor that another thread keeps busy. */
+  @Test
+  @KnownIssue("a query is charged for the time in which it waits for a processor")
+  void aQueryThatWaitsAsLongForAProcessorIsNotBlamed() throws Exception {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    var working = new CountDownLatch(1);
+    var done = new AtomicBoolean();
+    try (ExecutorService hog = Executors.newSingleThreadExecutor();
+        ExecutorService reader = Executors.newSingleThreadExecutor()) {
+      for (ExecutorService thread : List.of(hog, reader)) {
+        thread.submit(RunningClockTest::keepToOneProcessor).get();
+      }
+      Runnable work =
+          () -> {
+            Scheduler.yieldBy(19);
+            working.countDown();
+            long endNanos = threads.getCurrentThreadCpuTime() + Duration.ofMillis(20).toNanos();
+            while (threads.getCurrentThreadCpuTime() < endNanos) {
+              Thread.onSpinWait();
+            }
+            done.set(true);
+          };
+      Future<Result> answer = reader.submit(() -> query(work));
+      working.await();
+      // The node's clock runs 25 times as fast as the real one.
+      hog.execute(
+          () -> {
+            for (long startNanos = System.nanoTime(); !done.get(); ) {
+              nanos = 25 * (System.nanoTime() - startNanos);
+              var _ = clock.tick();
+            }
+          });
+
+      assertThat(answer.get().body().asUtf8()).isEqualTo("7");
+    }
+  }
+
+  private static int keepToOneProcessor() throws IOException, InterruptedException {
+    String thread = Path.of("/proc/thread-self").toRealPath().getFileName().toString();
+    String first = "taskset -pc $0 | grep -oP ': \\K\\d+'";
+    return new ProcessBuilder("sh", "-c", "taskset -pc $(" + first + ") $0", thread)
+        .start()
+        .waitFor();
   }
 }
