@@ -3,6 +3,8 @@ package io.tidemark.cli.operate;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
 import io.tidemark.cli.operate.Register.Entry;
 import io.tidemark.cli.operate.Register.State;
 import io.tidemark.log.NodeId;
@@ -44,6 +46,10 @@ final class MemberFiles {
 
   /** Gives a member this address. A new one gets the other settings of the first. */
   void place(Member member) {
+    if (!configs.containsKey(member.name())
+        && Files.exists(Path.of(inventory.keyFiles(member.name()).cert()))) {
+      throw new IllegalArgumentException(member.name() + " is a client's name; choose another");
+    }
     NodeConfig old = configs.getOrDefault(member.name(), model);
     boolean openMetrics = old.listen().operations().host().equals("0.0.0.0");
     NodeConfig.Listen listen = Hosts.listen(member, openMetrics);
@@ -67,11 +73,9 @@ final class MemberFiles {
   /** Revokes every certificate of the node: after a rotation it may hold an earlier one. */
   void revoke(String name, Nodes nodes) throws IOException {
     var register = new Register(inventory, folder);
-    for (Entry entry : register.entries()) {
-      if (entry.name().equals(name) && entry.state() != State.REVOKED) {
-        nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
-        register.note(entry.file(), State.REVOKED);
-      }
+    for (Entry entry : register.unrevokedOf(new Principal(name, Role.NODE))) {
+      nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
+      register.note(entry.file(), State.REVOKED);
     }
   }
 

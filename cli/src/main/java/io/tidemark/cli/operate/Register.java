@@ -2,6 +2,7 @@ package io.tidemark.cli.operate;
 
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
+import io.tidemark.api.Principal;
 import io.tidemark.server.identity.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,6 +59,14 @@ final class Register {
     }
     return bySerial.values().stream()
         .sorted(Comparator.comparing((Entry e) -> e.identity().expiry()).thenComparing(Entry::name))
+        .toList();
+  }
+
+  /** Goes by the role too, as a client may have a node's name. */
+  List<Entry> unrevokedOf(Principal holder) throws IOException {
+    return entries().stream()
+        .filter(
+            entry -> entry.identity().principal().equals(holder) && entry.state() != State.REVOKED)
         .toList();
   }
 

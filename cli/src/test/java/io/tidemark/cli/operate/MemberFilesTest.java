@@ -1,13 +1,18 @@
 package io.tidemark.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
 import io.tidemark.server.config.NodeConfig.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +49,29 @@ class MemberFilesTest {
     for (String node : List.of("a-1", "a-2", "a-3")) {
       assertThat(file(node)).content().contains(setting(data, node), "[\"../app.jar\"]");
     }
+  }
+
+  @Test
+  void aNodeIsNotTakenForAClientOfTheSameName() throws IOException {
+    String dir = folder.toString();
+    assertThat(new CommandLine(new InitCommand()).execute("--dir", dir, "a=a.invalid,b.invalid"))
+        .isZero();
+    Inventory cluster = Inventory.read(folder);
+    ClusterFolder own = ClusterFolder.open(folder);
+    for (String bank : List.of("a-2", "north")) {
+      Inventory.KeyFiles keys = cluster.keyFiles(bank);
+      own.authority()
+          .issue(new Principal(bank, Role.MEMBER))
+          .write(Path.of(keys.cert()), Path.of(keys.key()));
+    }
+
+    assertThat(new Register(cluster, own).unrevokedOf(new Principal("a-2", Role.NODE)))
+        .map(Register.Entry::file)
+        .containsExactly(own.tls("a-2").cert());
+    var files = new MemberFiles(cluster, folder);
+    files.place(Hosts.member("a-2", "a", "c.invalid"));
+    assertThatThrownBy(() -> files.place(Hosts.member("north", "a", "d.invalid")))
+        .hasMessageContaining("a client's name");
   }
 
   private Path file(String node) {
