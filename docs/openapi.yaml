@@ -226,11 +226,11 @@ paths:
           example: true
         - name: appended_after
           in: query
-          description: Of a record table, only the rows that later transactions appended.
+          description: Of a record table, only the rows appended after this Committed transaction.
           schema: {$ref: "#/components/schemas/TxId"}
         - name: appended_through
           in: query
-          description: Of a record table, only the rows appended up to and including this transaction.
+          description: Of a record table, only the rows appended up to and including this Committed transaction.
           schema: {$ref: "#/components/schemas/TxId"}
         - $ref: "#/components/parameters/Keys"
         - $ref: "#/components/parameters/Limit"
@@ -347,6 +347,11 @@ paths:
           description: The `through` of the last page. Without it, the feed starts now.
           schema: {$ref: "#/components/schemas/TxId"}
         - {name: tables, in: query, description: Separated by commas., schema: {type: string}, example: notes}
+        - name: appends_only
+          in: query
+          description: Goes on where the archive has only the rows of record tables, in place of `TOO_OLD`.
+          schema: {type: boolean}
+          example: true
       responses:
         "200":
           description: One page a line, without end. If it fails midway, the last line is an `Error`.

@@ -85,10 +85,11 @@ public final class Snapshot implements AutoCloseable {
     return scanInStretches(table, range, TxId.ZERO);
   }
 
-  /** The same, without the rows that were appended up to and with a transaction. */
+  /** The same, without the rows that were appended up to and with a Committed transaction. */
   public Stream<Rows> scanInStretches(String table, KeyRange range, TxId after) {
     var first = ScanRequest.newBuilder().setSkipArchived(true).setAppendedThrough(0).build();
-    Rows frozen = reads.scan(table, range, View.at(version), first);
+    var checked = first.toBuilder().addSpanIds(Wire.version(after)).build();
+    Rows frozen = reads.scan(table, range, View.at(version), checked);
     Stream<Rows> appended =
         LongStream.iterate(
                 Math.max(after.seqno(), frozen.archivedThrough().seqno()),

@@ -36,7 +36,6 @@ import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TablesRequest;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import io.tidemark.wire.v1.TxRequest;
-import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.WriteRequest;
@@ -186,8 +185,12 @@ final class Routes {
       range = reverse ? range.before(next) : range.intersect(new KeyRange(next, null));
     }
     ScanRequest.Builder scan = ScanRequest.newBuilder();
-    target.version("appended_after").map(Version::getSeqno).ifPresent(scan::setAppendedAfter);
-    target.version("appended_through").map(Version::getSeqno).ifPresent(scan::setAppendedThrough);
+    target
+        .version("appended_after")
+        .ifPresent(id -> scan.addSpanIds(id).setAppendedAfter(id.getSeqno()));
+    target
+        .version("appended_through")
+        .ifPresent(id -> scan.addSpanIds(id).setAppendedThrough(id.getSeqno()));
     return scan.setRange(Wire.range(target.segment(), range))
         .setReverse(reverse)
         .setSkipArchived(target.flag("skip_archived"))
@@ -243,7 +246,7 @@ final class Routes {
     FeedRequest.Builder feed = FeedRequest.newBuilder();
     target.version("after").ifPresent(feed::setAfter);
     target.text("tables").map(Splitter.on(',')::split).ifPresent(feed::addAllTables);
-    return feed;
+    return feed.setAppendsOnly(target.flag("appends_only"));
   }
 
   private PinRequest.Builder newPin() {

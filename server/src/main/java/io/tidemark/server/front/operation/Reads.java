@@ -37,8 +37,10 @@ import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.Value;
+import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.WriteReply;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -157,9 +159,11 @@ final class Reads {
     int limit = rowLimit(request.getLimit(), packed ? Limits.PACKED_PAGE_ROWS : Limits.PAGE_ROWS);
     // Whatever may wait for the archive shares threads with long reads.
     boolean mayWait = RecordScans.followsOneOwner(range);
+    Limits.require("the number of IDs for a span", request.getSpanIdsCount(), 2);
     return read(
         origin,
         request.getOptions(),
+        request.getSpanIdsList(),
         mayWait ? Limits.PAGE_ROWS : limit,
         (access, snapshot) -> {
           Table table = catalog.table(request.getRange().getTable(), snapshot);
@@ -216,9 +220,23 @@ final class Reads {
 
   private <T> CompletableFuture<T> read(
       Origin origin, ReadOptions options, int rows, BiFunction<Access, Snapshot, T> body) {
+    return read(origin, options, List.of(), rows, body);
+  }
+
+  /** The same, once some IDs are Committed. */
+  private <T> CompletableFuture<T> read(
+      Origin origin,
+      ReadOptions options,
+      List<Version> committed,
+      int rows,
+      BiFunction<Access, Snapshot, T> body) {
     Versions.Choice choice = versions.choose(options);
+    CompletableFuture<?> ready = choice.ready();
+    for (Version id : committed) {
+      ready = ready.thenCompose(_ -> versions.committed(id));
+    }
     return Tasks.run(
-        choice.ready(),
+        ready,
         lane(origin.caller(), rows),
         () -> {
           requireRoom(origin);

@@ -12,6 +12,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Commit;
+import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Request;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -54,6 +55,14 @@ class RoutesTest {
 
     assertThat(cancel.getWrite().getCancel()).isTrue();
     assertThat(cancel.getWrite().getFirstAttemptMs()).isEqualTo(1234);
+  }
+
+  @Test
+  void aFeedCanAskForAppendsOnly() {
+    var headers = RequestHeaders.of(HttpMethod.GET, "/");
+    var feed = Routes.parse(new Target("/v1/feed?appends_only=true"), headers, ByteString.EMPTY);
+
+    assertThat(feed).isEqualTo(FeedRequest.newBuilder().setAppendsOnly(true).build());
   }
 
   @Test

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.StatusRuntimeException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.server.identity.Credential;
 import io.tidemark.system.front.Https.Answer;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ReadOptions;
@@ -21,22 +28,29 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What plain HTTPS and gRPC clients and a monitor see of a leader that loses its majority. */
 @ExtendWith(Rig.Shared.class)
 @Timeout(180)
 class CutOffIT {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration RIGHTS_LAST = Duration.ofSeconds(10);
 
   @Test
   void aWriteThatBecomesInvalidIsShownNowhereAndItsConnectionIsToldOnce(Rig rig) throws Exception {
+    rig.untilJudged(take -> judgeAnInvalidWrite(rig, rig.issue("cut-" + take, Role.ADMIN)));
+  }
+
+  private static boolean judgeAnInvalidWrite(Rig rig, Credential admin) throws Exception {
     String old = rig.leader();
-    Https writer = rig.https(old, rig.admin());
-    Https bystander = rig.https(old, rig.admin());
+    Https writer = rig.https(old, admin);
+    Https bystander = rig.https(old, admin);
     writer.put("/v1/kv/cut/k", "before").ok();
     bystander.get("/v1/status").ok();
-    var unary = rig.grpc(old, rig.admin());
-    var session = rig.grpc(old, rig.admin());
+    var unary = rig.grpc(old, admin);
+    var session = rig.grpc(old, admin);
     Request read = Request.newBuilder().setGet(SessionIT.get("cut", "k")).build();
     WriteRequest lost = SessionIT.put("cut", "k", "lost").setWait(Wait.WAIT_PENDING).build();
     unary.stub().get(read.getGet());
@@ -45,15 +59,16 @@ class CutOffIT {
 
     rig.cluster.network().partition(List.of(old));
     var waiting = CompletableFuture.supplyAsync(() -> bystander.put("/v1/kv/cut/other", "lost"));
-    Answer pending = writer.put("/v1/kv/cut/k?wait=pending", "lost").ok();
-    assertThat(unary.stub().write(lost).getStatus()).isEqualTo(Status.STATUS_PENDING);
-    assertThat(session.ask(Request.newBuilder().setWrite(lost).build()).getWrite().getStatus())
-        .isEqualTo(Status.STATUS_PENDING);
+    Answer pending = writer.put("/v1/kv/cut/k?wait=pending", "lost");
+    if (pending.code() != 200 || !takesAsPending(unary, session, lost)) {
+      var _ = waiting.join();
+      return false;
+    }
     String tx = "/v1/tx/" + pending.text("txid");
     assertThat(pending.text("status")).isEqualTo("Pending");
 
     List<String> others = rig.cluster.network().others(List.of(old));
-    Https majority = rig.https(rig.cluster.nodes().awaitLeader(others), rig.admin());
+    Https majority = rig.https(rig.cluster.nodes().awaitLeader(others), admin);
     await().atMost(PATIENCE).until(() -> majority.get(tx).text("status").equals("Invalid"));
 
     assertThat(bystander.get("/v1/kv/cut/k").code()).isEqualTo(503);
@@ -87,32 +102,62 @@ class CutOffIT {
     assertThat(session.ask(read).hasGet()).isTrue();
     assertThat(majority.get("/v1/kv/cut/k?after=" + pending.text("txid")).code()).isEqualTo(409);
     assertThat(waiting.join().text("status")).isNotEqualTo("Committed");
+    assertNoSpanEndsAt(pending.text("txid"), majority, rig.client(old));
+    return true;
   }
 
-  @Test
-  void onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt(Rig rig) throws Exception {
-    // The leader issues IDs only while its lease lasts, which a busy machine can miss.
-    for (int take = 0; !judgeLostWrites(rig, "pooled-" + take); take++) {
-      rig.cluster.network().heal();
-      rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+  private static boolean takesAsPending(Grpc unary, Grpc session, WriteRequest write)
+      throws Exception {
+    try {
+      assertThat(unary.stub().write(write).getStatus()).isEqualTo(Status.STATUS_PENDING);
+    } catch (StatusRuntimeException refused) {
+      return false;
     }
+    Reply reply = session.ask(Request.newBuilder().setWrite(write).build());
+    if (reply.hasFailure()) {
+      return false;
+    }
+    assertThat(reply.getWrite().getStatus()).isEqualTo(Status.STATUS_PENDING);
+    return true;
+  }
+
+  /** Its sequence number is used again, so a poller would miss payments. */
+  private static void assertNoSpanEndsAt(String invalid, Https node, TidemarkClient client) {
+    String committed = node.put("/v1/kv/cut/later", "v").ok().text("txid");
+    for (String end : List.of("appended_after=", "appended_through=")) {
+      String scan = "/v1/scan/l.pa?view=committed&" + end;
+      assertThat(node.get(scan + invalid).text("error")).isEqualTo("ROLLED_BACK");
+      node.get(scan + committed).ok();
+    }
+    try (var snapshot = client.pin(TxId.parse(committed))) {
+      assertThatThrownBy(() -> snapshot.scanInStretches("l.pa", KeyRange.ALL, TxId.parse(invalid)))
+          .hasMessageContaining(invalid);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt(boolean askerFirst, Rig rig)
+      throws Exception {
+    rig.untilJudged(take -> judgeLostWrites(rig, "pooled-" + askerFirst + take, askerFirst));
   }
 
   @Test
   void theNoticeOfALostWriteOutlastsARestartOfItsNode(Rig rig) throws Exception {
-    var bank = rig.member("restarted");
-    String path = "/v1/kv/notices/restarted/k";
-    String old;
-    Answer lost;
-    do { // The leader issues IDs only while its lease lasts, which a busy machine can miss.
-      rig.cluster.network().heal();
-      rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
-      old = rig.leader();
-      Https writer = rig.https(old, bank);
-      writer.put(path, "before").ok();
-      rig.cluster.network().partition(List.of(old));
-      lost = writer.put(path + "?wait=pending", "lost");
-    } while (lost.code() != 200);
+    rig.untilJudged(take -> judgeARestart(rig, "restarted-" + take));
+  }
+
+  private static boolean judgeARestart(Rig rig, String name) throws Exception {
+    var bank = rig.member(name);
+    String path = "/v1/kv/notices/" + name + "/k";
+    String old = rig.leader();
+    Https writer = rig.https(old, bank);
+    writer.put(path, "before").ok();
+    rig.cluster.network().partition(List.of(old));
+    Answer lost = writer.put(path + "?wait=pending", "lost");
+    if (lost.code() != 200) {
+      return false;
+    }
 
     rig.cluster.process(old).kill();
     rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
@@ -124,11 +169,12 @@ class CutOffIT {
     Answer told = await().atMost(PATIENCE).until(() -> reader.get(path), got -> got.code() != 503);
     assertThat(told.code()).isEqualTo(409);
     assertThat(told.text("txid")).isEqualTo(lost.text("txid"));
-    assertThat(reader.get(path).ok().value()).isEqualTo("before");
+    assertThat(read(reader, path).ok().value()).isEqualTo("before");
+    return true;
   }
 
-  /** False, with nothing judged, if the cut-off leader did not take all of the writes. */
-  private static boolean judgeLostWrites(Rig rig, String name) throws Exception {
+  private static boolean judgeLostWrites(Rig rig, String name, boolean askerFirst)
+      throws Exception {
     String old = rig.leader();
     var bank = rig.member(name);
     Https asker = rig.https(old, bank);
@@ -159,35 +205,63 @@ class CutOffIT {
         .until(() -> asker.get("/v1/tx/" + lost.get(2)).text("status").equals("Invalid"));
 
     assertThat(asker.get("/v1/tx/0.0").code()).isEqualTo(404);
-    assertThat(namer.get(path + "?after=" + older).text("txid")).isEqualTo(lost.get(3));
-    Answer another = rig.https(old, bank).get(path);
-    assertThat(another.text("error")).isEqualTo("ROLLED_BACK");
-    assertThat(another.text("txid")).isEqualTo(lost.getFirst());
-    assertThat(asker.get(path).text("txid")).isEqualTo(lost.get(1));
-    assertThat(pooled.get(path).text("txid")).isEqualTo(lost.getFirst());
+    if (askerFirst) {
+      // The pool's first loss speaks for the connection's own, and one error serves both.
+      assertTold(read(asker, path), lost.getFirst());
+      assertThat(read(asker, path).ok().value()).isEqualTo("before");
+      assertThat(read(rig.https(old, bank), path).ok().value()).isEqualTo("before");
+      assertTold(read(namer, path + "?after=" + older), lost.get(3));
+    } else {
+      assertTold(read(namer, path + "?after=" + older), lost.get(3));
+      assertTold(read(rig.https(old, bank), path), lost.getFirst());
+      assertTold(read(asker, path), lost.get(1));
+    }
+    assertTold(read(pooled, path), lost.getFirst());
     for (Https each : List.of(asker, namer, pooled, rig.https(old, bank))) {
-      assertThat(each.get(path).ok().value()).isEqualTo("before");
+      assertThat(read(each, path).ok().value()).isEqualTo("before");
     }
     return true;
+  }
+
+  private static Answer read(Https member, String target) {
+    return Https.withRecentRights(() -> member.get(target));
+  }
+
+  private static void assertTold(Answer answer, String lost) {
+    assertThat(answer.text("error")).as(answer.body()).isEqualTo("ROLLED_BACK");
+    assertThat(answer.text("txid")).isEqualTo(lost);
   }
 
   @Test
   void aCutOffNodeShowsARevokedBankNothing(Rig rig) throws Exception {
     String apart = rig.follower();
-    Https admin = rig.https(rig.leader(), rig.admin());
+    Https admin = rig.https(rig.cluster.network().others(List.of(apart)).getFirst(), rig.admin());
     Https bank = rig.https(apart, rig.member("struck-off"));
     String path = "/v1/kv/notices/struck-off/k";
-    bank.put(path, "its own").ok();
+    String own = bank.put(path, "its own").ok().text("txid");
+    await()
+        .atMost(PATIENCE)
+        .until(() -> bank.get(path + "?view=committed&after=" + own).code() == 200);
 
     rig.cluster.network().partition(List.of(apart));
-    admin.post("/v1/revoke?name=struck-off", "").ok();
+    await()
+        .atMost(PATIENCE)
+        .until(() -> admin.post("/v1/revoke?name=struck-off", "").code() == 200);
+    // The promise is a time: only a lease renews its rights, and it gets no new one.
+    Thread.sleep(ClusterOptions.PATIENT_LEASE.plus(RIGHTS_LAST));
 
-    await().atMost(PATIENCE).until(() -> bank.get(path + "?view=committed").code() == 503);
-    assertThat(bank.get(path.replace("/kv/", "/history/")).code()).isEqualTo(503);
-    assertThat(bank.get("/v1/scan/notices?view=committed&prefix=struck-off/").code())
-        .isEqualTo(503);
+    bank.post("/v1/pins?at=" + own + "&lease_ms=1000", "").ok();
+    for (String target :
+        List.of(
+            path + "?view=committed",
+            path + "?at=" + own,
+            path.replace("/kv/", "/history/"),
+            "/v1/scan/notices?view=committed&prefix=struck-off/")) {
+      assertThat(bank.get(target)).matches(Answer::lacksRecentRights);
+    }
     assertThat(rig.https(apart, rig.admin()).get(path + "?view=committed").ok().value())
         .isEqualTo("its own");
+    assertThat(rig.probe(apart, "/readyz/reads").code()).isEqualTo(200);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tidemark.system.front;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.api.Json;
@@ -19,6 +20,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -43,6 +45,10 @@ final class Https implements AutoCloseable {
       return decode(json().get("value"));
     }
 
+    boolean lacksRecentRights() {
+      return code == 503 && body.contains("cannot tell who may read");
+    }
+
     Answer ok() {
       if (code != 200) {
         throw new AssertionError("expected 200, got " + this);
@@ -59,6 +65,18 @@ final class Https implements AutoCloseable {
     this.node = cluster.node(node).url();
     this.client =
         HttpClient.newBuilder().version(version).sslContext(tls(cluster, credential)).build();
+  }
+
+  /**
+   * Repeats a member's read while its node's rights are too old, as just after a long cut. That
+   * refusal comes before anything is read, and any other answer is returned.
+   */
+  static Answer withRecentRights(Callable<Answer> read) {
+    return await()
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofMinutes(1))
+        .until(read, answer -> !answer.lacksRecentRights());
   }
 
   static String decode(JsonNode base64) {

@@ -24,36 +24,47 @@ class QueryRightsIT {
     String paid = owner.post("/v1/call/ledger.transfer", json(payment)).ok().text("txid");
     String target = "/v1/query/ledger.payments?at=" + paid;
     String pair = json("{'payer': 'narrow', 'payee': 'paid'}");
-    assertThat(grantee.post(target, pair).ok().body()).contains("secret");
+    assertThat(ask(grantee, target, pair).ok().body()).contains("secret");
 
     owner.post(GRANT, json("{'grantee': 'narrowed', 'level': 'none'}")).ok();
     owner
         .post(GRANT, json("{'grantee': 'narrowed', 'level': 'read', 'account': 'narrow/shared'}"))
         .ok();
 
-    assertThat(grantee.post(target, pair).ok().body()).doesNotContain("secret");
+    assertThat(ask(grantee, target, pair).ok().body()).doesNotContain("secret");
   }
 
   @Test
   void aGrantThatIsOnlyPendingOpensNothing(Rig rig) throws Exception {
-    String old = rig.leader();
     open(rig, "undone/a");
+    rig.untilJudged(take -> judgeAPendingGrant(rig, "hopeful-" + take));
+  }
+
+  private static boolean judgeAPendingGrant(Rig rig, String name) throws Exception {
+    String old = rig.leader();
     Https owner = rig.https(old, rig.member("undone"));
-    Https grantee = rig.https(old, rig.member("hopeful"));
+    Https grantee = rig.https(old, rig.member(name));
     String target = "/v1/query/ledger.account";
     String account = json("{'account': 'undone/a'}");
     owner.post(GRANT, json("{'grantee': 'another', 'level': 'read'}")).ok();
-    assertThat(grantee.post(target, account).code()).isEqualTo(403);
+    assertThat(ask(grantee, target, account).code()).isEqualTo(403);
 
     rig.cluster.network().partition(List.of(old));
     try {
-      owner.post(GRANT + "?wait=pending", json("{'grantee': 'hopeful', 'level': 'read'}")).ok();
-
-      assertThat(grantee.post(target, account).code()).isIn(403, 503);
+      String grant = json("{'grantee': '%s', 'level': 'read'}").formatted(name);
+      if (owner.post(GRANT + "?wait=pending", grant).code() != 200) {
+        return false;
+      }
+      Https.Answer answer = grantee.post(target, account);
+      assertThat(answer.code()).isIn(403, 503);
+      return !answer.lacksRecentRights();
     } finally {
-      rig.cluster.network().heal();
-      rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+      rig.heal();
     }
+  }
+
+  private static Https.Answer ask(Https member, String target, String arguments) {
+    return Https.withRecentRights(() -> member.post(target, arguments));
   }
 
   private static void open(Rig rig, String... accounts) throws Exception {

@@ -4,6 +4,8 @@ import io.tidemark.admin.Await;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.identity.CertificateAuthority;
@@ -14,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,10 +37,14 @@ final class Rig implements AutoCloseable {
     public Rig resolveParameter(ParameterContext parameter, ExtensionContext context) {
       var store = context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL);
       Rig rig = store.computeIfAbsent(Rig.class, _ -> new Rig(), Rig.class);
-      rig.cluster.network().heal();
-      rig.awaitCaughtUp();
+      rig.heal();
       return rig;
     }
+  }
+
+  interface Take {
+    /** False, with nothing judged, if the cut-off leader did not take all of the writes. */
+    boolean judge(int number) throws Exception;
   }
 
   final LocalCluster cluster;
@@ -55,6 +62,21 @@ final class Rig implements AutoCloseable {
               .start();
     } catch (IOException e) {
       throw new AssertionError(e);
+    }
+  }
+
+  void heal() {
+    cluster.network().heal();
+    awaitCaughtUp();
+  }
+
+  /**
+   * Makes takes, with a healed network, until one says that it has been judged. A cut-off leader
+   * issues IDs only while its lease lasts, which a busy machine can miss.
+   */
+  void untilJudged(Take take) throws Exception {
+    for (int number = 0; !take.judge(number); number++) {
+      heal();
     }
   }
 
@@ -101,6 +123,15 @@ final class Rig implements AutoCloseable {
 
   Https https(String node, Credential credential, HttpClient.Version version) {
     return kept(new Https(cluster.file(), node, credential, version));
+  }
+
+  TidemarkClient client(String node) {
+    ClusterFile file = cluster.file();
+    return kept(
+        TidemarkClient.builder()
+            .identity(Path.of(file.ca()), Path.of(file.admin().cert()), Path.of(file.admin().key()))
+            .seed(file.node(node).url().toString())
+            .build());
   }
 
   Grpc grpc(String node, Credential credential) throws IOException {
