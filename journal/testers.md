@@ -28,14 +28,15 @@ Each has its page under [bugs](bugs/README.md).
 - A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - Checkpoints may cross between nodes that were restored at different points.
-- `member remove` may revoke a bank that has the node's name.
-- Pinned states are dropped when under 2 GiB are free. After its log is damaged, a node renews a pin whose feed is `TOO_OLD`.
-- The name of a hold that closed under 0.1.0 is free at once after the upgrade.
-- Members can make pins on a node that has been cut off for over 10 s, and its `/readyz/reads` stays 200.
-- The HTTPS feed refuses `appends_only`.
 - The embedded store still charges a procedure for a pause of its process.
 - Seen once each: an unreadable tail of the log made a node exit with 70; a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
+
+## Leads that were no bugs
+
+- A member can make a pin on a node that has been cut off for over 10 s, and `/readyz/reads` stays 200. `CutOffIT` shows both, and that the pinned version cannot be read. An audit's pin must outlast an outage, and that probe is for operators' reads.
+- A replaced state is dropped when under 2 GiB are free, pinned or not. [The manual](../docs/storage.md) states that bound, and a read or renewal then gets `TOO_OLD`. This was read, and not run.
+- A node whose log was damaged renews a pin whose feed is `TOO_OLD` there. The version can still be read, and the other nodes keep the log for that pin. This was read, and not run.
 
 ## What no tester has exercised
 

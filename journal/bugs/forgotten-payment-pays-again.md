@@ -4,7 +4,8 @@ Kind: wrong answer. State: fixed.
 
 **Found by** a model testing 0.2.0, as part of [a wider bug](forgotten-id-is-called-absent.md), which stays open for requests that left no trace.
 
-**How it showed.** On an upgraded store, a resend with an undated ID and no stated time ran as new.
+**How it showed.** A real node of 0.1.0 ran with a retention of a minute until it had forgotten a transfer, a capture and a netting. After an upgrade to eca52f2 each resend paid again.
+With the fix all three were refused, on a copy of the same folder.
 
 **Cause.** Release 0.1.0 swept request IDs after a day, and 0.2.0 looked only at those that were left.
 

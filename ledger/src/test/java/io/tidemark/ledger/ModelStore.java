@@ -71,6 +71,11 @@ final class ModelStore {
     versions.replaceAll((_, id) -> new TxId(term, id.seqno()));
   }
 
+  /** Leaves the state as release 0.1.0 would have, which remembered no keys. */
+  void forgetKeys() {
+    rows(REMEMBERED).clear();
+  }
+
   void revoke(String name) {
     rows(Table.REVOKED).put(Bytes.utf8("name/" + name), Bytes.EMPTY);
   }
