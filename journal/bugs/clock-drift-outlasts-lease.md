@@ -20,7 +20,7 @@ elected.
 
 For a steady drift, as when a time service slews the clock: a follower stamps each acknowledgement between the sending of a round and the answer's arrival.
 Two of them so bound the ratio of the two clocks from both sides, whatever the delays. Once that is proved to be beyond the margin, the leader counts a fast
-follower's promise as shorter, and grants a slow one less. The proof takes from half a second to 8 s, and a new leader begins afresh.
+follower's promise as shorter, and grants a slow one less. The proof takes from half a second to 8 s, and [outlasts a term](new-term-forgets-the-drift.md).
 
 ## What remains
 

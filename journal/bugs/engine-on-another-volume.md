@@ -8,6 +8,6 @@ Kind: crash. State: fixed.
 
 **Fix.** The start refuses such a folder, and says what to do. Copying between the volumes was weighed, but every rule about a full disk takes them for one.
 
-**Test.** `DataFolderTest.anEngineOnAnotherVolumeIsRefused`.
+**Test.** `DataFolderTest.anEngineOnAnotherVolumeIsRefused`, seen to fail without the check.
 
 **Cost.** An operator who has done this must move the folder before the upgrade. The manual never offered it.

@@ -13,7 +13,7 @@ reproduced it in-process, not on real nodes.
 later first attempt. The HTTPS header, the Java client and the command can now state one for a cancel.
 
 **Test.** `ResendsTest.whatTheFirstReleaseMayHaveForgottenIsNeitherCalledAbsentNorCancelled`, seen to fail without the fix. The header has `RoutesTest.aCancelCarriesItsFirstAttempt`,
-the Java client `WritesTest.aCancelStatesAFirstAttemptOnlyIfItIsGivenOne`, and the option a line in `CommandsIT`. Those three were written afterwards, and not run on the old code.
+the Java client `WritesTest.aCancelStatesAFirstAttemptOnlyIfItIsGivenOne`, and the option a line in `CommandsIT`. Each of those three was seen to fail when its layer drops the time.
 
 **Cost.** On such a cluster that holds for good, also for IDs that are new. UUIDs of version 7, which the Java client makes, are not affected. IDs with a day [are](value-date-hides-a-forgotten-id.md).
 

@@ -11,7 +11,7 @@ two connections had each lost a write failed two reads, the later ID first.
 
 **Fix.** A held write is on disk, but joins the scopes only as its Pending reply leaves. If it turns Invalid first, the reply says so. A read throws the earliest notice of all its scopes.
 
-**Test.** `PooledWritesTest.theConnectionOfALaterWriteIsToldOnceOfThePoolsFirstLoss`, seen to fail without the fix. `noNoticeOvertakesItsReplyOrFollowsOneThatDoesNotSayPending` needs the new methods, so it was not.
+**Test.** `PooledWritesTest.theConnectionOfALaterWriteIsToldOnceOfThePoolsFirstLoss`, seen to fail without the fix. `noNoticeOvertakesItsReplyOrFollowsOneThatDoesNotSayPending` was seen to fail when a held write joins the scopes at once.
 The tester's scripts now get Invalid, and one error. `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt` had expected the later ID first. It keeps every assertion, and one of its reads now comes
 after the pool's.
 

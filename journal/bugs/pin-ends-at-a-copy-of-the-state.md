@@ -11,6 +11,6 @@ Kind: promise. State: fixed.
 **Fix.** 0.2.0 had mended it. The replaced state is kept for its pins. A feed from the pinned version needs another node or the
 archive, as this one never had that log.
 
-**Test.** `RetentionTest.aPinOutlastsTheInstallOfACheckpointThatLacksItsVersion`. It was not run with the fix removed.
+**Test.** `RetentionTest.aPinOutlastsTheInstallOfACheckpointThatLacksItsVersion`. It was seen to fail when the replaced state is not kept.
 
 **Cost.** None.

@@ -21,6 +21,7 @@ The others learn nothing from a node that is cut off, and forget after ten minut
 
 **Test.** `ClientIT.aPinOutlastsARestartOfItsNode`. Without the fix it fails early, waiting for the file.
 `DamagedStateIT.aPinAndTheLogAfterItOutlastTheLossOfItsNodesState`, and `andARestartAfterThat` and `aPeersPinHoldsHistoryAndIsNotPassedOn` in `RetentionTest`.
+The first of those was seen to get `TOO_OLD` when no pin is told to the peers and its wait for their file is left out, and the last when none is held for them.
 
 **Cost.** A new file in the data folder. After a restart, an abandoned pin holds history for 10 minutes.
 A pin now takes disk on every node, and peers have one more topic.

@@ -10,6 +10,6 @@ Kind: crash or hang. State: fixed.
 
 **Fix.** It asks those that the file lists, and passes all names on. The nodes already refuse a name that does not answer them, before anything changes.
 
-**Test.** `CommandsIT.recoverLeavesANodeThatTheFolderNoLongerListsToItsPeers`.
+**Test.** `CommandsIT.recoverLeavesANodeThatTheFolderNoLongerListsToItsPeers`, seen to time out when the command asks every name itself.
 
 **Cost.** None.

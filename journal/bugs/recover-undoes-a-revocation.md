@@ -41,7 +41,7 @@ The command waited for a leader and revoked again what was missing. The certific
 
 A model testing it found that `recover` refused if the folder had revoked the name of a removed node that an old `node.toml` still listed. The keys were judged
 like new revocations, which may not name a member. Now only the names of the nodes that go on are left out
-(`CommandsIT.recoverTakesTheRevokedNameOfANodeThatIsStillConfigured`).
+(`CommandsIT.recoverTakesTheRevokedNameOfANodeThatIsStillConfigured`, seen to fail when a member's name is refused again).
 
 ## What remains
 

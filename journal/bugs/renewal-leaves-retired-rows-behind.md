@@ -11,6 +11,6 @@ Kind: loss. State: fixed.
 **Fix.** `init --from OLD --new-authority` keeps the ID and the archive. The restore of such a backup into a cluster with another ID is refused without `--without-retired`,
 which an operator who has lost the old folder needs. Every restore says which rows are only in the archive, as a rehearsal beside another archive cannot read them either.
 
-**Test.** `RestorationTest.retiredRowsAreLeftBehindOnlyOnRequest` and `SetUpIT.aNewAuthorityKeepsWhatTheArchiveNeeds`.
+**Test.** `RestorationTest.retiredRowsAreLeftBehindOnlyOnRequest` and `SetUpIT.aNewAuthorityKeepsWhatTheArchiveNeeds`. The first was seen to fail without the refusal, and the second when a new authority brings a new ID.
 
 **Cost.** Two options. The refusal comes only once the backup is loaded.

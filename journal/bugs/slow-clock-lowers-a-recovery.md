@@ -11,7 +11,7 @@ Kind: wrong answer. State: fixed.
 **Fix.** The nodes that go on report their clocks when they check the request, and the median counts. If they are split in halves over 10 s apart,
 `recover` names each clock and refuses, with nothing changed.
 
-**Test.** `SurvivorsTest`. It tests new code, so it was not seen to fail.
+**Test.** `SurvivorsTest`. Both cases of the date were seen to fail when one node's clock is taken. No test gives real nodes different clocks, so none would notice if `Recoveries` stopped asking for that date.
 
 **Cost.** With two nodes left and one wrong clock, the operator must set it first.
 

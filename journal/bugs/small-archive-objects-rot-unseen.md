@@ -12,5 +12,6 @@ Kind: promise. State: fixed.
 it cannot tell who was revoked, but says how to go on. The retention passes over a list that it cannot read, and deletes it in its turn.
 
 **Test.** `ArchiveTest.aRevocationThatIsDamagedIsWrittenAgain` and `ArchiveRetentionTest.aDamagedListOfACopyDoesNotStopTheRetention`.
+The first was seen to fail when the object is not written again. It calls the repair itself, so `LogArchiveIT` now has running nodes do it.
 
 **Cost.** One small read for each revocation, node and minute.

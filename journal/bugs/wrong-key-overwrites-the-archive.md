@@ -19,6 +19,7 @@ Then the first node to reach a new archive claimed it. A model that tried to bre
 
 **Test.** `ArchiveTest.aNodeWithAnotherKeyIsKeptOutWhetherOrNotTheArchiveIsClaimedYet`, `evenIfItComesFirst`, which failed before, `aKeyThatANodeHasGivenUpOrThatANonVoterHasDoesNotCount`,
 `aClaimThatArrivesLateDoesNotOustTheKeyInUse` and `aForeignObjectIsNoClaim`; `ClusterStatusTest.itNamesTheNodeWhoseKeyIsNotTheFolders`; `LostArchiveIT.syncDoesNotVouchForAnArchiveThatTheFoldersKeyCannotOpen`.
+The first, and that of the late claim, were seen to fail when another key's claim is not refused.
 
 On real nodes, with the first one's key changed, a restore failed before and now works.
 

@@ -136,8 +136,9 @@ public final class Consensus {
     return roles.current() instanceof Leader leader && leader.transferTo(to, clock.getAsLong());
   }
 
-  /** Keeps this member from standing, as it is about to stop. It still votes. */
+  /** Keeps this member from leading, as it is about to stop. It still votes. */
   public void retire() {
+    health.onStopping();
     roster.standAside(Long.MAX_VALUE / 4, clock.getAsLong());
   }
 

@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What hellos have shown of one other member. Only timing and {@code status} rely on it. */
+/** What hellos have shown of one other member. Timing, leases and {@code status} rely on it. */
 final class Contact {
   /** The distance of a member that reaches no majority. */
   static final long FAR = Duration.ofHours(1).toNanos();
@@ -24,6 +24,8 @@ final class Contact {
   private final NodeId node;
   private final Timing timing;
   private final RoundTrip recent = new RoundTrip();
+  private Drift drift;
+  private long driftBoot;
   private long shortestOfSpan = FAR;
   private long shortestOfLastSpan = FAR;
   private int samples;
@@ -37,6 +39,7 @@ final class Contact {
   Contact(NodeId node, Timing timing) {
     this.node = node;
     this.timing = timing;
+    drift = new Drift(timing);
   }
 
   void record(Report latest, long now) {
@@ -61,12 +64,22 @@ final class Contact {
     }
     shortestOfSpan = Math.clamp(now - latest.stamp(), 0, shortestOfSpan);
     measure(now - latest.stamp());
+    driftOf(latest.from().boot()).measure(latest.stamp(), latest.answeredAt(), now);
     neighbour |= shortestOfSpan <= NEIGHBOUR_NANOS;
   }
 
   /** Takes the time that it took to answer a hello or a heartbeat. A pause counts as one lease. */
   void measure(long roundTrip) {
     recent.measure(Math.clamp(roundTrip, 0, timing.lease()));
+  }
+
+  /** It outlasts terms, so a new leader knows it at once. A new boot may have another clock. */
+  Drift driftOf(long boot) {
+    if (boot != driftBoot) {
+      driftBoot = boot;
+      drift = new Drift(timing);
+    }
+    return drift;
   }
 
   /** The round trip of late, load included. */

@@ -3,9 +3,9 @@ package io.tidemark.consensus;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How fast one follower's clock runs against its leader's, where that is beyond a lease's margin.
- * The follower stamps each acknowledgement between a round's sending and the answer's arrival, so
- * two of them bound the ratio from both sides. No delay or pause can pass for drift.
+ * How fast another member's clock runs against this one's, where that is beyond a lease's margin.
+ * It stamps each answer to a hello or a round between the sending and the answer's arrival, so two
+ * of them bound the ratio from both sides. No delay or pause can pass for drift.
  */
 final class Drift {
   /** {@code stamp} was read on the follower between the two other times on the leader. */

@@ -214,6 +214,7 @@ final class Follower implements Role {
             durable,
             health.applied(),
             health.stalled(),
+            health.stopping(),
             gaps));
   }
 

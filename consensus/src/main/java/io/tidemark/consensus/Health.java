@@ -10,6 +10,7 @@ final class Health {
   private boolean storeStuck;
   private boolean stalled;
   private long storeLag;
+  private boolean stopping;
 
   Health(Timing timing) {
     this.timing = timing;
@@ -27,6 +28,15 @@ final class Health {
     store.update(applied, last, now);
     stalled = storeStuck || disk.behindFor(now) > timing.diskStall();
     storeLag = store.behindFor(now);
+  }
+
+  void onStopping() {
+    stopping = true;
+  }
+
+  /** Whether its process is about to end, or to open its storage again. */
+  boolean stopping() {
+    return stopping;
   }
 
   /** How much of the log the host has applied. */

@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.WitnessState;
+import java.util.Set;
 
 /**
  * What {@link Consensus} asks of the node around it, besides the log. It calls these methods from
@@ -41,6 +42,11 @@ public interface Host {
    * while it is so.
    */
   void checkpointNeeded(String source, long throughSeqno);
+
+  /** The nodes of this cluster that were turned away, because the configuration lacked them. */
+  default Set<String> unlistedCallers() {
+    return Set.of();
+  }
 
   /** Something that an operator would want in the node's log, such as a change of role and why. */
   void note(String event);

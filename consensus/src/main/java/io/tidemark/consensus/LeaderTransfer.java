@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader hands over, and to whom: at an operator's request, when its own disk or
- * store has stalled, or when another member is clearly nearer to a majority.
+ * store has stalled or it is stopping, or when another member is clearly nearer to a majority.
  *
  * <p>It hands over only once every entry is committed. Followers that are cut off then keep a lease
  * on nothing that could turn Invalid, so the voters need not wait for the leases to run out. The
@@ -75,6 +75,7 @@ final class LeaderTransfer {
       if (follower.name().equals(name)
           && follower.isVoter()
           && follower.confirmed()
+          && !follower.stopping()
           && follower.heardWithin(timing.lease(), now)) {
         requested = follower;
         requestedUntil = now + REQUEST_LEASES * timing.lease();
@@ -127,15 +128,15 @@ final class LeaderTransfer {
     if (beginRequested(now)) {
       return;
     }
-    boolean stalled = health.holdsUpWrites();
+    boolean mustGo = health.holdsUpWrites() || health.stopping();
     Progress best =
         followers.all().stream()
             .filter(follower -> follower.couldLead(now))
-            .filter(follower -> stalled || follower.contact().steady(now))
+            .filter(follower -> mustGo || follower.contact().steady(now))
             .min(Comparator.comparingLong(follower -> follower.contact().distance(now)))
             .orElse(null);
-    if (best != null && stalled) {
-      begin(best, false, "its storage has stalled", now);
+    if (best != null && mustGo) {
+      begin(best, false, health.stopping() ? "it is stopping" : "its storage has stalled", now);
     } else if (best == null || now < stayUntil || !clearlyNearer(best, now)) {
       wellPlacedAt = now;
     } else if (now - wellPlacedAt >= timing.settle()) {

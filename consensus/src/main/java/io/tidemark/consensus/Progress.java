@@ -64,10 +64,10 @@ final class Progress {
       if (!sameBoot) {
         durable = 0;
         bootEntry = 0;
-        drift = new Drift(timing);
         inflights.forget();
       }
     }
+    drift = contact.driftOf(ack.from().boot());
     if (ack.round() > round()) {
       contact.measure(now - ack.round());
       drift.measure(ack.round(), ack.stamp(), now);
@@ -191,6 +191,10 @@ final class Progress {
     return latest != null && latest.stalled();
   }
 
+  boolean stopping() {
+    return latest != null && latest.stopping();
+  }
+
   /** Whether its disk and its store both work, and are less than a lease behind. */
   boolean hasCaughtUp(long now) {
     return keepsUp(timing.lease(), now) && applyLag.behindFor(now) < timing.lease() && !stalled();
@@ -198,7 +202,10 @@ final class Progress {
 
   /** Whether it would be worth pausing writes to hand over to it: it has caught up, and is warm. */
   boolean couldLead(long now) {
-    return isVoter() && hasCaughtUp(now) && now - coldAt >= WARMING_LEASES * timing.lease();
+    return isVoter()
+        && !stopping()
+        && hasCaughtUp(now)
+        && now - coldAt >= WARMING_LEASES * timing.lease();
   }
 
   /** Whether it has synced and applied the whole log. */

@@ -84,6 +84,14 @@ final class Roll {
             .toList());
   }
 
+  /**
+   * This roll, with those of these nodes that the best log has never listed. They may have joined
+   * after its end, and have made commits with too few of its voters for any answer to show it.
+   */
+  Roll withNewcomersAmong(Stream<String> names) {
+    return awaiting(names.filter(name -> !best.knows(name)).toList());
+  }
+
   /** This roll, with the non-voters that have answered: theirs may be the best disk left. */
   Roll withNonVoters() {
     return awaiting(

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,11 +105,7 @@ final class RollCall implements Role {
   }
 
   private Roll recoverable(Set<String> named, long now) {
-    Roll roll =
-        answersSince(now - timing.patience(), now)
-            .withSecondOpinions(settings.founders())
-            .withNonVoters()
-            .awaiting(named);
+    Roll roll = answersSince(now - timing.patience(), now).withNonVoters().awaiting(named);
     roll.requireRecoverable(named);
     return roll;
   }
@@ -184,17 +181,18 @@ final class RollCall implements Role {
   }
 
   private Roll rollSince(long stamp, long now) {
-    return answersSince(stamp, now)
-        .withSecondOpinions(settings.founders())
-        .awaiting(state.vouchedNames());
+    return answersSince(stamp, now).awaiting(state.vouchedNames());
   }
 
   private Roll answersSince(long stamp, long now) {
+    Stream<String> configured = settings.founders().members().keySet().stream().map(NodeId::name);
     return new Roll(
-        roster.report(state.origin(), now, now),
-        answers.values().stream()
-            .filter(report -> report.stamp() >= stamp && !state.isGivenUp(report.from().node()))
-            .toList());
+            roster.report(state.origin(), now, now),
+            answers.values().stream()
+                .filter(report -> report.stamp() >= stamp && !state.isGivenUp(report.from().node()))
+                .toList())
+        .withSecondOpinions(settings.founders())
+        .withNewcomersAmong(Stream.concat(configured, host.unlistedCallers().stream()));
   }
 
   @Override
@@ -218,6 +216,12 @@ final class RollCall implements Role {
   }
 
   private String describe(List<NodeId> nodes) {
-    return nodes.stream().map(roster::describe).collect(joining(", "));
+    return nodes.stream().map(this::describe).collect(joining(", "));
+  }
+
+  private String describe(NodeId node) {
+    return host.unlistedCallers().contains(node.name())
+        ? node.name() + " (which has called, but was not in this node's configuration)"
+        : roster.describe(node);
   }
 }

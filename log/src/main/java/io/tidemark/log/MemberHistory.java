@@ -47,6 +47,16 @@ public record MemberHistory(List<Step> steps) {
         && steps.reversed().stream().limit(2).noneMatch(step -> step.membership().contains(node));
   }
 
+  /** The names that members have had, and that the latest list lacks. */
+  public List<String> formerNames() {
+    return steps.stream()
+        .flatMap(step -> step.membership().members().keySet().stream())
+        .map(NodeId::name)
+        .distinct()
+        .filter(name -> steps.getLast().membership().named(name).isEmpty())
+        .toList();
+  }
+
   MemberHistory with(long seqno, Membership membership) {
     return new MemberHistory(
         Stream.concat(steps.stream(), Stream.of(new Step(seqno, membership))).toList());

@@ -115,6 +115,7 @@ public sealed interface Message {
    * @param aligned whether its log is known to be a prefix of the leader's
    * @param applied how much of its log its store shows
    * @param stalled whether its disk has stopped taking writes
+   * @param stopping whether it is about to stop, and so must not be handed the lead
    * @param gaps what it lacks, oldest first, if it holds back entries that came early
    */
   record Ack(
@@ -128,6 +129,7 @@ public sealed interface Message {
       long durable,
       long applied,
       boolean stalled,
+      boolean stopping,
       List<Gap> gaps)
       implements Control {}
 
@@ -181,9 +183,12 @@ public sealed interface Message {
   /**
    * Answers a {@link Hello}.
    *
+   * @param stamp the hello's, on the asker's clock
+   * @param answeredAt on the clock of the member that answers
    * @param knownCommit any log that ends before this lacks a commit
    * @param distanceNanos how far the member is from its nearest majority
    * @param members the last two lists in its log, the later last
+   * @param formerNames those that earlier lists had, and the last lacks
    * @param founded false if its log has no list, and {@code members} is from its configuration
    * @param protocol the newest version of the peer protocol that it speaks
    * @param remembers whether it has {@code toBoot} on its disk
@@ -193,6 +198,7 @@ public sealed interface Message {
       Origin from,
       long toBoot,
       long stamp,
+      long answeredAt,
       long term,
       TxId last,
       TxId knownCommit,
@@ -202,6 +208,7 @@ public sealed interface Message {
       boolean stalled,
       long distanceNanos,
       List<Membership> members,
+      List<String> formerNames,
       boolean founded,
       String region,
       int protocol,
@@ -214,6 +221,12 @@ public sealed interface Message {
       return last.compareTo(theirs) > 0
           && founded
           && members.stream().noneMatch(list -> list.contains(member));
+    }
+
+    /** Whether any member has ever had this name, as far as its log goes. */
+    public boolean knows(String name) {
+      return formerNames.contains(name)
+          || members.stream().anyMatch(list -> list.named(name).isPresent());
     }
   }
 

@@ -85,6 +85,7 @@ final class Assembly implements AutoCloseable {
     this.config = config;
     this.storage = own(storage);
     history = new History(storage.engine());
+    history.holdUntil(clock::isKnown);
     try {
       keptPins = new KeptPins(storage.folder().path(), history);
       var store = new Store(storage.engine(), WindowLimits.defaults());

@@ -20,6 +20,7 @@ import io.tidemark.server.replica.Sequenced;
 import io.tidemark.wire.v1.Peer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -49,6 +50,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
 
   private final String self;
   private final Storage storage;
+  private final Peers peers;
   private final CoreThread core;
   private final Proposing proposing;
   private final ObjLongConsumer<String> onCheckpointNeeded;
@@ -69,6 +71,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       Consumer<Throwable> onFailure) {
     this.self = self;
     this.storage = storage;
+    this.peers = peers;
     this.core = core;
     this.proposing = proposing;
     this.mayServe = mayServe;
@@ -164,6 +167,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   @Override
   public void checkpointNeeded(String source, long throughSeqno) {
     onCheckpointNeeded.accept(source, throughSeqno);
+  }
+
+  @Override
+  public Set<String> unlistedCallers() {
+    return peers.unlistedCallers();
   }
 
   @Override

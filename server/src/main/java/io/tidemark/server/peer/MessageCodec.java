@@ -215,7 +215,8 @@ public final class MessageCodec {
             .setLast(encode(m.last()))
             .setDurable(m.durable())
             .setApplied(m.applied())
-            .setStalled(m.stalled());
+            .setStalled(m.stalled())
+            .setStopping(m.stopping());
     return out.addAllGaps(encodeGaps(m.gaps()));
   }
 
@@ -242,6 +243,7 @@ public final class MessageCodec {
         natural(m.getDurable()),
         natural(m.getApplied()),
         m.getStalled(),
+        m.getStopping(),
         decodeGaps(m.getGapsList()));
   }
 
@@ -249,6 +251,7 @@ public final class MessageCodec {
     return Peer.Report.newBuilder()
         .setToBoot(m.toBoot())
         .setStamp(m.stamp())
+        .setAnsweredAt(m.answeredAt())
         .setTerm(m.term())
         .setLast(encode(m.last()))
         .setKnownCommit(encode(m.knownCommit()))
@@ -258,6 +261,7 @@ public final class MessageCodec {
         .setStalled(m.stalled())
         .setDistanceNanos(m.distanceNanos())
         .addAllMembers(m.members().stream().map(l -> ByteString.copyFrom(l.encode())).toList())
+        .addAllFormerNames(m.formerNames())
         .setFounded(m.founded())
         .setRegion(m.region())
         .setProtocol(m.protocol())
@@ -271,6 +275,7 @@ public final class MessageCodec {
         from,
         m.getToBoot(),
         m.getStamp(),
+        m.getAnsweredAt(),
         natural(m.getTerm()),
         decode(m.getLast()),
         decode(m.getKnownCommit()),
@@ -280,6 +285,7 @@ public final class MessageCodec {
         m.getStalled(),
         natural(m.getDistanceNanos()),
         m.getMembersList().stream().map(l -> Membership.decode(l.asReadOnlyByteBuffer())).toList(),
+        List.copyOf(m.getFormerNamesList()),
         m.getFounded(),
         m.getRegion(),
         m.getProtocol(),

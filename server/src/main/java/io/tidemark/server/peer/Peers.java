@@ -7,6 +7,7 @@ import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.log.Membership;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
@@ -42,6 +43,7 @@ public final class Peers implements AutoCloseable {
   private final Sockets sockets = new Sockets();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Map<Lane, OpenLane> lanes = new EnumMap<>(Lane.class);
+  private final Set<String> unlistedCallers = ConcurrentHashMap.newKeySet();
   private final NodeConfig config;
   private final NodeTls tls;
   private final Doorman doorman;
@@ -140,6 +142,11 @@ public final class Peers implements AutoCloseable {
     return !connections(peer, lane).isEmpty();
   }
 
+  /** The nodes in good standing that were turned away, because the configuration lacked them. */
+  public Set<String> unlistedCallers() {
+    return Set.copyOf(unlistedCallers);
+  }
+
   public Traffic traffic(Lane lane) {
     return lane(lane).traffic();
   }
@@ -222,6 +229,9 @@ public final class Peers implements AutoCloseable {
   private void requireMember(String peer, long process) throws ProtocolException {
     Link link = links.get(peer);
     if (link == null) {
+      if (unlistedCallers.size() < Membership.MAX_MEMBERS) {
+        unlistedCallers.add(peer);
+      }
       throw new ProtocolException(
           "the configuration of %s does not list %s".formatted(config.name(), peer));
     }

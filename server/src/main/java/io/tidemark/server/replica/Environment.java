@@ -9,6 +9,7 @@ import io.tidemark.log.WitnessState;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The network, disk and threads around a {@link Replica}: a real node's, or the simulator's. No
@@ -50,6 +51,10 @@ public interface Environment {
    */
   default boolean needsRepair() {
     return false;
+  }
+
+  default Set<String> unlistedCallers() {
+    return Set.of();
   }
 
   /** How far the node's time may be off: for ever until it has heard a majority's wall clocks. */

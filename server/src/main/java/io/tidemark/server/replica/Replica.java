@@ -14,6 +14,7 @@ import io.tidemark.log.WitnessState;
 import io.tidemark.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -298,6 +299,11 @@ public final class Replica {
     @Override
     public void checkpointNeeded(String source, long throughSeqno) {
       environment.checkpointNeeded(source, throughSeqno);
+    }
+
+    @Override
+    public Set<String> unlistedCallers() {
+      return environment.unlistedCallers();
     }
 
     @Override

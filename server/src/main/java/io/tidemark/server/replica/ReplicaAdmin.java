@@ -42,7 +42,8 @@ final class ReplicaAdmin {
       throw TidemarkException.badRequest("there is no member " + Bytes.utf8(to));
     }
     if (!replica.consensus().transferLeadership(to)) {
-      throw TidemarkException.unavailable(to + " is not a voter that is reachable and confirmed");
+      throw TidemarkException.unavailable(
+          to + " is not a voter that is reachable and confirmed, or it is stopping");
     }
     transfer = new Transfer(to, clock.getAsLong() + TRANSFER_NANOS, new CompletableFuture<>());
     return transfer.result();

@@ -17,7 +17,8 @@ import java.util.function.LongSupplier;
  * reports it runs on the monotonic clock. Thread-safe.
  *
  * <p>Without a majority that agrees, it goes on from the last time that had one, and before that
- * from its own wall clock. Whatever cannot be undone waits for {@link #supportedMillis}.
+ * from its own wall clock or the log's time, whichever is later. Whatever cannot be undone waits
+ * for {@link #supportedMillis}.
  */
 public final class MajorityClock implements InstantSource {
   /** How often a node should ask its peers. */
@@ -53,7 +54,7 @@ public final class MajorityClock implements InstantSource {
   private volatile boolean hasAgreed;
   private volatile Duration doubt = ChronoUnit.FOREVER.getDuration();
   private boolean everClear;
-  private long loggedMillis;
+  private volatile long loggedMillis;
 
   /** Takes the machine's own wall clock, and a monotonic one that counts suspended time. */
   public MajorityClock(InstantSource wall, LongSupplier nanos) {
@@ -146,6 +147,11 @@ public final class MajorityClock implements InstantSource {
     return supported ? OptionalLong.of(millis()) : OptionalLong.empty();
   }
 
+  /** Whether a majority has been heard. Until then the time may be one wrong machine's. */
+  public boolean isKnown() {
+    return hasAgreed;
+  }
+
   /** How far the time may be off: not at all once a majority's clocks have agreed. */
   public Duration doubt() {
     return doubt;
@@ -160,7 +166,7 @@ public final class MajorityClock implements InstantSource {
   public long millis() {
     long own = wall.millis();
     if (!hasAgreed) {
-      return own;
+      return Math.max(own, loggedMillis);
     }
     long majority = agreed.millisAt(nanos.getAsLong());
     return Math.abs(own - majority) <= TOLERANCE_MILLIS ? own : majority;

@@ -50,6 +50,17 @@ class AdmissionTest {
     network.close();
   }
 
+  @Test
+  void aNodeThatOnlyTheConfigurationLacksIsRememberedForTheRollCall() throws IOException {
+    var otherIncarnation = CONTROL.toBuilder().setIncarnation(7).build();
+
+    assertThat(isWelcomed(issueNode(network.authority, "b"), CONTROL)).isTrue();
+    assertThat(isWelcomed(issueNode(network.authority, "d"), CONTROL)).isFalse();
+    assertThat(isWelcomed(issueNode(network.authority, "e"), otherIncarnation)).isFalse();
+
+    assertThat(a.unlistedCallers()).containsExactly("d");
+  }
+
   private boolean isWelcomed(Credential credential, Greeting greeting) throws IOException {
     return refusal(credential, greeting.toByteArray()).equals(WELCOME);
   }

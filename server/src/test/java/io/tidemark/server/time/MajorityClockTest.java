@@ -34,6 +34,19 @@ class MajorityClockTest {
   }
 
   @Test
+  void untilAMajorityIsHeardItIsNotKnownAndNotBeforeTheLog() {
+    ownError = -DAY;
+    clock.recall(trueMillis);
+    clock.update("a", VOTERS);
+    assertThat(clock.isKnown()).isFalse();
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+
+    clock.hear("b", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.isKnown()).isTrue();
+  }
+
+  @Test
   void aBareMajorityThatDisagreesSupportsNoTimeAndMovesNone() {
     clock.hear("b", trueMillis + DAY, clock.stamp());
     clock.hear("stranger", trueMillis + DAY, clock.stamp());

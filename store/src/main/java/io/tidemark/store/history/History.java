@@ -37,6 +37,11 @@ public final class History {
     engine.holdHistory(table::oldestSeqno);
   }
 
+  /** Lets no history go for its age while the engine's clock is not to be believed. */
+  public void holdUntil(BooleanSupplier timeIsKnown) {
+    engine.holdHistory(() -> timeIsKnown.getAsBoolean() ? pins.oldestSeqno() : 0);
+  }
+
   /** The oldest version that can be read or pinned. */
   public TxId oldest() {
     return engine.oldest();

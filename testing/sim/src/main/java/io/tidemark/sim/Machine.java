@@ -14,6 +14,7 @@ import io.tidemark.store.app.Library;
 import io.tidemark.store.engine.MemoryEngine;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class Machine {
   private Duration clockDoubt = Duration.ZERO;
   private Folder folder;
   private Folder backup;
+  private Set<String> unlistedCallers = Set.of();
   private @Nullable WitnessState witness;
   private Logbook logbook = blankLogbook();
   private @Nullable Node node;
@@ -145,6 +147,15 @@ final class Machine {
 
   void setClockDoubt(Duration doubt) {
     clockDoubt = doubt;
+  }
+
+  Set<String> unlistedCallers() {
+    return unlistedCallers;
+  }
+
+  /** Simulated links turn nobody away, so a story cuts them and says whom. */
+  void turnAway(Set<String> callers) {
+    unlistedCallers = callers;
   }
 
   /** When this machine's clock shows the reading, unless it is rebooted first. */

@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -334,6 +335,11 @@ final class Node implements Core {
     @Override
     public Duration clockDoubt() {
       return machine.clockDoubt();
+    }
+
+    @Override
+    public Set<String> unlistedCallers() {
+      return machine.unlistedCallers();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.server.replica.Standing;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,24 @@ class ClockDriftTest {
         .isBetween(1L, PROMISE_NANOS);
     assertThat(s.status(s.leaderAmong(s.allBut(old)), doomed).answer()).isEqualTo(TxStatus.INVALID);
     assertThat(old.running().standing().status(doomed, old.clock())).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.6, 0.8})
+  void andSoDoesTheFirstLeaseOfItsTerm(double rate) {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    Machine slow = s.allBut(old).getFirst();
+    var _ = old.running().reception().transferLeadership(old.name());
+    s.cluster.machines().forEach(machine -> machine.setClockRate(1));
+    slow.setClockRate(rate);
+    s.run(ofSeconds(15));
+
+    var _ = old.running().reception().transferLeadership(slow.name());
+    s.leaderAmong(List.of(slow));
+
+    assertThat(slow.trueTimeAt(slow.running().standing().leaseEndNanos()) - s.world.now())
+        .isBetween(1L, PROMISE_NANOS);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tidemark.server.replica.Write;
 import io.tidemark.sim.Bank.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,6 +55,48 @@ class HandOverTest {
     s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
 
     assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
+  }
+
+  @Test
+  void theLeadGoesToNoNodeThatIsStopping() {
+    var s = new Scenario(5);
+    Machine old = s.leader();
+    Machine neighbour = neighbourOf(s, old);
+    neighbour.running().reception().retire();
+    s.run(ofMillis(100));
+
+    var named = old.running().reception().transferLeadership(neighbour.name());
+    s.await("a refusal", named::isDone);
+    assertThat(named).isCompletedExceptionally();
+    old.running().reception().retire();
+    var transfer = old.running().reception().transferLeadership(null);
+    s.await("a successor", transfer::isDone);
+    assertThat(transfer.join()).isNotEqualTo(neighbour.name());
+  }
+
+  @Test
+  void oneThatGetsItJustAsItBeginsToStopPassesItOn() {
+    var s = new Scenario(5);
+    Machine old = s.leader();
+    Machine neighbour = neighbourOf(s, old);
+    var attempts = new ArrayList<Attempt>();
+    old.running().reception().retire();
+    var _ = old.running().reception().transferLeadership(neighbour.name());
+    s.await("the hand-over", () -> !old.running().standing().leading());
+    neighbour.running().reception().retire();
+
+    writeEverywhere(s, attempts, 200);
+
+    assertThat(s.leader()).isNotIn(old, neighbour);
+    s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
+    assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
+  }
+
+  private static Machine neighbourOf(Scenario s, Machine machine) {
+    return s.region(Profile.regionOf(machine.name())).stream()
+        .filter(other -> !other.equals(machine))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void writeEverywhere(Scenario s, List<Attempt> attempts, int rounds) {

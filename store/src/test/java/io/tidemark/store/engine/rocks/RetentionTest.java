@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -99,6 +100,25 @@ class RetentionTest {
       history.release("auditor", pin.id());
       rig.engine.maintain();
       assertThat(temp.resolve("behind/pinned")).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void nothingGoesForItsAgeUntilTheTimeIsKnown() {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
+      var known = new AtomicBoolean();
+      History history = new History(rig.engine);
+      history.holdUntil(known::get);
+      TxId first = rig.put(BALANCES, "a", "first");
+      for (int i = 0; i < 4; i++) {
+        rig.put(BALANCES, "a", "later");
+        rig.pass(KEPT);
+      }
+      assertThat(rig.read(first, BALANCES, "a")).isEqualTo("first");
+
+      known.set(true);
+      rig.pass(KEPT);
+      assertThat(history.keeps(first)).isFalse();
     }
   }
 

@@ -162,6 +162,7 @@ class LogArchiveIT {
         var admin = connect(restored, restored.admin())) {
       assertThat(noteIn(admin)).isEqualTo("second");
       shell.ok("tidemark archive sync --dir new");
+      assertThatADamagedRevocationIsWrittenAgain(shell, admin, archive);
     }
     // Its objects would be mixed up with those of the incarnation that has run meanwhile.
     assertThat(shell.run("tidemark restore old.backup standby/east-1/node.toml").output())
@@ -171,6 +172,23 @@ class LogArchiveIT {
     Files.createDirectory(archive);
     assertThat(shell.run("tidemark restore old.backup standby/east-1/node.toml").output())
         .contains("cannot read the revocations", "mount it, or make it");
+  }
+
+  private static void assertThatADamagedRevocationIsWrittenAgain(
+      Shell shell, TidemarkClient admin, Path archive) throws IOException {
+    admin.admin().revokeIdentity(THIEF.name());
+    shell.ok("tidemark archive sync --dir new");
+    Path object;
+    try (Stream<Path> files =
+        Files.find(archive, 3, (file, _) -> file.toString().matches(".*/revoked/[0-9a-f]{64}"))) {
+      object = files.findFirst().orElseThrow();
+    }
+
+    Files.write(object, new byte[1]);
+    // It wakes the check, and may itself report the damage.
+    var _ = shell.run("tidemark archive sync --dir new --wait 3");
+
+    Await.until("the revocation", Duration.ofMinutes(2), () -> object.toFile().length() > 1);
   }
 
   private LocalCluster startOld(URI archive) throws IOException {

@@ -1,0 +1,24 @@
+# In a cluster that grew from three voters to five, old images of two machines formed a cluster of their own
+
+Kind: loss. State: partly fixed.
+
+**Found by** a model testing the core on real nodes at eca52f2.
+
+**How it showed.** One founder was down while two voters were added. The other two came back as images from before, logbooks included. The three confirmed each other and committed.
+A Committed write was Invalid there, or its ID was about to be issued again, though only two disks of five had lost anything.
+
+**Cause.** A roll call asks the voters of the best log, and relies on one of them to hold the next change of members. Here all that held it had lost it. Two signs were ignored: the
+newcomers were in `node.toml`, or they kept calling and were turned away because they were not.
+
+**Fix.** A roll call also awaits each node that is configured or has been turned away, if the best log has never listed its name. Reports now name the former members, so that a removed node
+in an old `node.toml` holds up nobody, not even a caller with an empty disk. `recover` can give a newcomer up.
+
+**Tests.** `OutvotedFoundersTest`, seen to fail without the fix, and its case of a removed node without the former names. `AdmissionTest.aNodeThatOnlyTheConfigurationLacksIsRememberedForTheRollCall`.
+On real nodes, both forms of the tester's case now wait, in one run each.
+
+**Cost.** Peer protocol 6. A name in `node.toml` that was never a member's, or whose addition `recover` lost, makes a cluster wait after all its machines have rebooted.
+
+**What stays open, and why.** With `node.toml` as old as the images, and no newcomer calling before the roll call ends, the three are in the very state of a cluster that never grew, after a power cut.
+That must serve. `andIfNothingNamesANewcomer` is the known issue. A newcomer that took the name of a former member is no sign either.
+
+**Ruled out.** Awaiting every configured name. A removed node that is left in `node.toml` would then stop the cluster at its next power cut.

@@ -1,0 +1,114 @@
+package io.tidemark.sim;
+
+import static io.tidemark.consensus.MemberChange.Kind.PROMOTE;
+import static io.tidemark.consensus.MemberChange.Kind.REMOVE;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Three voters grow to five while one is down, and the other two go back to before that. */
+class OutvotedFoundersTest {
+  private static final List<String> NEWCOMERS = List.of("east-8", "east-9");
+
+  private final Scenario s = new Scenario(3);
+  private final List<Machine> founders = s.cluster.machines();
+
+  @Test
+  void theyWaitForTheNewcomersThatTheirConfigurationLists() {
+    TxId id = growAndGoBack();
+
+    startFoundersAlone(Cluster.Files.CURRENT);
+
+    assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  void andForThoseThatTheyHaveTurnedAway() {
+    TxId id = growAndGoBack();
+    founders.forEach(founder -> founder.turnAway(Set.copyOf(NEWCOMERS)));
+
+    startFoundersAlone(Cluster.Files.STALE);
+
+    assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  @KnownIssue("old images of all who voted before a growth serve if nothing names a newcomer")
+  void andIfNothingNamesANewcomer() {
+    TxId id = growAndGoBack();
+
+    startFoundersAlone(Cluster.Files.STALE);
+
+    assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  void anOperatorCanGiveTheNewcomersUp() {
+    growAndGoBack();
+    startFoundersAlone(Cluster.Files.CURRENT);
+
+    assertThat(s.recover(founders.getFirst(), founders).orElseThrow().givenUp())
+        .isEqualTo(NEWCOMERS);
+  }
+
+  @Test
+  void butNobodyWaitsForANodeThatWasRemovedLongAgoNotEvenOneWithAnEmptyDisk() {
+    Machine removed = s.allBut(s.leader()).getLast();
+    grow();
+    assertThat(s.change(REMOVE, removed.name())).isCompleted();
+    s.add("west-9");
+    s.cluster.machines().forEach(Machine::powerOff);
+    List<Machine> rest = s.allBut(removed);
+    Machine emptied = rest.getFirst();
+    emptied.wipe();
+    rest.forEach(machine -> machine.turnAway(Set.of(removed.name())));
+    s.cluster.configure(Cluster.Files.STALE);
+    s.cluster.setTap((_, _, message) -> !(message instanceof Message.VoteRequest));
+
+    s.cluster.heal(rest);
+
+    s.await("every roll call", () -> rest.stream().allMatch(m -> m.witness() != null));
+  }
+
+  private TxId growAndGoBack() {
+    Machine down = s.allBut(s.leader()).getLast();
+    down.powerOff();
+    List<Machine> imaged = s.allBut(down);
+    imaged.forEach(Machine::backUp);
+    grow();
+    TxId id = s.commit(s.leader());
+    s.run(ofSeconds(1));
+    s.cluster.isolate(founders);
+    imaged.forEach(Machine::powerOff);
+    imaged.forEach(Machine::restoreBackup);
+    s.run(ofSeconds(1));
+    return id;
+  }
+
+  private void grow() {
+    NEWCOMERS.forEach(s::add);
+    NEWCOMERS.forEach(name -> assertThat(s.change(PROMOTE, name)).isCompleted());
+    s.await("five voters", () -> s.cluster.history().members().voters().size() == 5);
+  }
+
+  private void startFoundersAlone(Cluster.Files files) {
+    s.cluster.configure(files);
+    founders.forEach(Machine::start);
+    s.run(ofSeconds(5));
+  }
+
+  private void assertThatTheyWaitAndKeep(TxId id) {
+    for (Machine founder : founders) {
+      assertThat(s.limitedBy(founder)).contains("roll call from east-8", "east-9");
+    }
+    s.healAndSettle();
+    s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+}
