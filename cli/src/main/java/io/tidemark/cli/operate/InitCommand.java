@@ -3,6 +3,7 @@ package io.tidemark.cli.operate;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.RoundTrips;
+import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.Units;
@@ -115,6 +116,9 @@ public final class InitCommand implements Callable<Integer> {
     if (regions.isEmpty() && old.isEmpty()) {
       throw new IllegalArgumentException("name each region's machines, such as east=e1,e2,e3");
     }
+    if (!old.isEmpty() && old.getFirst().archive() != null) {
+      requireOldArchiveKey();
+    }
     List<NodeConfig.Member> members =
         regions.isEmpty() ? old.stream().map(NodeConfig::self).toList() : Hosts.members(regions);
     List<Path> parts =
@@ -153,6 +157,16 @@ public final class InitCommand implements Callable<Integer> {
             + "Keep %s off the nodes: it can issue any identity.%n",
         folder.resolve("certs/ca.key"));
     return 0;
+  }
+
+  private void requireOldArchiveKey() throws IOException {
+    Path key = oldFolder().resolve("certs").resolve(ArchiveKey.FILE_NAME);
+    if (!Files.exists(key)) {
+      throw new IOException(
+          key
+              + " is missing, and no other key opens the archive. Copy it from a node's folder. If"
+              + " it is lost for good, put a new one there, and give --archive another place");
+    }
   }
 
   /** Every founder votes, so commits would wait for a non-voter that was taken along. */
@@ -242,9 +256,12 @@ public final class InitCommand implements Callable<Integer> {
    * key.
    */
   private @Nullable ArchiveConfig archiveAfter(List<NodeConfig> old) {
-    if (archive != null) {
-      return new ArchiveConfig(archive, folder);
+    ArchiveConfig before = old.isEmpty() ? null : old.getFirst().archive();
+    if (archive == null) {
+      return before;
     }
-    return old.isEmpty() ? null : old.getFirst().archive();
+    return before == null
+        ? new ArchiveConfig(archive, folder)
+        : new ArchiveConfig(archive, folder, before.delay(), before.retention());
   }
 }

@@ -17,11 +17,18 @@ import java.util.Optional;
 record FolderKey(String fingerprint) {
   static final FolderKey UNKNOWN = new FolderKey("");
 
+  /** No node's key is this one. */
+  private static final FolderKey MISSING = new FolderKey("missing");
+
   static FolderKey of(Connection connection) throws IOException {
     if (connection.direct != null) {
       return UNKNOWN;
     }
     Path file = Path.of(connection.folder.cluster().ca()).resolveSibling(ArchiveKey.FILE_NAME);
+    // A client's copy of the folder has neither key.
+    if (Files.notExists(file) && Files.exists(file.resolveSibling("ca.key"))) {
+      return MISSING;
+    }
     return Files.isReadable(file) ? new FolderKey(ArchiveKey.read(file).fingerprint()) : UNKNOWN;
   }
 

@@ -64,6 +64,44 @@ class InitCommandTest {
     assertThat(successor).doesNotExist();
   }
 
+  @Test
+  void anotherArchiveKeepsTheOldOnesTimes() throws IOException {
+    Path archived = withAnArchive();
+    Path file = archived.resolve("a-1/node.toml");
+    Files.writeString(
+        file,
+        Files.readString(file).replaceFirst("delay = .*", "delay = \"2s\"\nretention = \"9d\""));
+
+    assertThat(
+            init(
+                "--dir",
+                successor.toString(),
+                "--from",
+                archived.toString(),
+                "--archive",
+                "file:///other"))
+        .isZero();
+    assertThat(successor.resolve("a-1/node.toml"))
+        .content()
+        .contains("file:///other", "delay = \"2s\"", "retention = \"9d\"");
+  }
+
+  @Test
+  void anArchivesKeyThatIsMissingIsNotReplacedByANewOne() throws IOException {
+    Path archived = withAnArchive();
+    Files.delete(archived.resolve("certs/archive.key"));
+
+    assertThat(init("--dir", successor.toString(), "--from", archived.toString())).isNotZero();
+    assertThat(successor).doesNotExist();
+  }
+
+  private Path withAnArchive() {
+    Path archived = folder.resolve("archived");
+    assertThat(init("--dir", archived.toString(), "--archive", "file:///first", "a=a.invalid"))
+        .isZero();
+    return archived;
+  }
+
   private static int init(String... arguments) {
     return new CommandLine(new InitCommand()).execute(arguments);
   }

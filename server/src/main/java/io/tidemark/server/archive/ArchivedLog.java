@@ -52,14 +52,27 @@ final class ArchivedLog {
 
   private List<Long> incarnations() throws IOException {
     List<Long> known = incarnations;
-    if (known == null) {
-      known =
-          Stream.concat(archive.incarnations().stream(), Stream.of(archive.incarnation()))
-              .distinct()
-              .toList();
-      incarnations = known;
-    }
-    return known;
+    return known == null ? listIncarnations() : known;
+  }
+
+  private List<Long> listIncarnations() throws IOException {
+    List<Long> listed =
+        Stream.concat(archive.incarnations().stream(), Stream.of(archive.incarnation()))
+            .distinct()
+            .toList();
+    incarnations = listed;
+    return listed;
+  }
+
+  private interface Search {
+    List<Entry> run() throws IOException;
+  }
+
+  /** An incarnation's objects may have been copied in since they were listed. */
+  private List<Entry> inAnyIncarnation(Search search) throws IOException {
+    List<Long> known = incarnations();
+    List<Entry> entries = search.run();
+    return entries.isEmpty() && !listIncarnations().equals(known) ? search.run() : entries;
   }
 
   /** Where appended rows may lie: with whichever incarnation has met the hole. */
@@ -84,7 +97,7 @@ final class ArchivedLog {
     if (terms.isRestoreAt(seqno + 1)) {
       return markAfter(terms, seqno);
     }
-    return read(of(terms.termAt(seqno + 1)), terms, seqno, maxBytes);
+    return inAnyIncarnation(() -> read(of(terms.termAt(seqno + 1)), terms, seqno, maxBytes));
   }
 
   /** The same, but where the log is lacking, entries may have only their appended rows. */
@@ -92,6 +105,11 @@ final class ArchivedLog {
     if (!markAfter(terms, seqno).isEmpty()) {
       return markAfter(terms, seqno);
     }
+    return inAnyIncarnation(() -> readLogOrAppends(terms, seqno, maxBytes));
+  }
+
+  private List<Entry> readLogOrAppends(TermHistory terms, long seqno, int maxBytes)
+      throws IOException {
     DamagedObjectException damage = null;
     for (Archive part : Iterables.concat(List.of(of(terms.termAt(seqno + 1))), appends())) {
       try {

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,7 +178,7 @@ public final class Archiver {
     if (next.isEmpty()) {
       unreadSinceNanos = OptionalLong.empty();
       doubtedSeqno = doubtedSeqno == Long.MAX_VALUE ? through : doubtedSeqno;
-      moved = !wouldLeaveHole(listed) && writeIfDue();
+      moved = !wouldLeaveHole(listed) && writeIfDue(listed);
     } else {
       moved = !leavesToOthers(next.getFirst()) && follow(worthReading(next));
     }
@@ -332,7 +333,7 @@ public final class Archiver {
         && host.nowNanos() - waitingSinceNanos < delayNanos + HOLE_NANOS;
   }
 
-  private boolean writeIfDue() throws IOException {
+  private boolean writeIfDue(List<Span> listed) throws IOException {
     long through = progress.through().seqno();
     long now = host.nowNanos();
     if (committedSeqno() <= through) {
@@ -345,9 +346,10 @@ public final class Archiver {
     if (!overdue && turn > 0) {
       return false;
     }
+    long limit = endOfHoleAfter(through, listed);
     List<LogChunk> chunks = new ArrayList<>();
     while (chunks.size() < CHUNKS_AT_ONCE) {
-      LogChunk chunk = cut(through, Long.MAX_VALUE, CHUNK_BYTES);
+      LogChunk chunk = cut(through, limit, CHUNK_BYTES);
       if (chunk == null || (chunk.bytes() < CHUNK_BYTES && !(overdue && chunks.isEmpty()))) {
         break;
       }
@@ -358,6 +360,20 @@ public final class Archiver {
     var _ = atOnce.map(chunks, this::write);
     writtenSeqno = chunks.isEmpty() ? writtenSeqno : through;
     return !chunks.isEmpty();
+  }
+
+  /**
+   * A chunk that went on past a hole would be listed behind all those that it overlaps, and so not
+   * be found. A foreign name may begin within the next entry, and does not count.
+   */
+  private long endOfHoleAfter(long seqno, List<Span> listed) {
+    long[] ends =
+        listed.stream().mapToLong(span -> span.first() - 1).filter(end -> end > seqno).toArray();
+    List<Entry> next = ends.length == 0 ? List.of() : committedAfter(seqno, 0);
+    return LongStream.of(ends)
+        .filter(end -> next.isEmpty() || end >= next.getFirst().lastSeqno())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private Span write(LogChunk chunk) throws IOException {
@@ -435,8 +451,12 @@ public final class Archiver {
     long start = copies.isEmpty() ? 0 : copies.getLast().position().seqno();
     List<StateCopy.Listed> newest =
         copies.stream().filter(copy -> copy.position().seqno() == start).toList();
+    long reach = archive.reachAfter(start);
+    if (reach < through && stepsBackToHole(reach)) {
+      return;
+    }
     boolean restorable =
-        archive.reachAfter(start) >= through
+        reach >= through
             && (newest.isEmpty() || StateCopy.anyIsComplete(archive, newest))
             && (now.restorable() || areWholeBeforeOwnLog(start))
             && isRotMended(start);
@@ -451,6 +471,22 @@ public final class Archiver {
     checks.incrementAndGet();
     long endNanos = host.nowNanos();
     checkDueNanos = endNanos + Math.max(RECHECK_NANOS, RECHECK_REST * (endNanos - startNanos));
+  }
+
+  /**
+   * Goes back to the first missing chunk that this node's log has, which so is kept and written.
+   */
+  private boolean stepsBackToHole(long reach) throws IOException {
+    long through = progress.through().seqno();
+    long from = Math.max(Math.max(reach, log.base().seqno()), host.givenUpThrough());
+    long before = archive.reachAfter(from, through);
+    if (before >= through) {
+      return false;
+    }
+    host.damaged(new IOException("it has lost a chunk that it held, which is being written again"));
+    stepBackTo(before);
+    hurry(through);
+    return true;
   }
 
   /**

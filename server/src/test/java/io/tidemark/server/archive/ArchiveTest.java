@@ -260,6 +260,40 @@ class ArchiveTest {
     assertRestores(cluster, before);
   }
 
+  @Test
+  void soIsOneThatManySmallChunksFollow() throws IOException {
+    ArchivedCluster cluster = founded(null);
+    cluster.keepsLog = true;
+    withChunks(cluster, 31);
+    store.objects.remove(store.names("/log/").get(5));
+
+    var _ = failuresOfTheWriter(cluster);
+    assertThat(cluster.nodes.getFirst().isSettled()).isTrue();
+    withChunks(cluster, 1);
+    assertThat(store.names("/log/")).hasSize(32);
+  }
+
+  @Test
+  void aHoleThatTheWriterHasFoundKeepsItsLogFromBeingTrimmed() throws IOException {
+    ArchivedCluster cluster = founded(null);
+    cluster.keepsLog = true;
+    withChunks(cluster, 50);
+    TxId inTheHole = cluster.committed.position();
+    String chunk = store.names("/log/").getLast();
+    withChunks(cluster, 30);
+    store.objects.remove(chunk);
+    Node writer = cluster.nodes.getFirst();
+
+    cluster.keepsLog = false;
+    writer.archiver.askForCheck();
+    writer.run();
+    assertThat(cluster.damage).isNotEmpty();
+    assertThat(failuresOfTheWriter(cluster)).isEmpty();
+
+    assertThat(store.objects).containsKey(chunk);
+    assertRestores(cluster, inTheHole);
+  }
+
   @ParameterizedTest
   @CsvSource({"/log/, true", "/log/, false", "/pieces/, true", "/state/, true", "/state/, false"})
   void theLossOfWhatARestoreNeedsAndNoLogHasIsReportedAndBridged(String kind, boolean isGone)
@@ -435,6 +469,26 @@ class ArchiveTest {
       replayed.apply(log.read(replayed.position().seqno(), 100).stream().map(Batches::of).toList());
     }
     assertThat(StateDigest.of(replayed.view())).isEqualTo(StateDigest.of(cluster.committed.view()));
+  }
+
+  @Test
+  void anEarlierIncarnationThatIsCopiedInIsReadAtOnce() throws IOException {
+    ArchivedCluster first = withChunks(founded(null), 1);
+    var engine = new MemoryEngine();
+    TermHistory terms = restore(ArchiveRestore.to(archive, first.committed.position()), engine);
+    LogPosition start = Restoration.resume(engine, terms, 1000, Map.of());
+    ArchivedCluster second =
+        withChunks(new ArchivedCluster(archive.in(1000), engine, start, null, random, scratch), 1);
+    var other = new FaultyStore(random);
+    var log = new ArchivedLog(new Archive(other, KEY, "c", 2000), _ -> {});
+    var appends = new ArchivedLog(new Archive(other, KEY, "c", 2000), _ -> {});
+    assertThat(log.read(second.terms(), start.seqno(), 1000)).isEmpty();
+    assertThat(appends.readAppends(second.terms(), start.seqno(), 1000)).isEmpty();
+
+    other.objects.putAll(store.objects);
+
+    assertThat(log.read(second.terms(), start.seqno(), 1000)).isNotEmpty();
+    assertThat(appends.readAppends(second.terms(), start.seqno(), 1000)).isNotEmpty();
   }
 
   @Test

@@ -47,7 +47,7 @@ class LostArchiveIT {
   private static TxId lacking;
   private static TxId archived;
   private static String syncWhileLost;
-  private static Shell.Result syncWithAnotherKey;
+  private static List<Shell.Result> syncsWithoutTheKey;
   private static List<Path> inTheMountPoint;
 
   @BeforeAll
@@ -75,7 +75,10 @@ class LostArchiveIT {
     Path key = folder.resolve("c/certs/archive.key");
     String rightKey = Files.readString(key);
     Files.writeString(key, "0".repeat(64));
-    syncWithAnotherKey = shell.run("tidemark archive sync --dir c --wait 200 --timeout 200");
+    String sync = "tidemark archive sync --dir c --wait 200 --timeout 200";
+    Shell.Result withAnother = shell.run(sync);
+    Files.delete(key);
+    syncsWithoutTheKey = List.of(withAnother, shell.run(sync));
     Files.writeString(key, rightKey);
 
     Files.move(archive, folder.resolve("lost"));
@@ -116,10 +119,12 @@ class LostArchiveIT {
 
   @Test
   void syncDoesNotVouchForAnArchiveThatTheFoldersKeyCannotOpen() {
-    assertThat(syncWithAnotherKey.exitCode()).isOne();
-    assertThat(syncWithAnotherKey.output())
-        .contains("is not certs/archive.key")
-        .doesNotContain("holds everything");
+    for (Shell.Result sync : syncsWithoutTheKey) {
+      assertThat(sync.output())
+          .contains("is not certs/archive.key")
+          .doesNotContain("holds everything");
+      assertThat(sync.exitCode()).isOne();
+    }
   }
 
   @Test
