@@ -15,3 +15,4 @@ Kind: loss. State: fixed.
 **Cost.** The disks of such a cluster grow again, which is the lesser fault.
 
 **Left to try.** Have a majority read the stored rows with their own URL and key, and tell the leader before it retires them.
+That [a majority began the archive](wrong-key-overwrites-the-archive.md) is not enough, as a leader's stale copy of the folder shows the same.

@@ -13,6 +13,9 @@ ready. In the log, it ended the process.
 in that block, and never takes them for a torn tail. A feed that meets a damaged record now ends with `UNAVAILABLE`, so that its client goes
 to another node. It had said "internal error".
 
+A tester later saw one exit with 70 at an unreadable tail of the log. On three real nodes, a bad last block stopped none: not the leader, a follower that was killed or stopped, or a leader that was read from.
+Only a new segment's first block did, which the writer reads back just after syncing it. That counts as a failed write, and was left so.
+
 **Test.** `DamageTest.aSectorThatCannotBeReadIsReportedEvenInTheLastWrite` and `aSectorThatCannotBeReadCostsOnlyItsOwnRecords`, the engine's
 `FailuresTest` and `DamagedStateIT.aFileThatCannotBeReadIsRepaired` fail at 9bd4e92. The front's `FailuresTest` fails without its line.
 
