@@ -80,7 +80,7 @@ public final class Holdings {
     Bytes bank = Keys.bank(query.bank());
     if (tx.caller().role() != Role.OPERATOR) {
       Queries.readable(tx, table.readRule(), bank);
-    } else if (!Banks.isFrozen(tx, query.bank())) {
+    } else if (!Banks.isFrozen(tx.rights(), query.bank()) || !Banks.isFrozen(tx, query.bank())) {
       throw Access.forbidden(tx, "read the funds of " + query.bank() + ", which is not frozen");
     }
     Bytes from = query.cursor() == null ? bank : bank.concat(query.cursor());

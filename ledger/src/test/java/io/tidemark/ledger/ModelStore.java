@@ -12,6 +12,7 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
@@ -29,6 +30,8 @@ import java.util.function.Function;
 /** Runs the ledger's procedures one at a time over sorted maps, as the procedure interface says. */
 final class ModelStore {
   private static final Table REMEMBERED = Table.of("remembered", Table.Layout.SMALL);
+
+  private Reader committed;
 
   private record Add(Table table, Bytes key, long delta, Bound bound) {}
 
@@ -76,6 +79,11 @@ final class ModelStore {
     rows(REMEMBERED).clear();
   }
 
+  /** Makes all later writes count as Pending, where rights are looked up. */
+  void commitNoMore(Principal caller) {
+    committed = new Tx(caller);
+  }
+
   void revoke(String name) {
     rows(Table.REVOKED).put(Bytes.utf8("name/" + name), Bytes.EMPTY);
   }
@@ -109,6 +117,11 @@ final class ModelStore {
       state.put(Table.REVOKED.name(), new TreeMap<>(rows(Table.REVOKED)));
       state.put(REMEMBERED.name(), new TreeMap<>(rows(REMEMBERED)));
       readsOfLastCall = 0;
+    }
+
+    @Override
+    public Reader rights() {
+      return committed == null ? this : committed;
     }
 
     void applyAdds() {

@@ -96,6 +96,16 @@ class OperatorTest extends LedgerFixture {
   }
 
   @Test
+  void aFreezeThatIsOnlyPendingShowsAnOperatorNothing() {
+    store.commitNoMore(OPERATOR);
+    store.call(OPERATOR, Ledger.FREEZE, new Freeze("a", true));
+
+    for (String listing : List.of(Ledger.BALANCES, Ledger.PLACED_HOLDS)) {
+      assertRefused(ErrorCode.FORBIDDEN, OPERATOR, listing, new Holdings.Query("a", null));
+    }
+  }
+
+  @Test
   void aBanksHoldsComeInPagesAndNoCursorLeadsToAnotherBanks() {
     store.call(OPERATOR, Ledger.FUND, new Fund("a/1", 50, "EUR", null));
     for (int i = 0; i < 130; i++) {

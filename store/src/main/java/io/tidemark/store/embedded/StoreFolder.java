@@ -1,5 +1,8 @@
 package io.tidemark.store.embedded;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -26,15 +29,21 @@ import java.nio.file.StandardCopyOption;
 final class StoreFolder implements AutoCloseable {
   private static final String LOCK = "tidemark.lock";
   private static final String COMMITTED = "tidemark.committed";
+  private static final String ALREADY_OPEN = "is already open in this process";
   private static final int ID_BYTES = 2 * Long.BYTES;
 
+  /** By their files. Closing a second channel to one would end its lock, so none is opened. */
+  private static final Map<Object, FileChannel> OPEN_HERE = new ConcurrentHashMap<>();
+
   private final Path root;
+  private final Object identity;
   private final StateFolder state;
   private final FileChannel lock;
   private TxId recorded = TxId.ZERO;
 
-  private StoreFolder(Path root, StateFolder state, FileChannel lock) {
+  private StoreFolder(Path root, Object identity, StateFolder state, FileChannel lock) {
     this.root = root;
+    this.identity = identity;
     this.state = state;
     this.lock = lock;
   }
@@ -44,8 +53,7 @@ final class StoreFolder implements AutoCloseable {
     StateFolder state = StateFolder.amongOtherFiles(root);
     Path database = state.prepare();
     try {
-      var folder =
-          new StoreFolder(root, state, FileChannel.open(root.resolve(LOCK), CREATE, WRITE));
+      StoreFolder folder = claim(root, state);
       try {
         folder.lock();
         folder.requireLastCommit(database);
@@ -57,6 +65,22 @@ final class StoreFolder implements AutoCloseable {
     } catch (IOException e) {
       throw Failures.of(e, root);
     }
+  }
+
+  /** Within a process RocksDB's lock goes by the path's text, and this by the file. */
+  private static synchronized StoreFolder claim(Path root, StateFolder state) throws IOException {
+    Path file = root.resolve(LOCK);
+    if (Files.exists(file) && OPEN_HERE.containsKey(identityOf(file))) {
+      throw refusal(root, EngineException.Kind.FAILED, ALREADY_OPEN);
+    }
+    FileChannel lock = FileChannel.open(file, CREATE, WRITE);
+    Object identity = identityOf(file);
+    OPEN_HERE.put(identity, lock);
+    return new StoreFolder(root, identity, state, lock);
+  }
+
+  private static Object identityOf(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 
   StateFolder state() {
@@ -90,17 +114,18 @@ final class StoreFolder implements AutoCloseable {
       lock.close();
     } catch (IOException e) {
       throw Failures.of(e, root);
+    } finally {
+      OPEN_HERE.remove(identity, lock);
     }
   }
 
-  /** Within a process RocksDB's lock goes by the path's text, and Java's by the file. */
   private void lock() throws IOException {
     try {
       if (lock.tryLock() == null) {
-        throw refusal(EngineException.Kind.FAILED, "is open in another process");
+        throw refusal(root, EngineException.Kind.FAILED, "is open in another process");
       }
-    } catch (OverlappingFileLockException _) {
-      throw refusal(EngineException.Kind.FAILED, "is already open in this process");
+    } catch (OverlappingFileLockException _) { // From another class loader.
+      throw refusal(root, EngineException.Kind.FAILED, ALREADY_OPEN);
     }
   }
 
@@ -114,19 +139,19 @@ final class StoreFolder implements AutoCloseable {
     if (record.limit() != ID_BYTES + Integer.BYTES
         || record.getInt(ID_BYTES) != checksum(record.array())) {
       throw refusal(
-          EngineException.Kind.DAMAGED,
+          root, EngineException.Kind.DAMAGED,
           "has a damaged " + COMMITTED + "; delete that to open the state unchecked");
     }
     recorded = new TxId(record.getLong(), record.getLong());
     TxId found = Checkpoints.headOf(database).position();
     if (found.seqno() < recorded.seqno()) {
       throw refusal(
-          EngineException.Kind.DAMAGED,
+          root, EngineException.Kind.DAMAGED,
           "is damaged: it ends at %s, but %s was committed".formatted(found, recorded));
     }
   }
 
-  private EngineException refusal(EngineException.Kind kind, String reason) {
+  private static EngineException refusal(Path root, EngineException.Kind kind, String reason) {
     return new EngineException(kind, "the store in " + root + " " + reason, null);
   }
 

@@ -56,6 +56,31 @@ class StoreFolderTest {
     assertHasTheRow();
   }
 
+  /** Closing any descriptor of a file ends all of the process's locks on it. */
+  @Test
+  void aRefusedOpeningLeavesTheFolderLockedForOtherProcesses() throws Exception {
+    try (var _ = EmbeddedStore.open(folder, NOTES)) {
+      assertThatThrownBy(() -> EmbeddedStore.open(folder, NOTES).close())
+          .hasMessageContaining("already open");
+
+      String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+      String classes = System.getProperty("java.class.path");
+      var other =
+          new ProcessBuilder(java, "-cp", classes, Opener.class.getName(), folder.toString())
+              .redirectErrorStream(true)
+              .start();
+      assertThat(other.inputReader().readAllAsString()).contains("is open in another process");
+    }
+  }
+
+  static final class Opener {
+    private Opener() {}
+
+    static void main(String[] arguments) {
+      StoreFolder.open(Path.of(arguments[0])).close();
+    }
+  }
+
   @Test
   void aFlippedBitInTheListOfFilesLosesNoCommitInSilence() throws IOException {
     Path database = folder.resolve("db");
