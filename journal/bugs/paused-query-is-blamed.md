@@ -12,4 +12,4 @@ Kind: wrong answer. State: fixed.
 
 **Test.** `RunningClockTest`, which was seen to fail with a clock that does not stop. The original case now passes.
 
-**Cost.** One thread, which wakes 40 times a second. The embedded store still counts a pause of its process, and throws to its own caller.
+**Cost.** One thread, which wakes 40 times a second. The embedded store [was mended later](embedded-store-counts-a-pause.md).

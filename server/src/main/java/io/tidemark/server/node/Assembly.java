@@ -35,6 +35,7 @@ import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.engine.rocks.UnusableState;
 import io.tidemark.store.history.History;
 import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.RunningClock;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.window.WindowLimits;

@@ -3,6 +3,7 @@ package io.tidemark.server.node;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.server.app.Suspects;
+import io.tidemark.store.txn.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
 import java.io.IOException;

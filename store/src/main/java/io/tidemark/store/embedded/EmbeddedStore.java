@@ -62,6 +62,7 @@ public final class EmbeddedStore implements AutoCloseable {
 
   private final Engine engine;
   private final @Nullable StoreFolder folder;
+  private final @Nullable Ticker ticker;
   private final DeployedCatalogs catalogs;
   private final Store store;
   private final Preparer preparer;
@@ -87,8 +88,13 @@ public final class EmbeddedStore implements AutoCloseable {
       implements Application {}
 
   private EmbeddedStore(
-      Engine engine, @Nullable StoreFolder folder, OwnCode code, TransactionOptions options) {
+      Engine engine,
+      @Nullable StoreFolder folder,
+      @Nullable Ticker ticker,
+      OwnCode code,
+      TransactionOptions options) {
     this.engine = engine;
+    this.ticker = ticker;
     this.folder = folder;
     this.durable = engine.position();
     this.clock = options.wallClock();
@@ -115,13 +121,18 @@ public final class EmbeddedStore implements AutoCloseable {
       Path folder, EngineOptions options, InstantSource clock, Application... applications) {
     OwnCode code = OwnCode.of(List.of(applications));
     StoreFolder files = StoreFolder.open(folder);
+    var ticker = new Ticker();
     try {
       return start(
           RocksEngine.open(files.state(), options, InstantSource.system()),
           files,
+          ticker,
           code,
-          optionsWith(clock).withRequestRetention(options.requestRetention()));
+          TransactionOptions.DEFAULT
+              .withClocks(clock, ticker::nowNanos)
+              .withRequestRetention(options.requestRetention()));
     } catch (RuntimeException e) {
+      ticker.close();
       files.close();
       throw e;
     }
@@ -134,21 +145,23 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** Likewise, with the clock that {@link Transaction#now} and the ages of request IDs go by. */
   public static EmbeddedStore inMemory(InstantSource clock, Application... applications) {
-    return start(new MemoryEngine(), OwnCode.of(List.of(applications)), optionsWith(clock));
-  }
-
-  private static TransactionOptions optionsWith(InstantSource clock) {
-    return TransactionOptions.DEFAULT.withClocks(clock, System::nanoTime);
+    // It need not be closed, so it has no thread to tell a pause by.
+    var options = TransactionOptions.DEFAULT.withClocks(clock, System::nanoTime);
+    return start(new MemoryEngine(), OwnCode.of(List.of(applications)), options);
   }
 
   static EmbeddedStore start(Engine engine, OwnCode code, TransactionOptions options) {
-    return start(engine, null, code, options);
+    return start(engine, null, null, code, options);
   }
 
   private static EmbeddedStore start(
-      Engine engine, @Nullable StoreFolder folder, OwnCode code, TransactionOptions options) {
+      Engine engine,
+      @Nullable StoreFolder folder,
+      @Nullable Ticker ticker,
+      OwnCode code,
+      TransactionOptions options) {
     try {
-      EmbeddedStore store = new EmbeddedStore(engine, folder, code, options);
+      EmbeddedStore store = new EmbeddedStore(engine, folder, ticker, code, options);
       engine.holdHistory(() -> store.durable.seqno());
       store.beginTerm();
       store.activate(code);
@@ -353,7 +366,8 @@ public final class EmbeddedStore implements AutoCloseable {
       if (closed) {
         return;
       }
-      try (folder;
+      try (ticker;
+          folder;
           engine) {
         synchronized (writerLock) {
           writer.close();

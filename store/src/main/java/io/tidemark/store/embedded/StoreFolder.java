@@ -1,8 +1,5 @@
 package io.tidemark.store.embedded;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.attribute.BasicFileAttributes;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -20,6 +17,9 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * An embedded store's folder, which may hold its program's files too. It is locked, and keeps a
@@ -139,14 +139,16 @@ final class StoreFolder implements AutoCloseable {
     if (record.limit() != ID_BYTES + Integer.BYTES
         || record.getInt(ID_BYTES) != checksum(record.array())) {
       throw refusal(
-          root, EngineException.Kind.DAMAGED,
+          root,
+          EngineException.Kind.DAMAGED,
           "has a damaged " + COMMITTED + "; delete that to open the state unchecked");
     }
     recorded = new TxId(record.getLong(), record.getLong());
     TxId found = Checkpoints.headOf(database).position();
     if (found.seqno() < recorded.seqno()) {
       throw refusal(
-          root, EngineException.Kind.DAMAGED,
+          root,
+          EngineException.Kind.DAMAGED,
           "is damaged: it ends at %s, but %s was committed".formatted(found, recorded));
     }
   }

@@ -63,12 +63,7 @@ class StoreFolderTest {
       assertThatThrownBy(() -> EmbeddedStore.open(folder, NOTES).close())
           .hasMessageContaining("already open");
 
-      String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-      String classes = System.getProperty("java.class.path");
-      var other =
-          new ProcessBuilder(java, "-cp", classes, Opener.class.getName(), folder.toString())
-              .redirectErrorStream(true)
-              .start();
+      var other = OtherProgram.start(Opener.class, folder);
       assertThat(other.inputReader().readAllAsString()).contains("is open in another process");
     }
   }

@@ -1,4 +1,4 @@
-package io.tidemark.server.node;
+package io.tidemark.store.txn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,10 +15,6 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.os.Scheduler;
-import io.tidemark.store.txn.Operation;
-import io.tidemark.store.txn.Preparer;
-import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

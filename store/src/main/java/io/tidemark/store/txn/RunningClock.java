@@ -1,4 +1,4 @@
-package io.tidemark.server.node;
+package io.tidemark.store.txn;
 
 import java.util.function.LongSupplier;
 
@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
  * The time for which this process has been running. It stands still while the whole process does,
  * which is no fault of a procedure that it times. One thread ticks it, and any may read it.
  */
-final class RunningClock {
+public final class RunningClock {
   /** With no tick for longer than this, the process is taken to stand still. */
   private static final long LONGEST_GAP_NANOS = 250_000_000;
 
@@ -21,17 +21,17 @@ final class RunningClock {
   private final LongSupplier clock;
   private volatile Tick last;
 
-  RunningClock(LongSupplier clock) {
+  public RunningClock(LongSupplier clock) {
     this.clock = clock;
     last = new Tick(clock.getAsLong(), 0);
   }
 
-  long nowNanos() {
+  public long nowNanos() {
     return last.runningAt(clock.getAsLong());
   }
 
   /** Returns how many nanoseconds may pass before the next call. */
-  long tick() {
+  public long tick() {
     Tick before = last;
     long nanos = clock.getAsLong();
     last = new Tick(nanos, before.runningAt(nanos));

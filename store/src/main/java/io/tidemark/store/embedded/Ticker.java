@@ -1,0 +1,30 @@
+package io.tidemark.store.embedded;
+
+import io.tidemark.store.txn.RunningClock;
+import java.util.concurrent.locks.LockSupport;
+
+/** Keeps a {@link RunningClock} going, on a thread of its own, until it is closed. */
+final class Ticker implements AutoCloseable {
+  private final RunningClock clock = new RunningClock(System::nanoTime);
+  private volatile boolean closed;
+
+  Ticker() {
+    Thread.ofPlatform().daemon().name("running-clock").start(this::run);
+  }
+
+  long nowNanos() {
+    return clock.nowNanos();
+  }
+
+  private void run() {
+    while (!closed) {
+      LockSupport.parkNanos(clock.tick());
+      var _ = Thread.interrupted(); // The program may interrupt any thread, and parking would end.
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}
