@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class RecoverCommand extends ClientCommand {
   static final String RISK =
-      "You vouch that no named node's disk is old, restored or damaged. If one is, Committed"
+      "You vouch that one of the named nodes holds every Committed write. If none does, Committed"
           + " writes may be lost. Shut the missing members out first, and name all of the others.";
 
   @Parameters(arity = "1..*", paramLabel = "NODE")
