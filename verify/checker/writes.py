@@ -139,7 +139,7 @@ def _refused(attempts: list[Op], values: set[str], facts: Facts, verdict: Verdic
     if not any(op.refused for op in attempts):
         return
     live = [op for op in attempts if not op.refused and not _met_a_cancellation(op, facts)]
-    holds = not live or not all(op.reply.get("duplicate") and not op.java for op in live)
+    holds = not live or not all(map(_ran_nothing, live))
     if not live:
         arguments = attempts[0].ask["args"]
         puts = [
@@ -147,6 +147,11 @@ def _refused(attempts: list[Op], values: set[str], facts: Facts, verdict: Verdic
         ]
         holds = values.isdisjoint([arguments.get("value"), *puts])
     verdict.expect(Promise.REFUSED_NO_EFFECT, holds, "a refused attempt took effect", *attempts)
+
+
+def _ran_nothing(op: Op) -> bool:
+    """A call of the Java client may be told `duplicate` of its own earlier attempt."""
+    return bool(op.reply.get("duplicate")) and not op.java
 
 
 def _met_a_cancellation(op: Op, facts: Facts) -> bool:
@@ -157,6 +162,7 @@ def _met_a_cancellation(op: Op, facts: Facts) -> bool:
         return True
     return (
         txid is not None
+        and _ran_nothing(op)
         and facts.fate(txid) == INVALID
         and (op.reply.get("status") == INVALID or op.reply.get("result") == CANCELLED)
         and any(

@@ -249,6 +249,13 @@ class CheckerTest(unittest.TestCase):
         ran = done("1.10", "Pending", duplicate=True)
         self.assertTrue(self.blames_the_refusal(ran, cancelled=True))
 
+    def test_a_resend_may_run_beside_a_cancellation_and_be_read_before_it_is_undone(self) -> None:
+        ran = {"txid": "1.10", "status": "Invalid", "duplicate": False}
+        self.assertFalse(self.blames_the_refusal(ran, cancelled=True))
+        self.story["speculative read"].reply["value"] = encode("refused")
+        broken = judge(NODES, list(self.story.values())).broken()
+        self.assertNotIn(Promise.REFUSED_NO_EFFECT, broken)
+
     def blames_the_refusal(self, reply_to_resend: Json, cancelled: bool) -> bool:
         self.setUp()
         ask = self.story["refusal"].ask
