@@ -41,6 +41,7 @@ value while it was Pending, it reported "a refused attempt took effect". The rec
 ## The outside check and the manual
 
 The manual's changes since cfdf657 were compared with the checker, as were its rules for batches and long results.
+The mended checker then passed one run of 140 s against three nodes of 8de3a2a, with the faults of `OutsideCheckIT`: 47,973 requests, and no violation.
 
 - `day.py` lacks the exception for a batch that also calls `ledger.limit`. The recorder sends no such batch, and the replay must learn the rule before it does.
 - The errors for a long result must name the request's ID. That is not checked.
