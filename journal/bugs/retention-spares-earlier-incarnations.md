@@ -1,18 +1,17 @@
-# The retention deleted nothing from before a restore
+# The retention deletes nothing from before a restore
 
-Kind: promise. State: fixed.
+Kind: promise. State: open.
 
 **Found by** a model testing the operator's tools, as a lead at f571b86, and shown by another at eca52f2.
 
 **How it showed.** Six retentions after a restore, all the chunks and copies of the old incarnation were still there.
 
-**Cause.** Each incarnation pruned only its own folder.
+**Cause.** Each incarnation prunes only its own folder.
 
-**Fix.** Once an incarnation has a whole copy from before the retention, it deletes the earlier ones, provided that none of them has archived a transaction since that copy.
-So a rehearsal beside a cluster that goes on deletes nothing of it, nor of what that was restored from.
+**Failed try,** at 511892d. An incarnation deleted the earlier ones once none of them had archived a transaction for a whole retention. A model that tried to break it made a rehearsal on the archive of a cluster that was running but quiet,
+and had no retention of its own. The rehearsal deleted that cluster's whole archive, and its retired payments with it. The time of the last transaction is no sign of life.
+That is worse than wasted space, so the deletion was taken out before any release had it.
 
-**What is left.** They go all at once, so their oldest log lasts about twice the retention. A node still deletes only its own pieces, so those of a former writer stay until it writes again.
+**Not tried.** Each incarnation could keep an object with its own retention and a heartbeat. A cluster that is stopped would still look dead.
 
-**Test.** `ArchiveRetentionTest.whatCameBeforeARestoreIsDeletedOnceItIsTooOld` and `butNotByARehearsalBesideAClusterThatGoesOn`.
-
-**Cost.** A rehearsal that shares the archive applies its retention to a cluster that has been stopped for that long. The manual tells to give it another archive.
+**Tests.** `ArchiveRetentionTest.whatCameBeforeARestoreIsDeletedOnceItIsTooOld` is a known issue. `norBesideOneThatIsQuiet` failed with the deletion, and passes without it.

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -161,23 +160,11 @@ public record Archive(
 
   /** The last chunk that is whole. The name of a damaged one proves nothing. */
   Optional<LogChunk> lastChunk() throws IOException {
-    return lastChunk(_ -> true);
-  }
-
-  /** When this incarnation last archived a transaction, or else when it was made. */
-  long lastMillis() throws IOException {
-    return lastChunk(chunk -> chunk.millis() > 0).map(LogChunk::millis).orElse(incarnation);
-  }
-
-  private Optional<LogChunk> lastChunk(Predicate<LogChunk> wanted) throws IOException {
     for (Optional<Span> span = lastSpan();
         span.isPresent();
         span = lastSpanBefore(span.get().last())) {
       try {
-        LogChunk chunk = get(span.get());
-        if (wanted.test(chunk)) {
-          return Optional.of(chunk);
-        }
+        return Optional.of(get(span.get()));
       } catch (DamagedObjectException _) {
         // Try the one before.
       }
@@ -212,17 +199,6 @@ public record Archive(
       }
       more = old.size() == PAGE;
     }
-  }
-
-  /** Deletes all of this incarnation. Its copies go first, so that none outlasts its pieces. */
-  void deleteIncarnation() throws IOException {
-    for (String kind : List.of("state", "pieces", "checked")) {
-      for (String name : listAll(folder(kind))) {
-        store.delete(name);
-      }
-    }
-    appends().deleteChunksThrough(LAST_SEQNO);
-    deleteChunksThrough(LAST_SEQNO);
   }
 
   /** Saves a row of the table of revocations, apart from the log so that every restore finds it. */

@@ -200,28 +200,8 @@ public final class StateCopier {
     for (StateCopy old : StateCopy.until(archive, nowMillis - retention.toMillis()).reversed()) {
       if (isWhole(old)) {
         deleteBefore(old.position().seqno());
-        deleteEarlierIncarnations(old.millis());
         return;
       }
-    }
-  }
-
-  /**
-   * Not if one has gone on since that time: this may be a rehearsal, and it may need the others.
-   */
-  private void deleteEarlierIncarnations(long millis) throws IOException {
-    List<Archive> earlier =
-        archive.incarnations().stream()
-            .filter(other -> other < archive.incarnation())
-            .map(archive::in)
-            .toList();
-    for (Archive part : earlier) {
-      if (part.lastMillis() >= millis) {
-        return;
-      }
-    }
-    for (Archive part : earlier) {
-      part.deleteIncarnation();
     }
   }
 
