@@ -13,17 +13,18 @@ together did not give that gain back. They do not cover queries, which a member 
 | --- | --- | --- | --- | --- |
 | dea0fbc | 56, 88, 78 | 43, 46, 44 | 1,449, 220, 738 | 56, 55, 58 |
 | 7b7273e | 22, 17, 17 | 44, 42, 42 | 891, 1,270, 773 | 61, 57, 55 |
+| 3093f77 | 1,633, 44, 38 | 46, 50, 49 | 2,634, 1,552, 2,216 | 53, 57, 58 |
 
-The host withheld far more processor time during the first set, so the two rows say nothing about each other. A whole run took about 12 s longer than one of 0.1.0, outside the measured part. This release checks more at its end; whether that is all of it was not traced.
+The host withheld far more processor time during the first and third sets, so the rows say nothing about each other. A whole run took about 12 s longer than one of 0.1.0, outside the measured part. This release checks more at its end; whether that is all of it was not traced.
 
-The later fixes, up to 8cee71d, ran in turn with f571b86, by the same method. All six runs held the rate with no violation, and the difference is within their spread.
+In the third set the median excess was no better than 0.1.0's: 37, 21 and 19 ms against 41, 19 and 16. So 3093f77 also ran in turn with f571b86, when the host withheld almost nothing. All six runs held the rate with no violation. The median is some 0.4 ms higher, and the rest is within their spread.
 
-| Commit | Excess p99 of each run, ms | Leader's µs | A follower's |
-| --- | --- | --- | --- |
-| f571b86 | 82, 17, 18 | 52, 45, 43 | 56, 50, 49 |
-| 8cee71d | 20, 17, 17 | 47, 46, 41 | 53, 51, 47 |
+| Commit | Excess p50 of each run, ms | Excess p99 | Leader's µs | A follower's |
+| --- | --- | --- | --- | --- |
+| f571b86 | 9.9, 10.0, 9.7 | 23, 20, 18 | 46, 43, 42 | 52, 49, 46 |
+| 3093f77 | 10.7, 10.3, 10.0 | 19, 20, 18 | 48, 45, 43 | 53, 49, 47 |
 
-The host withheld the most time in the first run of each. Not timed: a Pending reply over HTTPS or unary gRPC now waits for one local sync, and each commit of an embedded store makes two more small synced writes.
+The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-payment-pays-again.md). Not timed: a Pending reply over HTTPS or unary gRPC now waits for one local sync, and each commit of an embedded store makes two more small synced writes.
 
 ## Availability
 
@@ -35,8 +36,10 @@ The host withheld the most time in the first run of each. Not timed: a Pending r
 - A node serves only once it has heard a majority's clocks, and after `recover` only once the archive has answered.
 - A slow procedure may hold its keys' writers for 5 s, within a ration, where it was 250 ms.
 - Data that is set back on purpose needs `recover`.
+- A leader that waits for its archive holds up all writes, and a new archive is begun only once a majority has reached it.
+- A name in `node.toml` that was never a member's blocks a roll call.
 
 ## Formats
 
-The peer protocol went from 4 to 5. No stored format has changed its version since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
-`flushed`, `revoked`, `pins`, `restored`, `log/newest-N`, `log/born-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, the archive's `appends/` and `key/`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.
+The peer protocol went from 4 to 6. No stored format has changed its version since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
+`flushed`, `revoked`, `pins`, `restored`, `log/newest-N`, `log/born-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, `archive/end`, the archive's `appends/`, `key/` and `offered/`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.

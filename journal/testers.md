@@ -22,12 +22,17 @@ Each has its page under [bugs](bugs/README.md).
 | Just before 7b7273e, aimed at the fixes | 2 | 3 | Not tested |
 | f571b86 | 5 | 7 | 10 |
 | Between 0e09e60 and 54b15f1, aimed at the fixes | 7 | 4 | 3 |
+| eca52f2 | 4 | 3 | 8 |
+| 8de3a2a, aimed at the fixes | 1 | 3 | 3 |
 
 ## Leads that nobody has tried
 
 - A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
-- Checkpoints may cross between nodes that were restored at different points.
+- 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
+- After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after.
+- `member add` of a revoked name exited with 0, and the node did not join. It was seen once.
+- After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
 - Seen once each: a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
@@ -39,6 +44,8 @@ Each has its page under [bugs](bugs/README.md).
 
 ## What no tester has exercised
 
-Nobody has tried to break c93a78c, 83769dc or any later fix, which cover the logbook's name, leases under drift, the wait for a majority's clocks, the notices' order and the archive after `recover`.
-Nor has a tester run high rates on seven nodes, drift of monotonic clocks, real reboots and snapshots, a service user, or a kill while a state is being put together.
+No tester has run high rates on seven nodes, real reboots and snapshots, a service user, drift of under 20%, or an archive in a bucket since f571b86.
 Data many times larger than memory, and growth over hours, were not run again either.
+
+The recorded check at eca52f2 ran nine times on three nodes and five times on seven, and broke no promise of safety. It covered changes of members, outages, notices for pools, and a rollback of 70,326 versions.
+It had no upgrade, restore, `recover` or archive. Another tester upgraded a loaded cluster of 0.1.0 there, with a kill on the way, and all rows and 6,761 statuses matched.

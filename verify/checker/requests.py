@@ -44,7 +44,8 @@ def _answer(op: Op, outcomes: dict[TxId, Op], facts: Facts, model: Model, verdic
         holds = not (first and newest and first <= newest[0])
         verdict.expect(Promise.LOOK_UP, holds, f"it misses {first}", op, *outcomes.values())
     elif op.reply.get("error") in ("TOO_OLD", "REQUEST_EXPIRED"):
-        holds = _ran_long(outcomes, model) or _may_be_long(op, facts)
+        named = op.id_in_reply("txid") or op.id_in_reply("oldest_available")
+        holds = _ran_long(outcomes, model) or (named not in outcomes and _may_be_long(op, facts))
         verdict.require(Promise.LOOK_UP, holds, "its ID has not expired, nor was it long", op)
     elif op.ok and txid not in outcomes:
         verdict.require(Promise.LOOK_UP, op.kind == "cancel", "it is not Committed", op)

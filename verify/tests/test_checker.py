@@ -452,6 +452,11 @@ class CheckerTest(unittest.TestCase):
             self.assertEqual(set(), self.broken_by_asking(1100, kind, reply, http))
             self.assertEqual({Promise.LOOK_UP}, self.broken_by_asking(10, kind, reply, http))
 
+    def test_a_short_result_is_called_too_old_after_an_unanswered_attempt(self) -> None:
+        self.broken_by_asking(10, "lookup", {"error": "TOO_OLD", "oldest_available": "3.51"}, 410)
+        self.story.add("unheard", "write", "a", self.story["inquiry"].ask, {}, NO_REPLY)
+        self.assert_breaks(Promise.LOOK_UP)
+
     def test_a_look_up_calls_a_long_result_null(self) -> None:
         self.assertEqual({Promise.LOOK_UP}, self.broken_by_asking(1100, "lookup", done("3.51")))
 
