@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.known.KnownIssue;
 import io.tidemark.ledger.Open;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -290,6 +292,29 @@ class AccountSheetTest {
     for (String column : List.of("is_debit;0", "Sign;+1", "debits;250", "debits;0,00")) {
       assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
     }
+  }
+
+  @Test
+  @KnownIssue("ledger import misses some marks of a debit, and opens the balance as a credit")
+  void aDebitIsRefusedHoweverItsHeadingAndMarkAreSpelled() throws IOException {
+    List<String> opened = new ArrayList<>();
+    for (String column :
+        List.of(
+            "BALANCESIGN;-1",
+            "balancesign;N",
+            "DRCRIND;1",
+            "Vorzeichen;-1",
+            "Notes;Debit balance",
+            "Status;OD",
+            "Indicator;Debit Bal",
+            "is_debit;1.00",
+            "credit_flag;false",
+            "details;DR")) {
+      if (beside(column) instanceof Open.NewAccount) {
+        opened.add(column);
+      }
+    }
+    assertThat(opened).isEmpty();
   }
 
   @Test

@@ -50,6 +50,17 @@ class OutvotedFoundersTest {
   }
 
   @Test
+  @KnownIssue("old images of two voters of five serve if they list the newcomers as non-voters")
+  void andIfTheImagesListTheNewcomersAsNonVoters() {
+    NEWCOMERS.forEach(s::add);
+    TxId id = goBackFrom(this::promote);
+
+    startFoundersAlone(Cluster.Files.CURRENT);
+
+    assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
   void anOperatorCanGiveTheNewcomersUp() {
     growAndGoBack();
     startFoundersAlone(Cluster.Files.CURRENT);
@@ -78,11 +89,15 @@ class OutvotedFoundersTest {
   }
 
   private TxId growAndGoBack() {
-    Machine down = s.allBut(s.leader()).getLast();
+    return goBackFrom(this::grow);
+  }
+
+  private TxId goBackFrom(Runnable growth) {
+    Machine down = s.allBut(s.leader()).stream().filter(founders::contains).toList().getLast();
     down.powerOff();
-    List<Machine> imaged = s.allBut(down);
+    List<Machine> imaged = s.allBut(down).stream().filter(founders::contains).toList();
     imaged.forEach(Machine::backUp);
-    grow();
+    growth.run();
     TxId id = s.commit(s.leader());
     s.run(ofSeconds(1));
     s.cluster.isolate(founders);
@@ -94,6 +109,10 @@ class OutvotedFoundersTest {
 
   private void grow() {
     NEWCOMERS.forEach(s::add);
+    promote();
+  }
+
+  private void promote() {
     NEWCOMERS.forEach(name -> assertThat(s.change(PROMOTE, name)).isCompleted());
     s.await("five voters", () -> s.cluster.history().members().voters().size() == 5);
   }

@@ -11,12 +11,14 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.history.StateDigest;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import java.nio.file.Path;
@@ -109,6 +111,34 @@ class ForgottenPaymentsTest {
             .allMatch(row -> row.bytes().equals(RequestRow.FORGOTTEN.value()));
       }
       assertThat(engine.state().lacksForgottenPayments()).isFalse();
+    }
+  }
+
+  @Test
+  @KnownIssue("compare says that sound replicas differ if only some had swept IDs under 0.1.0")
+  void aReplicaThatNeverSweptHasTheDigestOfOneThatDid() {
+    StateDigest swept = digestOfOnePayment("swept", FLOOR, false);
+
+    assertThat(digestOfOnePayment("sweeping", FLOOR - 1, true)).isEqualTo(swept);
+    assertThat(digestOfOnePayment("unswept", 0, true)).as("with no floor").isEqualTo(swept);
+  }
+
+  private StateDigest digestOfOnePayment(String replica, long floor, boolean keepsItsId) {
+    var paid = new TxId(1, 1);
+    List<Row> rows = new ArrayList<>();
+    if (keepsItsId) {
+      byte[] id = RequestKeys.frozen("north", Bytes.utf8("rent"));
+      rows.add(new Row(Bytes.wrap(id), Bytes.utf8("an outcome"), paid));
+    }
+    byte[] payment = Space.of(PAYMENTS).key(key("north/south/", 1, "", "rent"));
+    rows.add(new Row(Bytes.wrap(payment), Bytes.EMPTY, paid));
+    try (var engine = RocksEngine.open(folder.resolve(replica), EngineOptions.DEFAULT)) {
+      engine.load(rows);
+      engine.raiseRequestFloor(floor);
+      engine.finishLoad(paid);
+      try (View view = engine.view()) {
+        return StateDigest.of(view);
+      }
     }
   }
 

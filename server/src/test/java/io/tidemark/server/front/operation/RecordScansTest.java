@@ -1,0 +1,56 @@
+package io.tidemark.server.front.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.embedded.EmbeddedStore;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ReadPoint;
+import io.tidemark.wire.v1.ScanRequest;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecordScansTest {
+  private static final Table BEFORE = Table.of("events", Table.Layout.APPEND);
+  private static final Table EVENTS = Table.of("events", Table.Layout.RECORD);
+
+  @Test
+  @KnownIssue("A scan after or through an ID takes none or all of the rows that 0.1.0 put")
+  void anIdDividesTheRowsOfTheFirstReleaseToo(@TempDir Path folder) {
+    TxId first;
+    try (var store = EmbeddedStore.open(folder, BEFORE)) {
+      first = store.put(BEFORE, Bytes.utf8("ann/1"), Bytes.utf8("first"));
+      store.put(BEFORE, Bytes.utf8("ann/2"), Bytes.utf8("second"));
+      store.commit();
+    }
+    try (var store = EmbeddedStore.open(folder, EVENTS)) {
+      store.update(tx -> tx.append(EVENTS, Bytes.utf8("ann/"), Bytes.utf8("third")));
+      store.commit();
+      ScanRequest span = ScanRequest.newBuilder().addSpanIds(Wire.version(first)).build();
+      var through = scan(store, span.toBuilder().setAppendedThrough(first.seqno()).build());
+      var after = scan(store, span.toBuilder().setAppendedAfter(first.seqno()).build());
+
+      assertThat(List.of(through, after))
+          .isEqualTo(List.of(List.of("first"), List.of("second", "third")));
+    }
+  }
+
+  /** Nothing is retired, so the scan needs no log and no archive. */
+  @SuppressWarnings("NullAway")
+  private static List<String> scan(EmbeddedStore store, ScanRequest request) {
+    var page = new PageWriter(10, false, Bytes::successor);
+    try (Snapshot snapshot = store.committedSnapshot()) {
+      new RecordScans(null).read(snapshot, EVENTS, KeyRange.ALL, request, page);
+    }
+    return page.finish(ReadPoint.getDefaultInstance()).getRowsList().stream()
+        .map(row -> row.getValue().toStringUtf8())
+        .toList();
+  }
+}
