@@ -23,7 +23,7 @@ Each has its page under [bugs](bugs/README.md).
 | f571b86 | 5 | 7 | 10 |
 | Between 0e09e60 and 54b15f1, aimed at the fixes | 7 | 4 | 3 |
 | eca52f2 | 4 | 3 | 8 |
-| 8de3a2a, aimed at the fixes | 1 | 3 | 3 |
+| 8de3a2a, aimed at the fixes | 2 | 3 | 3 |
 
 ## Leads that nobody has tried
 
@@ -31,6 +31,9 @@ Each has its page under [bugs](bugs/README.md).
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
 - After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after.
+- A restore failed at a damaged chunk, though `archive sync` had said "holds everything" 23 s after the bit was flipped. It was seen once, and is probably the slow rereading that the manual describes.
+- An emptied archive could not be restored from for 30 s, while `status` showed no problem.
+- By reading: `recover` gives up a newcomer as generation 0, so its return under a later one may not call the recovery off. A restart forgets which unlisted nodes have called. A stopping node that gets the lead may exit before another is warm.
 - `member add` of a revoked name exited with 0, and the node did not join. It was seen once.
 - After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
 - Seen once each: a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.

@@ -17,3 +17,6 @@ Kind: wrong answer. State: partly fixed.
 **What is left.** A clock that is slow by less than the time since the last write passes. Dates then stay in order, but are early until a third clock is heard.
 `MajorityClockTest.norDoesASlowClockWinAfterALongerStop` is the known issue. No rule can pick the right clock: the nodes see the same two clocks and the same log if the other one is fast. They could refuse every
 payment instead, but then one wrong clock would stop a connected majority.
+
+**It also shortens the history.** A model that tried to break the fixes started two of three nodes, one with a clock 70 s slow, under a `history_retention` of 60 s. Once the third was heard, both said `TOO_OLD` of a version that was 17 s old, in two runs of two.
+By reading, history is dated by the same time. The known issue's test shows the wrong time, and nothing tests this effect of it.
