@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A SHA-256 hash, in hexadecimal, of every key with its value and version. Replicas that agree at a
  * version have equal digests, however much each has reclaimed: what is past the horizon is left out
- * whether or not it is still on disk. So are the request IDs of release 0.1.0 if it had begun to
- * sweep them, which each replica did at its own pace.
+ * whether or not it is still on disk. So are the request IDs of release 0.1.0, which each replica
+ * swept at its own pace. Only a whole digest of a state that never swept has them, and so equals
+ * the one that release gave.
  */
 public record StateDigest(TxId version, long keys, String hash) {
   private static final int ROWS_BETWEEN_PULSES = 1024;
@@ -35,7 +36,8 @@ public record StateDigest(TxId version, long keys, String hash) {
     long keys = 0;
     long bytes = 0;
     Bytes last = null;
-    try (Rows rows = new Rows(view, after, view.requestFloorMillis() == 0)) {
+    boolean isWhole = after.isEmpty() && mostBytes == Long.MAX_VALUE;
+    try (Rows rows = new Rows(view, after, isWhole && view.requestFloorMillis() == 0)) {
       while (last == null && rows.appendNext(row)) {
         hasher.putBytes(row.array(), 0, row.size());
         bytes += row.size();

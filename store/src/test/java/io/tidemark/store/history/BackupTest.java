@@ -87,7 +87,9 @@ class BackupTest {
       after = part.last();
       assertThat(history.pinned()).hasSize(after == null ? 0 : 1);
     }
-    assertThat(keys).isEqualTo(history.digest(version).keys());
+    assertThat(keys)
+        .as("all but the request ID of 0.1.0")
+        .isEqualTo(history.digest(version).keys() - 1);
   }
 
   @Test

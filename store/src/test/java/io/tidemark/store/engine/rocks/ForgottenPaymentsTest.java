@@ -18,6 +18,7 @@ import io.tidemark.store.data.Space;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.history.History;
 import io.tidemark.store.history.StateDigest;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
@@ -115,15 +116,27 @@ class ForgottenPaymentsTest {
   }
 
   @Test
-  @KnownIssue("compare says that sound replicas differ if only some had swept IDs under 0.1.0")
-  void aReplicaThatNeverSweptHasTheDigestOfOneThatDid() {
-    StateDigest swept = digestOfOnePayment("swept", FLOOR, false);
-
-    assertThat(digestOfOnePayment("sweeping", FLOOR - 1, true)).isEqualTo(swept);
-    assertThat(digestOfOnePayment("unswept", 0, true)).as("with no floor").isEqualTo(swept);
+  void aReplicaThatNeverSweptComparesEqualToOneThatDid() {
+    assertReplicasAgree(1 << 20);
   }
 
-  private StateDigest digestOfOnePayment(String replica, long floor, boolean keepsItsId) {
+  @Test
+  @KnownIssue("Whole digests of sound replicas differ if only some had swept IDs under 0.1.0")
+  void andItsWholeDigestIsTheSameToo() {
+    assertReplicasAgree(Long.MAX_VALUE);
+  }
+
+  private void assertReplicasAgree(long partBytes) {
+    StateDigest swept = digestOfOnePayment("swept", FLOOR, false, partBytes);
+
+    assertThat(digestOfOnePayment("sweeping", FLOOR - 1, true, partBytes)).isEqualTo(swept);
+    assertThat(digestOfOnePayment("unswept", 0, true, partBytes))
+        .as("with no floor")
+        .isEqualTo(swept);
+  }
+
+  private StateDigest digestOfOnePayment(
+      String replica, long floor, boolean keepsItsId, long partBytes) {
     var paid = new TxId(1, 1);
     List<Row> rows = new ArrayList<>();
     if (keepsItsId) {
@@ -136,9 +149,9 @@ class ForgottenPaymentsTest {
       engine.load(rows);
       engine.raiseRequestFloor(floor);
       engine.finishLoad(paid);
-      try (View view = engine.view()) {
-        return StateDigest.of(view);
-      }
+      return new History(engine)
+          .digest("auditor", paid, Bytes.EMPTY, partBytes, () -> false)
+          .digest();
     }
   }
 
