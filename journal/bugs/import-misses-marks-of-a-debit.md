@@ -1,13 +1,15 @@
-# `ledger import` still opens some debits as credits
+# `ledger import` still opened some debits as credits
 
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model that tried to break the fixes.
 
 **How it showed.** A row of 500.00 opened as +500.00, with exit 0, beside any of these: `BALANCESIGN` or `Vorzeichen` = `-1`, `balancesign` = `N`, `DRCRIND` = `1`, `Notes` = `Debit balance`, `Status` = `OD`, `Indicator` = `Debit Bal`, `is_debit` = `1.00`, `credit_flag` = `false`, `details` = `DR`. Close spellings, such as `BalanceSign` or `1.0`, were refused.
 
-**Cause.** In `DebitMarks`, `SIGN` needs word boundaries, which a heading in one case lacks. `Debit balance` and `OD` are in `MARK`, which `OTHER_MATTER` excuses. `-1` and `Debit Bal` are no marks, `NUMBERED` allows only `.0`, and `ASKS_THE_OPPOSITE` lacks `credit_flag`. `AccountSheet.requireNoDebitMark` skips `details`.
+**Cause.** In `DebitMarks`, `SIGN` needed word boundaries, which a heading in one case lacks. `Debit balance` and `OD` were excused under a heading such as `Notes`. `-1` and `Debit Bal` were no marks, a flag could end only in `.0`, and `credit_flag` was unknown. `AccountSheet` did not look at `details`.
 
-**Fix left to try.** Widen those patterns, move `debit balance` to `DEBIT`, and check `details` for the plain words too. More clean files would be refused, and no list knows every code.
+**Fix.** Those patterns are wider. `details` is refused if it is nothing but a word for a debit, so `Dr Smith` and `D` pass.
 
-**Test.** `AccountSheetTest.aDebitIsRefusedHoweverItsHeadingAndMarkAreSpelled`, a known issue.
+**Test.** `AccountSheetTest.aDebitIsRefusedHoweverItsHeadingAndMarkAreSpelled`, seen to fail without the fix.
+
+**Cost.** More clean files are refused, by the name of the column: a branch called `OD`, say. No list knows every bank's codes, so the command still names each column that it passes over.

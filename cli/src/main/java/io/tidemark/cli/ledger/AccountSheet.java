@@ -290,8 +290,10 @@ final class AccountSheet {
   private static void requireNoDebitMark(Header header, CSVRecord row) {
     for (int i = 0; i < Math.min(row.size(), header.columns().size()); i++) {
       String column = header.columns().get(i);
+      String cell = trim(row.get(i));
       if (isIgnored(column)
-          && DebitMarks.isDebit(trim(header.headings().get(i)), trim(row.get(i)))) {
+          ? DebitMarks.isDebit(trim(header.headings().get(i)), cell)
+          : column.equals("details") && DebitMarks.saysDebit(cell)) {
         throw new IllegalArgumentException(
             ("the column \"%s\" marks the balance as a debit, and an account cannot open"
                     + " overdrawn; remove the column if it means something else")

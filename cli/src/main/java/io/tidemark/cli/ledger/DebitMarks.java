@@ -11,11 +11,12 @@ import java.util.regex.Pattern;
 final class DebitMarks {
   /** A debit under any heading. */
   private static final Pattern DEBIT =
-      Pattern.compile("(?iu)\\(?(dr|db|dbit|d[eé]b[ie]t|soll|overdrawn|negative)\\.?\\)?");
+      Pattern.compile(
+          "(?iu)\\(?((dr|db|dbit|d[eé]b[ie]t|soll|overdrawn|negative)(.?(bal(ance)?|saldo))?|od|o/d)\\.?\\)?");
 
   /** A debit under any heading but one of {@link #OTHER_MATTER}. */
   private static final Pattern MARK =
-      Pattern.compile("(?iu)\\(?([-−–]|d|dt|dbt|deb|s|od|neg|minus|d[eé]b[ie]t.balance)\\.?\\)?");
+      Pattern.compile("(?iu)\\(?([-−–](1(\\.0+)?)?|d|dt|dbt|deb|s|neg|minus)\\.?\\)?");
 
   /** Here a dash stands for an empty cell, and a letter for a code or a name. */
   private static final Pattern OTHER_MATTER =
@@ -31,6 +32,7 @@ final class DebitMarks {
   private static final Pattern SIGN =
       Pattern.compile(
           "cdt.?dbt|d[eé]b[ie]t|overdrawn|negative(?!.(rate|interest))|\\+\\P{L}*-|-\\P{L}*\\+"
+              + "|vorzeichen|(balance|bal|saldo|amount|amt)(sign|side)|(?<!\\p{L})(drcr|crdr)"
               + "|(?<!\\p{L})(dr\\P{L}*cr|cr\\P{L}*dr|d\\P{L}?c|c\\P{L}?d|s\\P{L}?h|soll|sign|side)(?!\\p{L})");
 
   /** The parts of a heading in which such a word names no sign. */
@@ -59,22 +61,29 @@ final class DebitMarks {
   /** A flag, a posting key, or a number with a word for a debit. Only its writer knows which. */
   private static final Pattern NUMBERED =
       Pattern.compile(
-          "(?iu)\\D*\\d{1,2}(\\.0)?\\D*|.*(?<!\\p{L})(dr?|db|s|soll|d[eé]b\\p{L}*)\\b.*");
+          "(?iu)\\D*\\d{1,2}(\\.0)?\\D*|1[.,]0+|.*(?<!\\p{L})(dr?|db|s|soll|d[eé]b\\p{L}*)\\b.*");
 
   /** Here 1 is the opposite of -1. */
-  private static final Pattern PLAIN_SIGN = Pattern.compile("(?!.*(d[eé]b|neg))\\D*sign\\D*");
+  private static final Pattern PLAIN_SIGN =
+      Pattern.compile("(?!.*(d[eé]b|neg))\\D*(sign|vorzeichen)\\D*");
 
   /** Here 0 is a no. */
   private static final Pattern PLAIN_QUESTION = Pattern.compile("(?!.*(cr[eé]dit|haben))\\D*");
 
-  private static final Pattern ASKS_THE_OPPOSITE = Pattern.compile("(is|in).?(credit|positive)");
-  private static final Pattern NO = Pattern.compile("(?i)false|no?|f|0(\\.0)?");
+  private static final Pattern ASKS_THE_OPPOSITE =
+      Pattern.compile("(is|in).?(credit|positive)|(credit|positive).?(flag|ind(icator)?)");
+  private static final Pattern NO = Pattern.compile("(?i)false|no?|f|0(\\.0+)?");
 
   private DebitMarks() {}
 
+  /** Whether the cell is nothing but a word for a debit, which counts in free text too. */
+  static boolean saysDebit(String cell) {
+    return DEBIT.matcher(cell).matches();
+  }
+
   static boolean isDebit(String written, String cell) {
     String heading = WORD_START.matcher(written).replaceAll(" ").toLowerCase(Locale.ROOT);
-    if (DEBIT.matcher(cell).matches()
+    if (saysDebit(cell)
         || (MARK.matcher(cell).matches() && !OTHER_MATTER.matcher(heading).matches())
         || (ASKS_THE_OPPOSITE.matcher(heading).matches() && NO.matcher(cell).matches())) {
       return true;

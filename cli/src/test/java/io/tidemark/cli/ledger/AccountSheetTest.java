@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.known.KnownIssue;
 import io.tidemark.ledger.Open;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -295,7 +294,6 @@ class AccountSheetTest {
   }
 
   @Test
-  @KnownIssue("ledger import misses some marks of a debit, and opens the balance as a credit")
   void aDebitIsRefusedHoweverItsHeadingAndMarkAreSpelled() throws IOException {
     List<String> opened = new ArrayList<>();
     for (String column :
@@ -315,6 +313,18 @@ class AccountSheetTest {
       }
     }
     assertThat(opened).isEmpty();
+    for (String column :
+        List.of(
+            "BALANCESIGN;1",
+            "Vorzeichen;+",
+            "DRCRIND;C",
+            "credit_flag;true",
+            "details;Dr Smith",
+            "details;D",
+            "credit_limit;-1",
+            "designation;N")) {
+      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
+    }
   }
 
   @Test
