@@ -88,7 +88,8 @@ public final class Snapshot implements AutoCloseable {
   /** The same, without the rows that were appended up to and with a Committed transaction. */
   public Stream<Rows> scanInStretches(String table, KeyRange range, TxId after) {
     var first = ScanRequest.newBuilder().setSkipArchived(true).setAppendedThrough(0).build();
-    var checked = first.toBuilder().addSpanIds(Wire.version(after)).build();
+    var checked =
+        after.seqno() == 0 ? first : first.toBuilder().addSpanIds(Wire.version(after)).build();
     Rows frozen = reads.scan(table, range, View.at(version), checked);
     Stream<Rows> appended =
         LongStream.iterate(
@@ -102,7 +103,8 @@ public final class Snapshot implements AutoCloseable {
 
   /**
    * Of a record table, the rows appended after one sequence number and up to and with another, in
-   * key order. It fails with {@code TOO_OLD} if some of them are only in the archive.
+   * key order, without those put under the layout {@code APPEND}. It fails with {@code TOO_OLD} if
+   * some of them are only in the archive.
    */
   public Rows scanAppended(String table, KeyRange range, long after, long through) {
     var span = ScanRequest.newBuilder().setAppendedAfter(after).setAppendedThrough(through);

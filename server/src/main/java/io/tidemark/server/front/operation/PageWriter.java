@@ -18,6 +18,7 @@ final class PageWriter implements Consumer<Row> {
   private final Pages.@Nullable Packer packer;
   private final UnaryOperator<Bytes> nextAfter;
   private int rowsLeft;
+  private int passedOver;
   private long bytes;
   private Bytes lastKey = Bytes.EMPTY;
 
@@ -46,6 +47,13 @@ final class PageWriter implements Consumer<Row> {
     return !isFull();
   }
 
+  /** Notes a row that was read and is not wanted, and says whether to read on. */
+  boolean passOver(Bytes key) {
+    passedOver++;
+    lastKey = key;
+    return !isFull();
+  }
+
   /** Says where the next page starts, unless this one is full and so ends sooner. */
   void goOnFrom(Bytes key) {
     page.setNext(Wire.bytes(key));
@@ -70,6 +78,6 @@ final class PageWriter implements Consumer<Row> {
   }
 
   private boolean isFull() {
-    return rowsLeft == 0 || bytes >= Limits.PAGE_BYTES;
+    return rowsLeft == 0 || bytes >= Limits.PAGE_BYTES || passedOver >= Limits.PAGE_ROWS;
   }
 }

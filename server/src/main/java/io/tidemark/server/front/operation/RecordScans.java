@@ -111,9 +111,16 @@ final class RecordScans {
         return;
       }
     }
-    if (after < through) {
-      new AppendedSpan(table, after, through, request.getSkipArchived())
-          .scan(snapshot, range, Order.of(request.getReverse()), page::take);
+    if (after >= through) {
+      return;
+    }
+    var span = new AppendedSpan(table, after, through, request.getSkipArchived());
+    Order order = Order.of(request.getReverse());
+    if (request.getSpanIdsList().stream()
+        .anyMatch(id -> id.getSeqno() == after || id.getSeqno() == through)) {
+      span.scanWithFrozen(snapshot, range, order, page::take, page::passOver);
+    } else {
+      span.scan(snapshot, range, order, page::take);
     }
   }
 

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.ScanRequest;
 import java.nio.file.Path;
@@ -22,7 +23,6 @@ class RecordScansTest {
   private static final Table EVENTS = Table.of("events", Table.Layout.RECORD);
 
   @Test
-  @KnownIssue("A scan after or through an ID takes none or all of the rows that 0.1.0 put")
   void anIdDividesTheRowsOfTheFirstReleaseToo(@TempDir Path folder) {
     TxId first;
     try (var store = EmbeddedStore.open(folder, BEFORE)) {
@@ -42,15 +42,55 @@ class RecordScansTest {
     }
   }
 
+  @Test
+  void aPageEndsAfterSoManyRowsOfOtherTimesAndALaterSpanReadsNone(@TempDir Path folder) {
+    TxId early;
+    try (var store = EmbeddedStore.open(folder, BEFORE)) {
+      early =
+          store.update(
+              tx -> {
+                for (int row = 0; row < Limits.PAGE_ROWS; row++) {
+                  tx.put(BEFORE, Bytes.utf8("ann/" + row), Bytes.utf8("early"));
+                }
+              });
+      store.put(BEFORE, Bytes.utf8("bob/1"), Bytes.utf8("late"));
+      store.commit();
+    }
+    try (var store = EmbeddedStore.open(folder, EVENTS)) {
+      TxId appended = store.update(tx -> tx.append(EVENTS, Bytes.utf8("cat/"), Bytes.utf8("one")));
+      store.update(tx -> tx.append(EVENTS, Bytes.utf8("cat/"), Bytes.utf8("two")));
+      store.commit();
+
+      Page first = page(store, KeyRange.ALL, after(early));
+      assertThat(values(first)).isEmpty();
+      var rest = new KeyRange(Wire.bytes(first.getNext()), null);
+      assertThat(values(page(store, rest, after(early)))).containsExactly("late", "one", "two");
+      assertThat(scan(store, after(appended))).containsExactly("two");
+    }
+  }
+
+  private static ScanRequest after(TxId id) {
+    return ScanRequest.newBuilder()
+        .addSpanIds(Wire.version(id))
+        .setAppendedAfter(id.seqno())
+        .build();
+  }
+
+  private static List<String> scan(EmbeddedStore store, ScanRequest request) {
+    return values(page(store, KeyRange.ALL, request));
+  }
+
   /** Nothing is retired, so the scan needs no log and no archive. */
   @SuppressWarnings("NullAway")
-  private static List<String> scan(EmbeddedStore store, ScanRequest request) {
+  private static Page page(EmbeddedStore store, KeyRange range, ScanRequest request) {
     var page = new PageWriter(10, false, Bytes::successor);
     try (Snapshot snapshot = store.committedSnapshot()) {
-      new RecordScans(null).read(snapshot, EVENTS, KeyRange.ALL, request, page);
+      new RecordScans(null).read(snapshot, EVENTS, range, request, page);
     }
-    return page.finish(ReadPoint.getDefaultInstance()).getRowsList().stream()
-        .map(row -> row.getValue().toStringUtf8())
-        .toList();
+    return page.finish(ReadPoint.getDefaultInstance());
+  }
+
+  private static List<String> values(Page page) {
+    return page.getRowsList().stream().map(row -> row.getValue().toStringUtf8()).toList();
   }
 }
