@@ -93,10 +93,15 @@ public final class Consensus {
 
   /**
    * Whether a transaction may be given an ID now: this node leads, holds its lease, is not handing
-   * over, and its disk is keeping up.
+   * over, its disk is keeping up, and the archive is not in the way.
    */
   public boolean canPropose() {
     return roles.current() instanceof Leader leader && leader.canPropose(clock.getAsLong());
+  }
+
+  /** Whether this node leads, and it or a follower has found archived commits that it lacks. */
+  public boolean leadsBehindArchive() {
+    return roles.current() instanceof Leader leader && leader.isBehindArchive();
   }
 
   /**

@@ -215,6 +215,7 @@ final class Follower implements Role {
             health.applied(),
             health.stalled(),
             health.stopping(),
+            host.archive(),
             gaps));
   }
 

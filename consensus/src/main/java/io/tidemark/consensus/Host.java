@@ -1,6 +1,7 @@
 package io.tidemark.consensus;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.WitnessState;
@@ -46,6 +47,11 @@ public interface Host {
   /** The nodes of this cluster that were turned away, because the configuration lacked them. */
   default Set<String> unlistedCallers() {
     return Set.of();
+  }
+
+  /** What this node knows of the archive, given all that its log holds now. */
+  default ArchiveView archive() {
+    return ArchiveView.NONE;
   }
 
   /** Something that an operator would want in the node's log, such as a change of role and why. */

@@ -23,6 +23,7 @@ final class Leader implements Role {
   private final Followers followers;
   private final Heartbeats heartbeats;
   private final Replicator replicator;
+  private final ArchiveViews archive;
   private final LeaderTransfer transfer;
   private final Reconfiguration reconfiguration;
   private final LagTimer commitLag;
@@ -52,8 +53,10 @@ final class Leader implements Role {
     followers = new Followers(settings, term, log, roster, now);
     heartbeats = new Heartbeats(settings, state, log, roster, host, followers, now);
     replicator = new Replicator(settings, state, log, reads, host, followers);
+    archive = new ArchiveViews(settings, log, host, followers, now);
     transfer =
-        new LeaderTransfer(settings, state, log, roster, health, host, followers, pinned, now);
+        new LeaderTransfer(
+            settings, state, log, roster, health, host, followers, archive, pinned, now);
     reconfiguration = new Reconfiguration(settings, term, log, roster, followers, heartbeats, host);
     commitLag = new LagTimer(timing.heartbeat());
     progressedAt = now;
@@ -112,6 +115,7 @@ final class Leader implements Role {
       roster.standAside(2 * timing.aside(), now);
       return stepDown("a majority answers, but its entries do not commit", now);
     }
+    archive.update(now);
     String successor = transfer.advance(now);
     if (successor != null) {
       return stepDown("it has handed over to " + successor, now);
@@ -159,6 +163,7 @@ final class Leader implements Role {
 
   boolean canPropose(long now) {
     return now < leaseUntilNanos()
+        && archive.obstacle() == null
         && !transfer.handingOver()
         && !diskIsBehind()
         && !isBacklogged(now);
@@ -173,12 +178,16 @@ final class Leader implements Role {
     return log.unsyncedBytes() > 4L * settings.inFlightBytes();
   }
 
+  boolean isBehindArchive() {
+    return archive.isAhead();
+  }
+
   long beginRead() {
     return heartbeats.beginRead();
   }
 
   long confirmedRead() {
-    return heartbeats.confirmedRead();
+    return archive.obstacle() == null ? heartbeats.confirmedRead() : 0;
   }
 
   boolean transferTo(String name, long now) {
@@ -219,6 +228,9 @@ final class Leader implements Role {
     }
     if (now >= leaseUntilNanos()) {
       return "a majority to renew its lease";
+    }
+    if (archive.obstacle() != null) {
+      return archive.obstacle();
     }
     if (transfer.handingOver()) {
       return "its successor to catch up";

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader hands over, and to whom: at an operator's request, when its own disk or
- * store has stalled or it is stopping, or when another member is clearly nearer to a majority.
+ * store has stalled, it is stopping or it alone awaits the archive, or when another member is
+ * clearly nearer to a majority.
  *
  * <p>It hands over only once every entry is committed. Followers that are cut off then keep a lease
  * on nothing that could turn Invalid, so the voters need not wait for the leases to run out. The
@@ -29,6 +30,7 @@ final class LeaderTransfer {
   private final Health health;
   private final Host host;
   private final Followers followers;
+  private final ArchiveViews archive;
 
   private @Nullable Attempt attempt;
   private @Nullable Progress requested;
@@ -45,6 +47,7 @@ final class LeaderTransfer {
       Health health,
       Host host,
       Followers followers,
+      ArchiveViews archive,
       boolean pinned,
       long now) {
     timing = settings.timing();
@@ -54,6 +57,7 @@ final class LeaderTransfer {
     this.health = health;
     this.host = host;
     this.followers = followers;
+    this.archive = archive;
     stayUntil = pinned ? now + timing.pin() : now;
     wellPlacedAt = now;
     reviewedAt = now;
@@ -128,20 +132,30 @@ final class LeaderTransfer {
     if (beginRequested(now)) {
       return;
     }
-    boolean mustGo = health.holdsUpWrites() || health.stopping();
+    String mustGo = reasonToGo();
     Progress best =
         followers.all().stream()
             .filter(follower -> follower.couldLead(now))
-            .filter(follower -> mustGo || follower.contact().steady(now))
+            .filter(follower -> mustGo != null || follower.contact().steady(now))
             .min(Comparator.comparingLong(follower -> follower.contact().distance(now)))
             .orElse(null);
-    if (best != null && mustGo) {
-      begin(best, false, health.stopping() ? "it is stopping" : "its storage has stalled", now);
+    if (best != null && mustGo != null) {
+      begin(best, false, mustGo, now);
     } else if (best == null || now < stayUntil || !clearlyNearer(best, now)) {
       wellPlacedAt = now;
     } else if (now - wellPlacedAt >= timing.settle()) {
       begin(best, false, "that is nearer to a majority", now);
     }
+  }
+
+  private @Nullable String reasonToGo() {
+    if (health.stopping()) {
+      return "it is stopping";
+    }
+    if (health.holdsUpWrites()) {
+      return "its storage has stalled";
+    }
+    return archive.aloneInWaiting() ? "it awaits the archive" : null;
   }
 
   private boolean clearlyNearer(Progress follower, long now) {

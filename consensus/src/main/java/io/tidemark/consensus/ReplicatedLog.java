@@ -125,6 +125,11 @@ final class ReplicatedLog {
     return id.seqno() <= log.last().seqno() && log.terms().termAt(id.seqno()) == id.term();
   }
 
+  /** The term of the last recovery, or 0. */
+  long recoveryTerm() {
+    return log.terms().recoveryTerm();
+  }
+
   boolean inMemoryAfter(long seqno) {
     return seqno >= log.memoryBase();
   }

@@ -117,6 +117,13 @@ record Timing(long lease) {
     return lease * 5;
   }
 
+  /**
+   * How long a leader awaits the archive before it hands over, which outlasts a start's wait: 4 s.
+   */
+  long archiveWait() {
+    return lease * 10;
+  }
+
   /** How long a member that dropped out, or failed to take over, is not made leader: 16 s. */
   long probation() {
     return lease * 40;

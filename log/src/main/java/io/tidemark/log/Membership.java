@@ -21,7 +21,7 @@ public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
   public static final int MAX_MEMBERS = 63;
 
   /** The version that every cluster starts with, in this release and all later ones. */
-  public static final int FIRST_PROTOCOL = 6;
+  public static final int FIRST_PROTOCOL = 7;
 
   /** A member's part in majorities. The ordinal is stored, so only add at the end. */
   public enum Suffrage {

@@ -129,11 +129,18 @@ record ClusterStatus(
         Collections.max(
             answers.values(),
             Comparator.comparingLong(NodeStatus::getTerm).thenComparing(ClusterStatus::leads));
+    Optional<String> behindArchive =
+        answers.values().stream()
+            .filter(node -> node.getArchive().getAhead() && !isOverruled(node, best))
+            .map(NodeStatus::getNode)
+            .sorted()
+            .findFirst()
+            .map("the archive is ahead of this cluster, says %s; restore from it"::formatted);
     return new ClusterStatus(
         best.getClusterId(),
-        best.getWritable(),
+        best.getWritable() && behindArchive.isEmpty(),
         leads(best) ? best.getFailuresSurvivable() : null,
-        orNull(best.getLimitedBy()),
+        behindArchive.orElse(orNull(best.getLimitedBy())),
         orNull(best.getLeader()),
         best.getTerm(),
         Wire.txId(best.getCommitted()),
@@ -220,6 +227,16 @@ record ClusterStatus(
         !replica.getNonVoter(),
         replica.getStalled(),
         own == null ? null : orNull(own.getLimitedBy()));
+  }
+
+  /**
+   * A leader stops at the word of any node that follows it. One that it hears, and that is left in
+   * an earlier term, holds a history that a recovery gave up, and speaks only for that.
+   */
+  private static boolean isOverruled(NodeStatus node, NodeStatus best) {
+    return leads(best)
+        && reached(best).contains(node.getNode())
+        && node.getCommitted().getTerm() < best.getCommitted().getTerm();
   }
 
   private static List<String> reached(NodeStatus status) {

@@ -24,6 +24,23 @@ class ClusterStatusTest {
   }
 
   @Test
+  void anyNodeThatFindsTheArchiveAheadMakesWritesImpossible() {
+    NodeStatus.Builder leader = node("a", NEW, TxId.ZERO, "right").toBuilder();
+    leader.setRole("leader").setWritable(true).setCommitted(Wire.version(NEW));
+    leader.addReplicasBuilder().setName("b").setReachable(true);
+    NodeStatus.Builder aware = node("b", NEW, OLD, "right").toBuilder();
+    aware.setCommitted(Wire.version(NEW)).getArchiveBuilder().setAhead(true);
+
+    assertThat(text(leader.build(), aware.build()))
+        .contains("NOT POSSIBLE", "the archive is ahead of this cluster, says b");
+
+    aware.setCommitted(Wire.version(new TxId(1, 3)));
+    assertThat(text(leader.build(), aware.build()))
+        .as("if it is left with a history that was given up")
+        .doesNotContain("NOT POSSIBLE");
+  }
+
+  @Test
   void itNamesTheNodeWhoseKeyIsNotTheFolders() {
     assertThat(text(node("a", NEW, OLD, "right"), node("b", NEW, OLD, "wrong")))
         .contains("the key of b is not certs/archive.key");

@@ -130,6 +130,7 @@ public sealed interface Message {
       long applied,
       boolean stalled,
       boolean stopping,
+      ArchiveView archive,
       List<Gap> gaps)
       implements Control {}
 

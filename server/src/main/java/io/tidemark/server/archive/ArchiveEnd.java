@@ -1,6 +1,8 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.message.ArchiveView.State;
 import io.tidemark.log.TermHistory;
 import java.io.IOException;
 import java.time.Duration;
@@ -68,6 +70,11 @@ final class ArchiveEnd {
 
   /** Whether a node with this history may serve. It never waits. */
   synchronized boolean isWithin(TermHistory terms, TxId committed, boolean isArchiveDown) {
+    return view(terms, isArchiveDown).state() != State.AWAITED && isIn(lastSeen, terms, committed);
+  }
+
+  /** What a node with this history knows. It never waits. */
+  synchronized ArchiveView view(TermHistory terms, boolean isArchiveDown) {
     if (terms.recoveryTerm() > recoveryTerm) {
       recoveryTerm = terms.recoveryTerm();
       // One that is on the disk at a start, or in the archive, is only history.
@@ -78,11 +85,12 @@ final class ArchiveEnd {
       }
     }
     isStarting = false;
+    if (end != null) {
+      return new ArchiveView(end, State.CHECKED);
+    }
     boolean waits =
-        end == null
-            && (isRecovering
-                || (!isArchiveDown && clock.getAsLong() - startedNanos <= PATIENCE_NANOS));
-    return !waits && isIn(lastSeen, terms, committed);
+        isRecovering || (!isArchiveDown && clock.getAsLong() - startedNanos <= PATIENCE_NANOS);
+    return new ArchiveView(lastSeen, waits ? State.AWAITED : State.UNCHECKED);
   }
 
   static boolean isIn(TxId id, TermHistory terms, TxId committed) {

@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.ArchiveConfig;
@@ -54,6 +55,9 @@ public interface ArchiveService extends AutoCloseable {
 
   /** False while the archive may hold commits that this history lacks. The core thread asks. */
   boolean agreesWith(TermHistory terms, TxId committed);
+
+  /** What the leader must know of the archive before it takes writes. The core thread asks. */
+  ArchiveView view(TermHistory terms);
 
   /** The committed log from as far back as this node or the archive has it. */
   default LogReader log(Supplier<TermHistory> terms) {

@@ -79,8 +79,15 @@ public final class Archiver {
   public static final class AheadException extends IOException {
     private static final long serialVersionUID = 1;
 
+    private final transient TxId archived;
+
     AheadException(TxId archived) {
       super("it holds %s, which this cluster lacks".formatted(archived));
+      this.archived = archived;
+    }
+
+    TxId archived() {
+      return archived;
     }
   }
 

@@ -7,6 +7,8 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
+import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.message.ArchiveView.State;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.TermHistory;
@@ -85,7 +87,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final ArchiveEnd end;
   private volatile @Nullable ReplicaService replica;
 
-  private volatile @Nullable String contradiction;
+  private volatile @Nullable ArchiveView contradiction;
   private volatile long revocationsSeqno;
 
   LiveArchive(
@@ -195,8 +197,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       return archivedSeqno() < standing.committed().seqno() ? BUSY_PAUSE : IDLE_PAUSE;
     } catch (IOException e) {
       savedRevocations.clear();
-      if (e instanceof Archiver.AheadException) {
-        contradiction = e.getMessage();
+      if (e instanceof Archiver.AheadException ahead) {
+        // A leader can judge for itself whether it has an ID that lies beyond this node's commits.
+        boolean isFork = ahead.archived().seqno() <= standing().committed().seqno();
+        contradiction = new ArchiveView(ahead.archived(), isFork ? State.FORKED : State.AWAITED);
       }
       throw e;
     } finally {
@@ -284,6 +288,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   }
 
   @Override
+  public ArchiveView view(TermHistory terms) {
+    ArchiveView found = contradiction;
+    return found != null ? found : end.view(terms, health.fails(LOG_JOB));
+  }
+
+  @Override
   public LogReader log(Supplier<TermHistory> terms, Reading reading) {
     var reader = new ArchiveReader(archived, retention, reading);
     var whole = new WholeLog(log, terms, reader, health::isSilent);
@@ -352,10 +362,11 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
         committed.term() > last.term()
             || committed.seqno() >= last.seqno()
             || (config.name().equals(standing.leader()) && committed.term() == standing.term());
-    return Optional.ofNullable(
-        contradiction == null && settled && !ArchiveEnd.isIn(last, standing.terms(), committed)
-            ? new Archiver.AheadException(last).getMessage()
-            : contradiction);
+    boolean lacksIt = settled && !ArchiveEnd.isIn(last, standing.terms(), committed);
+    return Optional.ofNullable(contradiction)
+        .map(ArchiveView::end)
+        .or(() -> lacksIt ? Optional.of(last) : Optional.empty())
+        .map(id -> new Archiver.AheadException(id).getMessage());
   }
 
   @Override

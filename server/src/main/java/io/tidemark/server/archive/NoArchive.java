@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.replica.ReplicaService;
@@ -35,6 +36,11 @@ record NoArchive(LogReader local) implements ArchiveService {
   @Override
   public boolean agreesWith(TermHistory terms, TxId committed) {
     return true;
+  }
+
+  @Override
+  public ArchiveView view(TermHistory terms) {
+    return ArchiveView.NONE;
   }
 
   @Override

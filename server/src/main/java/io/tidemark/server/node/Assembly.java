@@ -255,6 +255,7 @@ final class Assembly implements AutoCloseable {
                 proposing,
                 (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
                 this::mayServe,
+                archive::view,
                 onFailure));
     var replica =
         new Replica(

@@ -3,6 +3,7 @@ package io.tidemark.server.peer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Anchor;
@@ -216,7 +217,9 @@ public final class MessageCodec {
             .setDurable(m.durable())
             .setApplied(m.applied())
             .setStalled(m.stalled())
-            .setStopping(m.stopping());
+            .setStopping(m.stopping())
+            .setArchiveEnd(encode(m.archive().end()))
+            .setArchiveState(Peer.ArchiveState.valueOf(m.archive().state().name()));
     return out.addAllGaps(encodeGaps(m.gaps()));
   }
 
@@ -244,6 +247,8 @@ public final class MessageCodec {
         natural(m.getApplied()),
         m.getStalled(),
         m.getStopping(),
+        new ArchiveView(
+            decode(m.getArchiveEnd()), ArchiveView.State.valueOf(m.getArchiveState().name())),
         decodeGaps(m.getGapsList()));
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.server.replica;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
+import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.TermHistory;
@@ -72,5 +73,10 @@ public interface Environment {
    */
   default boolean mayServe(TermHistory terms, TxId committed) {
     return true;
+  }
+
+  /** What a node whose log has these terms knows of the archive. Its leader goes by that too. */
+  default ArchiveView archive(TermHistory terms) {
+    return ArchiveView.NONE;
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Entry;
@@ -246,7 +247,8 @@ public final class Replica {
     TxId applied = applier.applied();
     // A leader's window speaks for the cluster only if it holds the whole log.
     boolean partial = consensus.isLeader() && !applied.equals(log.last());
-    boolean mayServe = environment.mayServe(log.terms(), applier.committed());
+    boolean mayServe =
+        environment.mayServe(log.terms(), applier.committed()) && !consensus.leadsBehindArchive();
     boolean knowsTime = environment.knowsTime();
     return new Standing(
         consensus.term(),
@@ -299,6 +301,11 @@ public final class Replica {
     @Override
     public void checkpointNeeded(String source, long throughSeqno) {
       environment.checkpointNeeded(source, throughSeqno);
+    }
+
+    @Override
+    public ArchiveView archive() {
+      return environment.archive(log.terms());
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Anchor;
@@ -64,6 +65,7 @@ class MessageCodecTest {
               38,
               true,
               true,
+              new ArchiveView(new TxId(4, 37), ArchiveView.State.AWAITED),
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),
           new LaterTerm(FROM, 6),

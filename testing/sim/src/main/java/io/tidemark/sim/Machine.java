@@ -2,6 +2,7 @@ package io.tidemark.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.Membership;
@@ -54,7 +55,7 @@ final class Machine {
   private boolean engineStalled;
   private boolean forgetful;
   private boolean permit;
-  private boolean behindItsArchive;
+  private ArchiveView archive = ArchiveView.NONE;
   private int protocol = Membership.FIRST_PROTOCOL;
 
   Machine(Cluster cluster, NodeId id, int index) {
@@ -78,13 +79,13 @@ final class Machine {
     return permit && logbook.isBlank();
   }
 
-  /** Whether its node has found commits in the archive that the cluster lacks. */
-  boolean isBehindItsArchive() {
-    return behindItsArchive;
+  /** What its node knows of the archive. */
+  ArchiveView archive() {
+    return archive;
   }
 
-  void setBehindItsArchive(boolean behind) {
-    behindItsArchive = behind;
+  void setArchive(ArchiveView view) {
+    archive = view;
   }
 
   Logbook logbook() {

@@ -3,6 +3,8 @@ package io.tidemark.sim;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.message.ArchiveView.State;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Membership;
@@ -284,7 +286,14 @@ final class Node implements Core {
   private final class NodeEnvironment implements Environment {
     @Override
     public boolean mayServe(TermHistory terms, TxId committed) {
-      return !machine.isBehindItsArchive();
+      ArchiveView view = machine.archive();
+      return (view.state() == State.CHECKED || view.state() == State.UNCHECKED)
+          && view.end().seqno() <= committed.seqno();
+    }
+
+    @Override
+    public ArchiveView archive(TermHistory terms) {
+      return machine.archive();
     }
 
     @Override

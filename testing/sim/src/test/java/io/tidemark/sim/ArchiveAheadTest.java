@@ -5,58 +5,120 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.message.ArchiveView.State;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The archive has commits that the cluster lacks, or may have, and not every node can find out. */
 class ArchiveAheadTest {
+  private static final ArchiveView AHEAD = new ArchiveView(new TxId(1, 1_000_000), State.CHECKED);
+  private static final ArchiveView AWAITED = new ArchiveView(TxId.ZERO, State.AWAITED);
+  private static final ArchiveView UNCHECKED = new ArchiveView(TxId.ZERO, State.UNCHECKED);
+
   private final Scenario s = new Scenario(3);
   private final Machine leader = s.leader();
   private final Machine unaware = s.allBut(leader).getFirst();
+  private final Machine third = s.allBut(leader).getLast();
 
   @Test
   void theLeaderTakesNoWriteFromIt() {
     TxId last = s.commit(unaware);
-    s.allBut(unaware).forEach(machine -> machine.setBehindItsArchive(true));
+    s.allBut(unaware).forEach(machine -> machine.setArchive(AHEAD));
     s.run(ofSeconds(1));
 
     var _ = s.clients.write(unaware.running(), List.of(s.clients.newMove()));
     s.run(ofSeconds(30));
 
     assertThat(s.cluster.nodes()).allMatch(node -> node.standing().applied().equals(last));
-    s.cluster.machines().forEach(machine -> machine.setBehindItsArchive(false));
+    s.cluster.machines().forEach(machine -> machine.setArchive(ArchiveView.NONE));
     s.run(ofSeconds(1));
     assertThat(s.commit(unaware)).isGreaterThan(last);
   }
 
   @Test
-  @KnownIssue("nodes that know the archive to be ahead elect one that does not, and it commits")
   void norDoesItCommitWithTheOthersVotes() {
     TxId last = s.commit(unaware);
-    s.allBut(unaware).forEach(machine -> machine.setBehindItsArchive(true));
+    s.allBut(unaware).forEach(machine -> machine.setArchive(AHEAD));
     s.run(ofSeconds(1));
     s.cluster.setTap(
         (from, _, message) ->
             from.equals(unaware)
                 || !(from.equals(leader) || message instanceof Message.VoteRequest));
-    var _ = s.world.runUntil(() -> Scenario.inOffice(unaware), ofSeconds(20));
+    assertThat(
+            s.world.runUntil(
+                () -> unaware.name().equals(third.running().standing().leader()), ofSeconds(20)))
+        .isTrue();
+    s.run(ofSeconds(1));
+    assertThat(unaware.running().standing().serving()).isFalse();
 
-    Attempt attempt = s.clients.write(unaware.running(), List.of(s.clients.newMove())).getFirst();
-    s.run(ofSeconds(10));
-
-    assertThat(attempt.status()).as("a write after %s", last).isNotEqualTo(TxStatus.COMMITTED);
+    assertThat(commitsThrough(unaware)).as("a write after %s", last).isFalse();
   }
 
-  /** The simulator has one switch for a node that awaits the archive and one that is behind it. */
   @Test
-  @KnownIssue("a leader that waits for an archive that is down keeps its office, and writes stop")
+  void oneFollowersWordIsEnoughUntilItIsTakenBack() {
+    TxId last = s.commit(leader);
+    for (ArchiveView view : List.of(AHEAD, new ArchiveView(last, State.FORKED))) {
+      third.setArchive(view);
+      s.run(ofSeconds(1));
+      assertThat(commitsThrough(leader)).as("with %s", view).isFalse();
+
+      third.setArchive(ArchiveView.NONE);
+      s.run(ofSeconds(1));
+      assertThat(commitsThrough(leader)).isTrue();
+    }
+  }
+
+  @Test
+  void aFollowerThatOnlyLagsBehindTheArchiveStopsNothing() {
+    s.cluster.setTap((_, to, message) -> !(to.equals(third) && message instanceof Message.Bulk));
+    third.setArchive(new ArchiveView(s.commit(leader), State.CHECKED));
+    s.run(ofSeconds(1));
+
+    assertThat(commitsThrough(leader)).isTrue();
+  }
+
+  @Test
   void aLeaderThatAloneAwaitsTheArchiveHandsOver() {
-    leader.setBehindItsArchive(true);
+    leader.setArchive(AWAITED);
     s.run(ofSeconds(40));
 
     assertThat(s.leader()).as("the leader after 40 s").isNotEqualTo(leader);
-    s.commit(s.leader());
+    long term = s.commit(s.leader()).term();
+    s.run(ofSeconds(100));
+    assertThat(s.commit(s.leader()).term()).as("it is not handed back").isEqualTo(term);
+  }
+
+  @Test
+  void theLeadStaysWhereItIsIfAllAwaitTheArchive() {
+    long term = s.commit(leader).term();
+    s.cluster.machines().forEach(machine -> machine.setArchive(AWAITED));
+    s.run(ofSeconds(100));
+
+    assertThat(s.cluster.nodes()).allMatch(node -> node.standing().term() == term);
+  }
+
+  @Test
+  void itTakesAMajoritysRestartsToGoOnWithoutTheArchive() {
+    s.cluster.machines().forEach(machine -> machine.setArchive(AWAITED));
+    leader.setArchive(UNCHECKED);
+    s.run(ofSeconds(1));
+    assertThat(commitsThrough(leader)).isFalse();
+
+    leader.setArchive(AWAITED);
+    unaware.setArchive(UNCHECKED);
+    s.run(ofSeconds(20));
+    assertThat(commitsThrough(unaware)).isFalse();
+
+    third.setArchive(UNCHECKED);
+    s.run(ofSeconds(20));
+    assertThat(commitsThrough(unaware)).isTrue();
+  }
+
+  private boolean commitsThrough(Machine machine) {
+    Attempt attempt = s.clients.write(machine.running(), List.of(s.clients.newMove())).getFirst();
+    s.run(ofSeconds(10));
+    return attempt.status() == TxStatus.COMMITTED;
   }
 }
