@@ -36,10 +36,11 @@ The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-
 - A node serves only once it has heard a majority's clocks, and after `recover` only once the archive has answered.
 - A slow procedure may hold its keys' writers for 5 s, within a ration, where it was 250 ms.
 - Data that is set back on purpose needs `recover`.
-- A leader that waits for its archive holds up all writes, and a new archive is begun only once a majority has reached it.
+- One node that finds the archive ahead stops all writes, so to give those commits up every node needs the new `url`. A leader that awaits its archive holds up all writes for 4 s, or for as long as no other node may go on.
+- A new archive is begun only once a majority has reached it.
 - A name in `node.toml` that was never a member's blocks a roll call.
 
 ## Formats
 
-The peer protocol went from 4 to 6. No stored format has changed its version since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
+The peer protocol went from 4 to 7. No stored format has changed its version since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
 `flushed`, `revoked`, `pins`, `restored`, `log/newest-N`, `log/born-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, `archive/end`, the archive's `appends/`, `key/` and `offered/`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.

@@ -14,4 +14,4 @@ Such a node also stopped waiting if any of the archive's jobs was failing. And i
 **Test.** `ArchiveEndTest.aNodeThatCatchesUpAcrossAnElectionWaitsToo`, which replaces one that required the opposite, and `unlessItHasSeenTheRecoveryInTheArchive`. The tester's script commits nothing now.
 The other two ways were found by reading, and have no test.
 
-**Cost.** In a cluster that was ever recovered, an empty node that joins while the archive is down serves only once that answers, or after a restart. If it is elected meanwhile, writes wait too.
+**Cost.** In a cluster that was ever recovered, an empty node that joins while the archive is down serves only once that answers, or after a restart. If it is elected meanwhile, it [hands over](leader-awaits-an-archive-that-is-down.md).

@@ -11,8 +11,8 @@ while `status` said that writes were not possible. The restore that `status` adv
 
 **Fix.** A leader gives no IDs while it may not serve. A node also keeps the end that it last saw in its data folder, and goes by that while the archive is out of reach.
 
-**What is left.** A node that has never reached the archive since the loss serves after 3 s, as documented, and commits if it is elected. To wait instead would let an archive's outage stop a cluster.
+**What is left.** A node that has never reached the archive since the loss serves after 3 s, as documented, and commits if it is elected and [no follower knows better](unaware-node-is-elected-behind-the-archive.md). To wait instead would let an archive's outage stop a cluster.
 
 **Test.** `ArchiveAheadTest` and `ArchiveEndTest.aRestartDoesNotMakeItForgetThatTheArchiveHasMore`. The tester's script commits nothing now.
 
-**Cost.** One more small file. A leader that waits for the archive holds up all writes, not only its own clients'.
+**Cost.** One more small file. A leader that waits for the archive holds up all writes, not only its own clients', until it [hands over](leader-awaits-an-archive-that-is-down.md).
