@@ -9,6 +9,7 @@ import io.tidemark.consensus.pace.RoundTrip;
 import io.tidemark.log.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What hellos have shown of one other member. Timing, leases and {@code status} rely on it. */
@@ -23,6 +24,7 @@ final class Contact {
 
   private final NodeId node;
   private final Timing timing;
+  private final Supplier<List<Contact>> all;
   private final RoundTrip recent = new RoundTrip();
   private Drift drift;
   private long driftBoot;
@@ -36,9 +38,11 @@ final class Contact {
   private long advancedAt = NEVER;
   private @Nullable TxId otherHistory;
 
-  Contact(NodeId node, Timing timing) {
+  /** {@code all} gives the contacts with all other members, this one included. */
+  Contact(NodeId node, Timing timing, Supplier<List<Contact>> all) {
     this.node = node;
     this.timing = timing;
+    this.all = all;
     drift = new Drift(timing);
   }
 
@@ -73,11 +77,16 @@ final class Contact {
     recent.measure(Math.clamp(roundTrip, 0, timing.lease()));
   }
 
-  /** It outlasts terms, so a new leader knows it at once. A new boot may have another clock. */
+  /**
+   * It outlasts terms, so a new leader knows it at once. A new boot may have another clock, and is
+   * measured afresh. But whatever drift has been proved of any member may be this one's own.
+   */
   Drift driftOf(long boot) {
     if (boot != driftBoot) {
       driftBoot = boot;
-      drift = new Drift(timing);
+      var fresh = new Drift(timing);
+      all.get().forEach(contact -> fresh.presume(contact.drift));
+      drift = fresh;
     }
     return drift;
   }

@@ -26,6 +26,12 @@ final class Drift {
     margin = (double) timing.promise() / timing.lease();
   }
 
+  /** Starts out no more trusting than {@code other}, until its own measurements say better. */
+  void presume(Drift other) {
+    least = Math.min(least, other.least);
+    most = Math.max(most, other.most);
+  }
+
   void measure(long sentAt, long stamp, long heardAt) {
     if (newer == null || heardAt - newer.heardAt() >= timing.driftSpan()) {
       older = newer;

@@ -69,7 +69,10 @@ final class Roster {
       others =
           membership.members().keySet().stream()
               .filter(node -> !node.name().equals(self.name()))
-              .map(node -> Objects.requireNonNullElse(find(node), new Contact(node, timing)))
+              .map(
+                  node ->
+                      Objects.requireNonNullElse(
+                          find(node), new Contact(node, timing, this::others)))
               .toList();
       otherVoters = others.stream().filter(c -> membership.isVoter(c.node())).toList();
     }

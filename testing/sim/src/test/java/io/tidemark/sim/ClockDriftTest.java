@@ -1,5 +1,6 @@
 package io.tidemark.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,53 @@ class ClockDriftTest {
 
     assertThat(slow.trueTimeAt(slow.running().standing().leaseEndNanos()) - s.world.now())
         .isBetween(1L, PROMISE_NANOS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOneThatRestsOnAFollowerThatHasJustRebooted(boolean theyNeverRanTogether) {
+    var s = new Scenario(3);
+    Machine slow = s.leader();
+    Machine rebooted = s.allBut(slow).getFirst();
+    s.cluster.machines().forEach(machine -> machine.setClockRate(1));
+    if (theyNeverRanTogether) {
+      rebooted.powerOff();
+      slow.kill();
+      slow.start();
+    }
+    var _ = s.leader().running().reception().transferLeadership(slow.name());
+    s.leaderAmong(List.of(slow));
+    slow.setClockRate(0.6);
+    s.run(ofSeconds(25));
+
+    rebooted.powerOff();
+    rebooted.start();
+
+    for (int step = 0; step < 300; step++) {
+      s.run(ofMillis(10));
+      assertThat(slow.trueTimeAt(slow.running().standing().leaseEndNanos()) - s.world.now())
+          .isBetween(1L, PROMISE_NANOS);
+    }
+  }
+
+  @Test
+  void leasesAreWholeAgainIfTheRebootHasMendedAFollowersClock() {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    Machine fast = s.allBut(leader).getFirst();
+    s.cluster.machines().forEach(machine -> machine.setClockRate(1));
+    fast.setClockRate(2);
+    s.run(ofSeconds(15));
+
+    fast.powerOff();
+    fast.setClockRate(1);
+    fast.start();
+    s.run(ofSeconds(3));
+    s.allBut(leader, fast).forEach(Machine::kill);
+    s.run(ofSeconds(1));
+
+    assertThat(leader.running().standing().leaseEndNanos() - leader.clock())
+        .isGreaterThan(PROMISE_NANOS * 3 / 4);
   }
 
   @Test
