@@ -12,7 +12,8 @@ import java.util.Optional;
  * before it overlaps any majority after it (Ongaro's thesis, 4.1).
  *
  * <p>A node is first staged, and becomes a voter by a later entry. A roll call asks staged nodes
- * too, so it cannot miss a promotion that only the promoted node and a lost disk knew of.
+ * too, so it cannot miss a promotion that only the promoted node and a lost disk knew of. It votes
+ * only once its own disk has the list that stages it, so its answer shows whether it may.
  */
 final class Reconfiguration {
   private final NodeId self;
@@ -64,7 +65,7 @@ final class Reconfiguration {
       Suffrage step =
           switch (follower.suffrage()) {
             case JOINING -> Suffrage.STAGING;
-            case STAGING -> Suffrage.VOTER;
+            case STAGING -> follower.durable() >= log.members().changedAt() ? Suffrage.VOTER : null;
             case VOTER, NONVOTER -> null;
           };
       if (step != null && follower.hasCaughtUp(now) && mayChange()) {

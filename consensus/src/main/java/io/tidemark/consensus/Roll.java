@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,24 @@ final class Roll {
    */
   Roll withNewcomersAmong(Stream<String> names) {
     return awaiting(names.filter(name -> !best.knows(name)).toList());
+  }
+
+  /**
+   * This roll, with the non-voters that have not answered: they may have been promoted after the
+   * best log's end. For no answer to show that, about half of its voters must have lost data. With
+   * two more voters those can be a minority, but not with one, so one may be left out.
+   *
+   * @param isSilent whether a node has had its time to answer
+   */
+  Roll withPossibleVoters(Predicate<NodeId> isSilent) {
+    List<NodeId> missing =
+        lists.getLast().members().keySet().stream()
+            .filter(node -> !required.contains(node) && !answers.containsKey(node))
+            .toList();
+    return missing.size() == 1 && isSilent.test(missing.getFirst())
+        ? this
+        : new Roll(
+            own, answers.values(), Stream.concat(awaited.stream(), missing.stream()).toList());
   }
 
   /** This roll, with the non-voters that have answered: theirs may be the best disk left. */

@@ -37,6 +37,7 @@ final class RollCall implements Role {
   private final Roster roster;
   private final Host host;
   private final Transitions next;
+  private final long beganAt;
 
   /** Each node's latest answer, of whichever pass. */
   private final Map<NodeId, Report> answers = new TreeMap<>();
@@ -69,6 +70,7 @@ final class RollCall implements Role {
     this.roster = roster;
     this.host = host;
     this.next = next;
+    beganAt = now;
     passBeganAt = now;
   }
 
@@ -192,7 +194,13 @@ final class RollCall implements Role {
                 .filter(report -> report.stamp() >= stamp && !state.isGivenUp(report.from().node()))
                 .toList())
         .withSecondOpinions(settings.founders())
-        .withNewcomersAmong(Stream.concat(configured, host.unlistedCallers().stream()));
+        .withNewcomersAmong(Stream.concat(configured, host.unlistedCallers().stream()))
+        .withPossibleVoters(node -> isSilent(node, now));
+  }
+
+  private boolean isSilent(NodeId node, long now) {
+    Report latest = answers.get(node);
+    return now - (latest == null ? beganAt : latest.stamp()) > timing.patience();
   }
 
   @Override

@@ -9,9 +9,12 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.known.KnownIssue;
+import io.tidemark.log.Membership.Suffrage;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three voters grow to five while one is down, and the other two go back to before that. */
 class OutvotedFoundersTest {
@@ -50,7 +53,6 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  @KnownIssue("old images of two voters of five serve if they list the newcomers as non-voters")
   void andIfTheImagesListTheNewcomersAsNonVoters() {
     NEWCOMERS.forEach(s::add);
     TxId id = goBackFrom(this::promote);
@@ -58,6 +60,69 @@ class OutvotedFoundersTest {
     startFoundersAlone(Cluster.Files.CURRENT);
 
     assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  @KnownIssue("old images of two voters of five serve if they list the newcomers as former members")
+  void orAsFormerMembers() {
+    addAndRemoveTheNewcomers();
+    TxId id = growAndGoBack();
+
+    startFoundersAlone(Cluster.Files.CURRENT);
+
+    assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  void aSingleNonVoterIsHeardIfItRuns() {
+    Machine far = s.add("west-9");
+    TxId id =
+        goBackFrom(
+            () -> {
+              assertThat(s.change(PROMOTE, far.name())).isCompleted();
+              s.await("four voters", () -> s.cluster.history().members().voters().size() == 4);
+            });
+
+    s.healAndSettle();
+
+    s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void afterAPowerCutNobodyWaitsForOneNonVoterThatIsDown(int nonVoters) {
+    List<Machine> added = NEWCOMERS.stream().limit(nonVoters).map(s::add).toList();
+    s.cluster.machines().forEach(Machine::powerOff);
+
+    s.allBut(added.getLast()).forEach(Machine::start);
+
+    s.commit(s.leader());
+  }
+
+  @Test
+  void andAnOperatorCanGiveUpTwo() {
+    NEWCOMERS.forEach(s::add);
+    s.cluster.machines().forEach(Machine::powerOff);
+    startFoundersAlone(Cluster.Files.CURRENT);
+
+    assertThat(s.recover(founders.getFirst(), founders).orElseThrow().givenUp())
+        .isEqualTo(NEWCOMERS);
+    founders.subList(1, 3).forEach(founder -> s.recover(founder, founders));
+
+    s.commit(s.leader());
+  }
+
+  @Test
+  void aNodeVotesOnlyOnceItsOwnDiskShowsThatItIsStaged() {
+    Machine added = s.add("east-8");
+    added.stallDisk(true);
+
+    var _ = Operator.ask(s.leader().running(), PROMOTE, added.name());
+    s.run(ofSeconds(1));
+
+    assertThat(s.cluster.history().members().suffrageOf(added.id())).isEqualTo(Suffrage.STAGING);
+    added.stallDisk(false);
+    s.await("four voters", () -> s.cluster.history().members().isVoter(added.id()));
   }
 
   @Test
@@ -110,6 +175,13 @@ class OutvotedFoundersTest {
   private void grow() {
     NEWCOMERS.forEach(s::add);
     promote();
+  }
+
+  private void addAndRemoveTheNewcomers() {
+    List<Machine> added = NEWCOMERS.stream().map(s::add).toList();
+    NEWCOMERS.forEach(name -> assertThat(s.change(REMOVE, name)).isCompleted());
+    added.forEach(Machine::kill);
+    s.run(ofSeconds(1));
   }
 
   private void promote() {
