@@ -38,7 +38,7 @@ The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-
 - Data that is set back on purpose needs `recover`.
 - One node that finds the archive ahead stops all writes, so to give those commits up every node needs the new `url`. A leader that awaits its archive holds up all writes for 4 s, or for as long as no other node may go on.
 - A new archive is begun only once a majority has reached it.
-- A name in `node.toml` that was never a member's blocks a roll call.
+- A name in `node.toml` that was never a member's blocks a roll call. So do two non-voters that are down, and one delays it by 1 s.
 
 ## Formats
 

@@ -8,7 +8,7 @@ Kind: wrong answer. State: fixed.
 
 **Cause.** [The drift](clock-drift-outlasts-lease.md) was measured only from a leader's rounds, and anew in each term. So each term began with full leases.
 
-**Fix.** The answer to a hello carries its sender's clock too. Each node so measures every other all the time, and keeps the result for as long as that one's boot lasts.
+**Fix.** The answer to a hello carries its sender's clock too. Each node so measures every other all the time, and keeps the result, [also when that one reboots](reboot-forgets-the-drift.md).
 
 **Test.** `ClockDriftTest.andSoDoesTheFirstLeaseOfItsTerm`, seen to fail without the hellos' measurements. The tester's case now shows it in none of 8 tries.
 
