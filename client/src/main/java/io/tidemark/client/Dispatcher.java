@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.OwnWrites;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -69,8 +70,8 @@ final class Dispatcher {
 
   /** Blocks for a result, and throws a failure as the {@link TidemarkException} that it is. */
   <T> T await(CompletableFuture<T> future) {
-    if (environment.inLoop() && !future.isDone()) {
-      throw new IllegalStateException("a callback must not block; use the asynchronous call");
+    if (!future.isDone()) {
+      requireMayBlock();
     }
     try {
       return future.get();
@@ -82,7 +83,15 @@ final class Dispatcher {
     }
   }
 
+  /** A blocking call that changes anything asks this first, so that its refusal is true. */
+  void requireMayBlock() {
+    if (environment.inLoop()) {
+      throw new IllegalStateException("a callback must not block; use the asynchronous call");
+    }
+  }
+
   <T> T call(Operation<T> operation) {
+    requireMayBlock();
     return await(submit(operation));
   }
 
@@ -118,6 +127,11 @@ final class Dispatcher {
 
   int connections() {
     return scheduler.connections();
+  }
+
+  /** The names of the nodes that the client knows of. Only for the loop. */
+  List<String> nodeNames() {
+    return scheduler.nodeNames();
   }
 
   OwnWrites ownWrites() {

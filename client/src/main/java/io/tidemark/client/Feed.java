@@ -30,7 +30,7 @@ public final class Feed implements AutoCloseable {
   /** A node that cannot move the feed on says so sooner than this. */
   private static final long TRIAL_NANOS = Duration.ofSeconds(6).toNanos();
 
-  private record Source(String node, Channel channel) {}
+  private record Source(String node, Channel channel, List<String> allNodes) {}
 
   private final Dispatcher dispatcher;
   private final FeedRequest wanted;
@@ -129,12 +129,16 @@ public final class Feed implements AutoCloseable {
     long nowNanos = System.nanoTime();
     if (failures == 0) {
       failingSinceNanos = nowNanos;
-    } else if (error.code().retryable()
-        && nowNanos - failingSinceNanos > TimeUnit.NANOSECONDS.convert(dispatcher.timeout())) {
+    } else if (error.code().retryable() && hasFailedForLong()) {
       failures = 0;
       throw error;
     }
     retryAtNanos = nowNanos + Retries.waitNanos(failures++, error, ThreadLocalRandom.current());
+  }
+
+  private boolean hasFailedForLong() {
+    return System.nanoTime() - failingSinceNanos
+        > TimeUnit.NANOSECONDS.convert(dispatcher.timeout());
   }
 
   /**
@@ -148,9 +152,16 @@ public final class Feed implements AutoCloseable {
     TidemarkException earlier = refusals.get(found.node());
     if (earlier != null) {
       boolean gone = refusals.values().stream().allMatch(e -> e.code() == ErrorCode.TOO_OLD);
+      var unasked = found.allNodes().stream().filter(name -> !refusals.containsKey(name)).toList();
       refusals.clear();
-      if (gone) {
+      if (gone && unasked.isEmpty()) {
         throw earlier;
+      }
+      if (gone && hasFailedForLong()) {
+        failures = 0;
+        throw TidemarkException.unavailable(
+            "only %s may still have this position, and did not answer. The others say: %s"
+                .formatted(String.join(" or ", unasked), earlier.getMessage()));
       }
     }
     node = found.node();
@@ -171,7 +182,8 @@ public final class Feed implements AutoCloseable {
               new Query<>(
                   Route.avoiding(refusals.keySet()),
                   Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()),
-                  (reply, link) -> new Source(link.name(), link.channel())));
+                  (reply, link) ->
+                      new Source(link.name(), link.channel(), dispatcher.nodeNames())));
     }
     CompletableFuture<Source> search = source;
     try {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class Nodes {
   /** Replaced and never changed, so a loop over it may cause a change. */
   private List<Link> links;
 
+  private Set<String> memberNames = Set.of();
   private String clusterId;
   private long incarnation;
   private long term = -1;
@@ -48,6 +50,11 @@ final class Nodes {
 
   List<Link> links() {
     return links;
+  }
+
+  /** Those of the members as last heard, or of the nodes that the client was limited to. */
+  List<String> names() {
+    return discovers ? List.copyOf(memberNames) : links.stream().map(Link::name).toList();
   }
 
   /** The highest term whose leader a node has named. */
@@ -167,6 +174,7 @@ final class Nodes {
               .forEach(link -> link.advertisedUrl = url);
         });
     links = kept;
+    memberNames = members.keySet();
   }
 
   private static boolean isSeedAt(Link link, URI url) {

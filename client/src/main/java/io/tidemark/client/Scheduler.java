@@ -66,6 +66,10 @@ final class Scheduler implements Link.Owner {
     return connections;
   }
 
+  List<String> nodeNames() {
+    return nodes.names();
+  }
+
   /** Takes a new operation, which the next step sends. */
   void add(Operation<?> operation) {
     operation.number = ++submitted;

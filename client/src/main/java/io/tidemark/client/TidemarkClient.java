@@ -54,6 +54,7 @@ public final class TidemarkClient implements AutoCloseable {
   /** Returns once the write is Committed, as a change or as a decline, across any failover. */
   @CanIgnoreReturnValue
   public Outcome write(Write write) {
+    dispatcher.requireMayBlock();
     return dispatcher.await(writeAsync(write));
   }
 
@@ -67,6 +68,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Returns once the write has an ID. If that turns Invalid, the write may be sent again. */
   public TxHandle submit(Write write) {
+    dispatcher.requireMayBlock();
     return dispatcher.await(submitAsync(write));
   }
 
@@ -123,18 +125,19 @@ public final class TidemarkClient implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public Outcome transact(Consumer<ClientTransaction> body) {
-    return new Transactor(dispatcher, Write.of(Commit.getDefaultInstance()), body).run();
+    return new Transactor(dispatcher, Write.of(Commit.getDefaultInstance()), Optional::empty, body)
+        .run();
   }
 
   /**
    * The same under the caller's own request ID, so that calling it again after {@code UNKNOWN} is
    * safe. If an earlier call took effect, this one returns that outcome as a duplicate or, if the
-   * body now reads something else, fails with {@code REQUEST_ID_REUSED}.
+   * body now reads something else or throws, fails with {@code REQUEST_ID_REUSED}.
    */
   @CanIgnoreReturnValue
   public Outcome transact(String requestId, Consumer<ClientTransaction> body) {
     Write identified = Write.of(Commit.getDefaultInstance()).withRequestId(requestId);
-    return new Transactor(dispatcher, identified, body).run();
+    return new Transactor(dispatcher, identified, () -> lookUp(requestId), body).run();
   }
 
   public Read<Optional<Row>> get(String table, Bytes key, View view) {

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,12 +21,20 @@ final class Transactor {
   /** Has the request ID of all tries. */
   private final Write identified;
 
+  /** Finds what an earlier call under that ID did, if there can have been one. */
+  private final Supplier<Optional<Outcome>> earlierCall;
+
   private volatile boolean inDoubt;
 
   /** A read has failed with the one notice that an earlier write is Invalid. */
   private volatile boolean ownWriteUndone;
 
-  Transactor(Dispatcher dispatcher, Write identified, Consumer<ClientTransaction> body) {
+  Transactor(
+      Dispatcher dispatcher,
+      Write identified,
+      Supplier<Optional<Outcome>> earlierCall,
+      Consumer<ClientTransaction> body) {
+    this.earlierCall = earlierCall;
     this.identified = identified;
     this.dispatcher = dispatcher;
     this.body = body;
@@ -33,6 +42,7 @@ final class Transactor {
   }
 
   Outcome run() {
+    dispatcher.requireMayBlock();
     for (int failures = 0; ; failures++) {
       try {
         // A nearby node lags the leader, so after losing a race the reads go to the leader.
@@ -49,9 +59,32 @@ final class Transactor {
           throw verdict(error);
         }
       } catch (RuntimeException e) {
-        throw verdict(e);
+        if (inDoubt) {
+          throw verdict(e);
+        }
+        return unlessRunBefore(e);
       }
     }
+  }
+
+  /** A body may throw because it has read what an earlier call under its ID did. */
+  private Outcome unlessRunBefore(RuntimeException thrown) {
+    Optional<Outcome> earlier;
+    try {
+      earlier = earlierCall.get();
+    } catch (TidemarkException cannotTell) {
+      throw unknown(cannotTell).withCause(thrown);
+    }
+    Outcome outcome = earlier.orElseThrow(() -> thrown);
+    if (outcome.cancelled()) {
+      return outcome;
+    }
+    throw TidemarkException.about(
+            ErrorCode.REQUEST_ID_REUSED,
+            outcome.id(),
+            "%s has run before, as %s, and that stands. This time its body failed"
+                .formatted(WriteOperation.describe(identified.requestId()), outcome.id()))
+        .withCause(thrown);
   }
 
   private Outcome attempt(Route route) {
@@ -80,16 +113,18 @@ final class Transactor {
   }
 
   private RuntimeException verdict(RuntimeException error) {
-    return inDoubt
-        ? new TidemarkException(
-            ErrorCode.UNKNOWN,
-            "%s may or may not take effect; cancel it, or transact again under the same request ID (%s)"
-                .formatted(WriteOperation.describe(identified.requestId()), error.getMessage()),
-            Duration.ZERO,
-            error instanceof TidemarkException last && last.code() == ErrorCode.UNKNOWN
-                ? last.version().orElse(null)
-                : null)
-        : error;
+    return inDoubt ? unknown(error) : error;
+  }
+
+  private TidemarkException unknown(RuntimeException error) {
+    return new TidemarkException(
+        ErrorCode.UNKNOWN,
+        "%s may or may not take effect; cancel it, or transact again under the same request ID (%s)"
+            .formatted(WriteOperation.describe(identified.requestId()), error.getMessage()),
+        Duration.ZERO,
+        error instanceof TidemarkException last && last.code() == ErrorCode.UNKNOWN
+            ? last.version().orElse(null)
+            : null);
   }
 
   private static boolean sleep(long nanos) {

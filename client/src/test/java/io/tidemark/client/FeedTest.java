@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -42,6 +43,23 @@ class FeedTest extends ClientFixture {
 
     try (Feed feed = client.feed(START, List.of())) {
       assertThatThrownBy(() -> feed.poll(Duration.ofMinutes(1))).hasMessageContaining("gone");
+    }
+  }
+
+  @Test
+  void norWhileANodeThatWasNotAskedIsAway() throws InterruptedException {
+    List.of(n2, n3).forEach(node -> node.feed = FeedTest::tooOld);
+    connect(allNodes().timeout(Duration.ofSeconds(2)));
+    n1.close();
+
+    try (Feed feed = client.feed(START, List.of())) {
+      String said;
+      do { // On a busy machine, the search for a node may time out too.
+        var error =
+            catchThrowableOfType(TidemarkException.class, () -> feed.poll(Duration.ofMinutes(1)));
+        assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        said = error.getMessage();
+      } while (!said.contains("only n1 may still have"));
     }
   }
 

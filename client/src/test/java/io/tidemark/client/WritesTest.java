@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -261,6 +262,57 @@ class WritesTest extends ClientFixture {
 
     assertThat(failure(outcome)).isEqualTo(ErrorCode.UNKNOWN);
     assertThat(outcome.exceptionNow()).hasMessageContaining("request \"ref-1\"");
+  }
+
+  @Test
+  void aBodyThatThrowsDoesNotHideAnEarlierCallUnderItsRequestId() throws Exception {
+    connect(allNodes());
+    var noFunds = new IllegalStateException("insufficient funds");
+    Supplier<CompletableFuture<Outcome>> pay =
+        () ->
+            CompletableFuture.supplyAsync(
+                () ->
+                    client.transact(
+                        "ref-1",
+                        tx -> {
+                          throw noFunds;
+                        }));
+
+    var repeated = pay.get();
+    Request lookUp = n3.take();
+    assertThat(lookUp.getLookUp().getRequestId().toStringUtf8()).isEqualTo("ref-1");
+    n3.answer(lookUp, "1.5", TxStatus.COMMITTED);
+    assertThat(failure(repeated)).isEqualTo(ErrorCode.REQUEST_ID_REUSED);
+    assertThat(repeated.exceptionNow()).hasMessageContaining("1.5").hasCause(noFunds);
+
+    var first = pay.get();
+    n3.refuse(n3.take(), new TidemarkException(ErrorCode.NOT_FOUND, "it has not run"));
+    assertThatThrownBy(first::join).cause().isSameAs(noFunds);
+
+    var forgotten = pay.get();
+    n3.refuse(n3.take(), new TidemarkException(ErrorCode.TOO_OLD, "too old to tell"));
+    assertThat(failure(forgotten)).isEqualTo(ErrorCode.UNKNOWN);
+  }
+
+  @Test
+  void aBlockingWriteInACallbackIsRefusedBeforeItIsSent() throws Exception {
+    connect(allNodes());
+    var first = client.writeAsync(put());
+    var blocked =
+        Stream.<Runnable>of(
+                () -> client.write(put()),
+                () -> client.submit(put()),
+                () -> client.cancel("ref-1"),
+                () -> client.transact(tx -> tx.put("t", KEY, KEY)))
+            .map(first::thenRun)
+            .toList();
+    n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
+    for (var call : blocked) {
+      assertThatThrownBy(call::join).hasMessageContaining("must not block");
+    }
+
+    var _ = client.writeAsync(put().withRequestId("next"));
+    assertThat(n3.take().getWrite().getRequestId().toStringUtf8()).isEqualTo("next");
   }
 
   @Test

@@ -1,0 +1,18 @@
+# A repeated `transact` reported "insufficient funds" for a payment that it had made
+
+Kind: wrong answer. State: fixed.
+
+**Found by** a model testing the clients, at 13a4228.
+
+**How it showed.** A body threw unless a balance covered its debit. `transact(requestId, body)` ended `UNKNOWN`, though it was Committed. The repeat read its own debit, and the caller got the body's exception, as for a request that never ran.
+
+**Cause.** Only the cluster knows that an ID has run, and a body that throws sends nothing.
+
+**Fix.** When a body under the caller's own ID throws, the client looks the ID up. If it has run the call fails with `REQUEST_ID_REUSED`, and if the look-up cannot tell, with `UNKNOWN`.
+
+**Rejected.** Cancelling the ID, which would also stop an earlier attempt that is still on its way. It would use the ID up at the first lack of funds. Such an attempt commits only if all that it read is unchanged, and on those values the body had not thrown.
+A failed read is left as it is: like the refusal of a resend, it speaks only of that attempt.
+
+**Test.** `WritesTest.aBodyThatThrowsDoesNotHideAnEarlierCallUnderItsRequestId`, seen to fail without the fix.
+
+**Cost.** One linearizable read when such a body throws. Where 0.1.0 has forgotten IDs, a look-up can vouch only for a UUID of version 7, so under any other ID the body's exception arrives as the cause of `UNKNOWN`.
