@@ -8,6 +8,7 @@ import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
@@ -196,9 +197,12 @@ public final class ClusterFolder {
     Files.write(file, List.of(key), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
   }
 
-  /** Whether {@link #noteRevoked} was given this key. */
-  public boolean hasRevoked(String key) throws IOException {
-    return linesOf(revokedKeys(root)).contains(key);
+  /** Every node would refuse a certificate for a name that was revoked from this folder. */
+  public void requireUnrevoked(String name) throws IOException {
+    if (linesOf(revokedKeys(root)).contains(Revocations.NAME_PREFIX + name)) {
+      throw new IllegalArgumentException(
+          name + " was revoked by name, which is for good; use another name");
+    }
   }
 
   private static Path revokedKeys(Path root) {

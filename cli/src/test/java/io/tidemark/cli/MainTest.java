@@ -48,6 +48,18 @@ class MainTest {
     assertThat(run("cert", "rotate", "--dir", dir, "north")).isEqualTo(2);
   }
 
+  @Test
+  void norDoesANodeOfThatName(@TempDir Path folder) throws IOException {
+    String dir = folder.resolve("old").toString();
+    String next = folder.resolve("new").toString();
+    assertThat(run("init", "--dir", dir, "a=a.invalid,b.invalid")).isZero();
+    ClusterFolder.open(Path.of(dir)).noteRevoked(Revocations.NAME_PREFIX + "a-2");
+
+    assertThat(run("cert", "rotate", "--dir", dir, "a-2")).isEqualTo(2);
+    assertThat(run("init", "--dir", next, "--from", dir, "a=c.invalid,d.invalid")).isEqualTo(2);
+    assertThat(run("init", "--dir", next, "--from", dir, "b=c.invalid,d.invalid")).isZero();
+  }
+
   private int run(String... words) {
     return Main.commandLine()
         .setOut(new PrintWriter(out, true))

@@ -128,6 +128,7 @@ public final class CertCommand {
       throw new IllegalArgumentException("only a node's certificate takes a --service-name");
     }
     if (node) {
+      own.requireUnrevoked(name);
       own.addServiceNames(serviceNames.given());
       List<String> hosts =
           new ArrayList<>(Credential.read(Path.of(files.cert()), Path.of(files.key())).hosts());
@@ -220,10 +221,7 @@ public final class CertCommand {
   }
 
   private void certifyClient(Principal principal, Terms terms, KeyFiles files) throws IOException {
-    if (ClusterFolder.open(folder.path()).hasRevoked(Revocations.NAME_PREFIX + principal.name())) {
-      throw new IllegalArgumentException(
-          principal.name() + " was revoked by name, which is for good; use another name");
-    }
+    ClusterFolder.open(folder.path()).requireUnrevoked(principal.name());
     CertificateAuthority authority = folder.cluster().authority();
     Duration validity = terms.validityOr(CertificateAuthority.DEFAULT_VALIDITY);
     if (terms.request == null) {

@@ -121,6 +121,9 @@ public final class InitCommand implements Callable<Integer> {
     }
     List<NodeConfig.Member> members =
         regions.isEmpty() ? old.stream().map(NodeConfig::self).toList() : Hosts.members(regions);
+    for (int i = 0; from != null && i < members.size(); i++) {
+      ClusterFolder.open(from).requireUnrevoked(members.get(i).name());
+    }
     List<Path> parts =
         ClusterFolder.parts(folder, members.stream().map(NodeConfig.Member::name).toList());
     for (Path part : parts) {

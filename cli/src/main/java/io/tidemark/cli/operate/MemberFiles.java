@@ -45,7 +45,8 @@ final class MemberFiles {
   }
 
   /** Gives a member this address. A new one gets the other settings of the first. */
-  void place(Member member) {
+  void place(Member member) throws IOException {
+    folder.requireUnrevoked(member.name());
     if (!configs.containsKey(member.name())
         && Files.exists(Path.of(inventory.keyFiles(member.name()).cert()))) {
       throw new IllegalArgumentException(member.name() + " is a client's name; choose another");

@@ -8,6 +8,7 @@ import io.tidemark.admin.Inventory;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.server.config.NodeConfig.Member;
+import io.tidemark.server.front.operation.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,10 @@ class MemberFilesTest {
     files.place(Hosts.member("a-2", "a", "c.invalid"));
     assertThatThrownBy(() -> files.place(Hosts.member("north", "a", "d.invalid")))
         .hasMessageContaining("a client's name");
+
+    own.noteRevoked(Revocations.NAME_PREFIX + "a-3");
+    assertThatThrownBy(() -> files.place(Hosts.member("a-3", "a", "d.invalid")))
+        .hasMessageContaining("revoked by name");
   }
 
   private Path file(String node) {
