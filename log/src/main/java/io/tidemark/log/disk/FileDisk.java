@@ -191,7 +191,7 @@ public final class FileDisk implements Disk {
         try {
           return channel.read(into, offset);
         } catch (IOException e) {
-          if (!String.valueOf(e.getMessage()).contains("Input/output error")) {
+          if (!UnreadableException.isCauseOf(e)) {
             throw new UncheckedIOException("cannot read " + path, e);
           }
           if (tries == READ_TRIES) {

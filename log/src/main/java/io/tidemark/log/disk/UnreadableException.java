@@ -10,4 +10,9 @@ public final class UnreadableException extends UncheckedIOException {
   UnreadableException(String where, IOException cause) {
     super("cannot read " + where, cause);
   }
+
+  /** Whether a read failed for this reason. Java gives no number for the error, only its text. */
+  public static boolean isCauseOf(IOException failure) {
+    return String.valueOf(failure.getMessage()).contains("Input/output error");
+  }
 }

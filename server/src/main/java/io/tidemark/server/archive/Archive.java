@@ -1,6 +1,7 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.log.disk.UnreadableException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
@@ -37,6 +38,7 @@ import java.util.regex.Pattern;
 public record Archive(
     ObjectStore store, ArchiveKey key, String cluster, long incarnation, String chunks) {
   private static final int PAGE = 1000;
+  private static final int READ_TRIES = 3;
   private static final int FEW = 16;
   private static final long LAST_SEQNO = 999_999_999_999_999_999L;
   private static final Pattern CHUNK = Pattern.compile(".*/([0-9]{18})-([0-9]{18})");
@@ -98,7 +100,18 @@ public record Archive(
   }
 
   byte[] get(String name) throws IOException {
-    return key.open(name, store.get(name));
+    for (int tries = 1; ; tries++) {
+      try {
+        return key.open(name, store.get(name));
+      } catch (IOException e) {
+        if (!UnreadableException.isCauseOf(e)) {
+          throw e;
+        }
+        if (tries == READ_TRIES) {
+          throw DamagedObjectException.unreadable(name, e);
+        }
+      }
+    }
   }
 
   List<String> listAll(String folder) throws IOException {
@@ -165,8 +178,11 @@ public record Archive(
         span = lastSpanBefore(span.get().last())) {
       try {
         return Optional.of(get(span.get()));
-      } catch (DamagedObjectException _) {
-        // Try the one before.
+      } catch (DamagedObjectException e) {
+        // A share that is failing gives the same error, and must not make the archive seem shorter.
+        if (e.isUnreadable()) {
+          throw e;
+        }
       }
     }
     return Optional.empty();

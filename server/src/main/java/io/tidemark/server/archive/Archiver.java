@@ -41,6 +41,7 @@ public final class Archiver {
   private static final int READ_BYTES = 1 << 20;
   private static final long TURN_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long HOLE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SCRUB_NANOS_PER_BYTE = 1_000;
   private static final long RECHECK_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -68,7 +69,7 @@ public final class Archiver {
    *
    * @param through the archive holds this node's log through here
    * @param restorable whether it also holds all before that, or a copy of the state and all since
-   * @param writing whether this node wrote the last chunk
+   * @param writing whether this node wrote the last chunk, or has since taken over from its writer
    * @param millis the latest time in the entries seen since this node started
    * @param bytes the size of those that it has read itself
    */
@@ -102,6 +103,7 @@ public final class Archiver {
   private @Nullable Span awaited;
   private long waitingSinceNanos;
   private long writtenSeqno;
+  private long advancedNanos;
 
   /** Every chunk from here to {@link #progress} has been read, by this node or for a receipt. */
   private long checkedAfter;
@@ -145,6 +147,7 @@ public final class Archiver {
     progress = new Progress(through, false, false, 0, 0);
     checkedAfter = through.seqno();
     waitingSinceNanos = host.nowNanos();
+    advancedNanos = waitingSinceNanos;
     scrubDueNanos = waitingSinceNanos;
     checkDueNanos = waitingSinceNanos;
   }
@@ -178,7 +181,9 @@ public final class Archiver {
     List<Span> listed = archive.chunksFrom(through);
     if (through > log.base().seqno() && !holds(listed, through)) {
       startOver();
-      throw new IOException("it has lost chunks that it held, and is being filled again");
+      var loss = new IOException("it has lost chunks that it held, and is being filled again");
+      host.damaged(loss); // A failure is shown only until the next step succeeds.
+      throw loss;
     }
     List<Span> next = chainAfter(through, listed);
     boolean moved;
@@ -186,6 +191,7 @@ public final class Archiver {
       unreadSinceNanos = OptionalLong.empty();
       doubtedSeqno = doubtedSeqno == Long.MAX_VALUE ? through : doubtedSeqno;
       moved = !wouldLeaveHole(listed) && writeIfDue(listed);
+      takeOverIfQuiet();
     } else {
       moved = !leavesToOthers(next.getFirst()) && follow(worthReading(next));
     }
@@ -198,6 +204,17 @@ public final class Archiver {
       scrub();
     }
     return moved;
+  }
+
+  /** Only the writer looks for damage, and with nothing to write, none would succeed a lost one. */
+  private void takeOverIfQuiet() {
+    Progress now = progress;
+    if (!now.writing()
+        && committedSeqno() == now.through().seqno()
+        && host.nowNanos() - advancedNanos >= delayNanos + QUIET_NANOS
+        && host.turn() == 0) {
+      progress = new Progress(now.through(), now.restorable(), true, now.millis(), now.bytes());
+    }
   }
 
   /** Chunks before the first one listed may have left by the retention. */
@@ -298,6 +315,7 @@ public final class Archiver {
             Math.max(before.millis(), millis),
             before.bytes() + bytes);
     waitingSinceNanos = host.nowNanos();
+    advancedNanos = waitingSinceNanos;
   }
 
   /** False while this node has not come that far. */

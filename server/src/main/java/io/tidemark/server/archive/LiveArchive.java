@@ -129,7 +129,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
             archiver::progress,
             InstantSource.system(),
             lasting,
-            AtOnce.withinHeap(threads));
+            AtOnce.withinHeap(threads),
+            health::damaged);
   }
 
   @Override

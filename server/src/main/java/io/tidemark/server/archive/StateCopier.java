@@ -12,12 +12,15 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +39,8 @@ public final class StateCopier {
 
   private static final Duration LONGEST_BETWEEN = Duration.ofDays(1);
 
+  private static final long REREAD_BYTES_PER_MILLI = 1_000;
+
   private final Archive archive;
   private final String node;
   private final Engine engine;
@@ -45,6 +50,7 @@ public final class StateCopier {
   private final InstantSource clock;
   private final InstantSource lasting;
   private final AtOnce atOnce;
+  private final Consumer<IOException> onDamage;
   private long logBytesAtLastCopy;
   private String lastSeen = "";
   private long lastMillis;
@@ -52,6 +58,15 @@ public final class StateCopier {
 
   /** The copy whose pieces are all there. It waits for the log to be archived as far. */
   private @Nullable StateCopy unpublished;
+
+  /** The copies in which the rereading has found a damaged piece. */
+  private final Set<String> spoilt = new HashSet<>();
+
+  private boolean mustReplace;
+  private String rereading = "";
+  private final Deque<String> unread = new ArrayDeque<>();
+  private long rereadMillis;
+  private long restMillis;
 
   /**
    * The retention goes by {@code lasting}, a time that a short jump of the clocks does not move.
@@ -65,7 +80,9 @@ public final class StateCopier {
       Supplier<Archiver.Progress> progress,
       InstantSource clock,
       InstantSource lasting,
-      AtOnce atOnce) {
+      AtOnce atOnce,
+      Consumer<IOException> onDamage) {
+    this.onDamage = onDamage;
     this.atOnce = atOnce;
     this.archive = archive;
     this.node = node;
@@ -80,7 +97,7 @@ public final class StateCopier {
   /** Does what is due, which may take hours. */
   public void step() throws IOException {
     Archiver.Progress now = progress.get();
-    if (unpublished == null && now.writing() && isDue(now)) {
+    if (unpublished == null && now.writing() && (isDue(now) || findsRot())) {
       unpublished = upload();
       now = progress.get();
     }
@@ -90,6 +107,7 @@ public final class StateCopier {
       unpublished = null;
       long millis = now.millis() > 0 ? now.millis() : clock.millis();
       new StateCopy(StateCopy.FORMAT, copy.position(), node, millis, copy.files()).put(archive);
+      mustReplace = false;
       LOG.info("Archived the state at {}, of {} bytes", copy.position(), copy.bytes());
       prune(Math.min(now.millis(), lasting.millis()));
     }
@@ -120,6 +138,43 @@ public final class StateCopier {
       logBytesAtLastCopy = now.bytes();
     }
     return isStale(now);
+  }
+
+  /** Reads one piece of the newest copy again, and says whether a new copy must replace it. */
+  private boolean findsRot() throws IOException {
+    if (mustReplace || Math.abs(clock.millis() - rereadMillis) < restMillis) {
+      return mustReplace;
+    }
+    rereadMillis = clock.millis();
+    StateCopy.Listed newest =
+        StateCopy.list(archive).reversed().stream()
+            .filter(listed -> listed.node().equals(node) || !spoilt.contains(listed.name()))
+            .findFirst()
+            .orElse(null);
+    if (newest == null) {
+      return false;
+    }
+    if (unread.isEmpty() || !newest.name().equals(rereading)) {
+      rereading = newest.name();
+      unread.clear();
+      StateCopy copy = newest.readIfWhole(archive).orElse(null);
+      if (copy != null && unread.addAll(copy.pieceNames(archive))) {
+        restMillis = copy.bytes() / unread.size() / REREAD_BYTES_PER_MILLI;
+      }
+    }
+    String piece = unread.poll();
+    try {
+      if (piece != null && !isWhole(piece)) {
+        var _ = archive.get(piece); // The first read may have been at fault.
+      }
+    } catch (DamagedObjectException e) {
+      onDamage.accept(e);
+      spoilt.add(rereading);
+      mustReplace = true;
+    } catch (NoSuchFileException _) {
+      // The retention has deleted it, or else the archiver finds that the copy is incomplete.
+    }
+    return mustReplace;
   }
 
   private boolean isStale(Archiver.Progress now) {

@@ -236,7 +236,8 @@ class ArchiveRetentionTest {
             () -> due,
             clock,
             clock,
-            one)
+            one,
+            cluster.damage::add)
         .step();
   }
 

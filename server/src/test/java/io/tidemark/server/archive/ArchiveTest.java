@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
@@ -318,6 +319,98 @@ class ArchiveTest {
     assertThat(failuresOfTheWriter(cluster)).isEmpty();
     assertRestores(cluster, cluster.committed.position());
     assertThat(cluster.damage).anyMatch(found -> found.toString().contains("A new copy"));
+  }
+
+  @Test
+  void aQuietArchiveIsMendedThoughItsWriterHasRestarted() throws IOException {
+    ArchivedCluster cluster = founded(null);
+    cluster.keepsLog = true;
+    withChunks(cluster, 6);
+    cluster.nodes.forEach(node -> node.restart(node.archiver.progress().through()));
+    cluster.settle();
+    store.objects.remove(store.names("/log/").get(3));
+
+    var _ = failuresOfTheWriter(cluster);
+
+    assertRestores(cluster, cluster.committed.position());
+  }
+
+  @Test
+  void aChunkOnABadSectorIsWrittenAgain() throws IOException {
+    ArchivedCluster cluster = founded(null);
+    cluster.keepsLog = true;
+    withChunks(cluster, 6);
+    store.unreadable.add(store.names("/log/").get(3));
+
+    assertThat(failuresOfTheWriter(cluster)).isEmpty();
+
+    assertThat(store.unreadable).isEmpty();
+    assertRestores(cluster, cluster.committed.position());
+  }
+
+  @Test
+  void aRestorePassesOverACopyOnABadSector() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 3);
+    cluster.millis += Duration.ofDays(2).toMillis();
+    withChunks(cluster, 3);
+    assertThat(store.unreadable.addAll(store.names("/pieces/"))).isTrue();
+
+    assertRestores(cluster, cluster.committed.position());
+  }
+
+  @Test
+  void chunksThatCannotBeReadDoNotMakeTheArchiveSeemShorter() throws IOException {
+    withChunks(founded(null), 6);
+    store.unreadable.add(store.names("/log/").getLast());
+
+    assertThatThrownBy(archive::lastChunk).hasMessageContaining("cannot be read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void aRottenPieceOfTheOnlyCopyIsFoundAndReplacedOnce(int copier) throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 20);
+    store.objects.clear();
+    cluster.nodes.forEach(node -> node.restart(node.log.reader().base()));
+    for (int step = 0; step < 100; step++) {
+      cluster.millis += 1000;
+      cluster.nodes.get(copier).run();
+    }
+    assertRestores(cluster, cluster.committed.position());
+    int copies = store.copyPuts;
+    store.damage(store.names("/pieces/").getLast());
+
+    assertThat(failuresOfTheWriter(cluster)).isEmpty();
+    assertThat(failuresOfTheWriter(cluster)).isEmpty();
+
+    assertRestores(cluster, cluster.committed.position());
+    assertThat(store.copyPuts).isEqualTo(copies + 1);
+    assertThat(cluster.damage).anyMatch(found -> found.toString().contains("/pieces/"));
+  }
+
+  @Test
+  void anEmptiedArchiveIsReportedAsDamage() throws IOException {
+    ArchivedCluster cluster = founded(null);
+    cluster.keepsLog = true;
+    withChunks(cluster, 6);
+    store.objects.clear();
+
+    var _ = failuresOfTheWriter(cluster);
+
+    assertThat(cluster.damage).anyMatch(found -> found.toString().contains("has lost chunks"));
+  }
+
+  @Test
+  @KnownIssue("archive sync goes by names, and misses damage that the rereading has yet to reach")
+  void theCheckBehindASyncFindsAChunkThatHasJustRotted() throws IOException {
+    ArchivedCluster cluster = withChunks(founded(null), 30);
+    Archiver asked = cluster.nodes.get(1).archiver;
+    store.damage(store.names("/log/").get(10));
+
+    asked.askForCheck();
+    asked.step();
+
+    assertThat(asked.progress().restorable()).isFalse();
   }
 
   @Test

@@ -161,7 +161,8 @@ final class ArchivedCluster {
               archiver::progress,
               () -> Instant.ofEpochMilli(millis),
               () -> Instant.ofEpochMilli(millis - jumpMillis),
-              new AtOnce(Runnable::run, 3));
+              new AtOnce(Runnable::run, 3),
+              damage::add);
     }
 
     /** Drops a forked tail and takes committed entries. Its disk lags until the next run. */

@@ -2,14 +2,20 @@ package io.tidemark.server.archive;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Objects in memory, with the faults of a real store. */
 final class FaultyStore implements ObjectStore {
   final NavigableMap<String, byte[]> objects = new TreeMap<>();
+
+  /** These lie on a bad sector, until they are written again. */
+  final Set<String> unreadable = new HashSet<>();
+
   private final Random random;
 
   /** The chance of each fault in each request. */
@@ -27,6 +33,7 @@ final class FaultyStore implements ObjectStore {
     maybeFail();
     chunkPuts += name.contains("/log/") ? 1 : 0;
     copyPuts += name.contains("/state/") ? 1 : 0;
+    unreadable.remove(name);
     objects.put(name, maybeDamaged(content, 1));
     maybeFail();
   }
@@ -37,6 +44,9 @@ final class FaultyStore implements ObjectStore {
     byte[] content = objects.get(name);
     if (content == null) {
       throw new NoSuchFileException(name);
+    }
+    if (unreadable.contains(name)) {
+      throw new IOException("Input/output error");
     }
     return maybeDamaged(content, 2);
   }

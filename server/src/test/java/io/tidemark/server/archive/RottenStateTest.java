@@ -94,7 +94,16 @@ class RottenStateTest {
     var due = new Archiver.Progress(rotten.position(), false, true, cluster.millis, 0);
     InstantSource clock = InstantSource.system();
     new StateCopier(
-            archive, "n", engine, folder.resolve("copy"), null, () -> due, clock, clock, ONE)
+            archive,
+            "n",
+            engine,
+            folder.resolve("copy"),
+            null,
+            () -> due,
+            clock,
+            clock,
+            ONE,
+            _ -> {})
         .step();
   }
 }

@@ -93,7 +93,8 @@ final class Archiving implements ObjectStore {
               archiver::progress,
               () -> Instant.ofEpochMilli(world.now() / World.MS),
               () -> Instant.EPOCH,
-              new AtOnce(Runnable::run, 3));
+              new AtOnce(Runnable::run, 3),
+              this::damaged);
       node.storage().keepLogAfter(() -> archiver.progress().through().seqno());
       node.later(0, this::step);
     }
