@@ -31,6 +31,7 @@ The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-
 - A node waits, where it used to go on, if its folder is a copy, if its newest log file is missing, or if it is a lone voter whose other nodes are silent.
 - Deadlines are refused after a start until a majority's clocks have been heard.
 - A conflict is answered one commit later, and a new client's first call may wait 1 s.
+- The archive's writer rereads the newest copy of the state, at up to 1 MB/s.
 - With several nodes, nothing retires past a hole in the archive's log.
 - A node that has been cut off or behind for 10 s refuses members' and auditors' reads.
 - A node serves only once it has heard a majority's clocks, and after `recover` only once the archive has answered.

@@ -31,16 +31,14 @@ Each has its page under [bugs](bugs/README.md).
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
 - After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after.
-- A restore failed at a damaged chunk, though `archive sync` had said "holds everything" 23 s after the bit was flipped. It was seen once, and is probably the slow rereading that the manual describes.
-- An emptied archive could not be restored from for 30 s, while `status` showed no problem.
-- By reading: `recover` gives up a newcomer as generation 0, so its return under a later one may not call the recovery off. A restart forgets which unlisted nodes have called. A stopping node that gets the lead may exit before another is warm.
-- `member add` of a revoked name exited with 0, and the node did not join. It was seen once.
+- By reading: A restart forgets which unlisted nodes have called. A stopping node that gets the lead may exit before another is warm.
 - After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
 - Seen once each: a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
 ## Leads that were no bugs
 
+- `recover` gives up a newcomer as generation 0, so its return under a later one does not call the recovery off. But its answer then counts, and its log is taken if it is the best, so no more is lost than the operator accepted. This was read, and not run.
 - A member can make a pin on a node that has been cut off for over 10 s, and `/readyz/reads` stays 200. `CutOffIT` shows both, and that the pinned version cannot be read. An audit's pin must outlast an outage, and that probe is for operators' reads.
 - A replaced state is dropped when under 2 GiB are free, pinned or not. [The manual](../docs/storage.md) states that bound, and a read or renewal then gets `TOO_OLD`. This was read, and not run.
 - A node whose log was damaged renews a pin whose feed is `TOO_OLD` there. The version can still be read, and the other nodes keep the log for that pin. This was read, and not run.
