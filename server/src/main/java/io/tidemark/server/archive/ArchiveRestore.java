@@ -83,17 +83,34 @@ public final class ArchiveRestore {
   public static ArchiveRestore to(Archive archive, long millis) throws IOException {
     for (long incarnation : archive.incarnations().reversed()) {
       Archive part = archive.in(incarnation);
-      Optional<Archive.Span> last = incarnation <= millis ? part.lastSpan() : Optional.empty();
+      if (incarnation > millis) {
+        continue;
+      }
+      // Read first, as the cluster may still be writing.
+      TxId vouched = Receipt.read(part).map(Receipt::end).orElse(TxId.ZERO);
+      Optional<Archive.Span> last = part.lastSpan();
+      if (last.isEmpty() && vouched.seqno() > 0 && millis == Long.MAX_VALUE) {
+        throw lostEnd(vouched, "Give an earlier incarnation's ID to restore to");
+      }
       if (last.isPresent()) {
         LogChunk chunk = lastChunk(part, last.get(), millis);
         // The number is the time of init, perhaps long before. The mark's term is the restore's.
         if (chunk.terms().incarnation().term() <= millis) {
+          if (chunk.end().seqno() < vouched.seqno() && chunk.millis() <= millis) {
+            throw lostEnd(vouched, "To do without them, restore to " + chunk.end());
+          }
           var log = new ArchivedLog(archive, _ -> {});
           return new ArchiveRestore(archive, log, chunk.terms(), chunk.end().seqno(), millis);
         }
       }
     }
     throw new IOException("the archive has nothing of cluster " + archive.cluster() + " by then");
+  }
+
+  private static IOException lostEnd(TxId vouched, String advice) {
+    return new IOException(
+        "the archive's log once reached %s, and its last chunks are missing. %s"
+            .formatted(vouched, advice));
   }
 
   /** Going back a chunk in silence would lose commits, unless those are too late anyway. */
