@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
 import java.util.Set;
 
@@ -44,8 +45,8 @@ public interface Host {
    */
   void checkpointNeeded(String source, long throughSeqno);
 
-  /** The nodes of this cluster that were turned away, because the configuration lacked them. */
-  default Set<String> unlistedCallers() {
+  /** The machines that the configuration lists, and those that were turned away as it did not. */
+  default Set<NodeId> knownMachines() {
     return Set.of();
   }
 

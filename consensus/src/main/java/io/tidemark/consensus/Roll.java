@@ -86,11 +86,18 @@ final class Roll {
   }
 
   /**
-   * This roll, with those of these nodes that the best log has never listed. They may have joined
-   * after its end, and have made commits with too few of its voters for any answer to show it.
+   * This roll, with the machines that any answer knows of and the best log has never listed. They
+   * may have joined after its end, and have made commits with too few of its voters for any answer
+   * to show it. Until a log lists the members, configurations that differ are an {@link #obstacle}
+   * of their own.
    */
-  Roll withNewcomersAmong(Stream<String> names) {
-    return awaiting(names.filter(name -> !best.knows(name)).toList());
+  Roll withNewcomers() {
+    return awaiting(
+        (best.founded() ? answers.values().stream() : Stream.of(own))
+            .flatMap(report -> report.newcomers().stream())
+            .filter(node -> !best.knows(node))
+            .map(NodeId::name)
+            .toList());
   }
 
   /**

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,14 +186,13 @@ final class RollCall implements Role {
   }
 
   private Roll answersSince(long stamp, long now) {
-    Stream<String> configured = settings.founders().members().keySet().stream().map(NodeId::name);
     return new Roll(
             roster.report(state.origin(), now, now),
             answers.values().stream()
                 .filter(report -> report.stamp() >= stamp && !state.isGivenUp(report.from().node()))
                 .toList())
         .withSecondOpinions(settings.founders())
-        .withNewcomersAmong(Stream.concat(configured, host.unlistedCallers().stream()))
+        .withNewcomers()
         .withPossibleVoters(node -> isSilent(node, now));
   }
 
@@ -228,8 +226,8 @@ final class RollCall implements Role {
   }
 
   private String describe(NodeId node) {
-    return host.unlistedCallers().contains(node.name())
-        ? node.name() + " (which has called, but was not in this node's configuration)"
+    return settings.founders().named(node.name()).isEmpty() && !log.membership().contains(node)
+        ? node.name() + " (which was not in this node's configuration)"
         : roster.describe(node);
   }
 }

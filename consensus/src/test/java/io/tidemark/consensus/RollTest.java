@@ -56,6 +56,7 @@ class RollTest {
         0,
         List.of(MEMBERS),
         List.of(),
+        List.of(),
         founded,
         "east",
         Membership.FIRST_PROTOCOL,

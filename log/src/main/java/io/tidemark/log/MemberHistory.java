@@ -41,19 +41,27 @@ public record MemberHistory(List<Step> steps) {
     return new NodeId(name, highest + 1);
   }
 
+  /** Whether any list has had this machine, or a later one of its name. */
+  public boolean knows(NodeId node) {
+    return steps.stream()
+        .flatMap(step -> step.membership().named(node.name()).stream())
+        .anyMatch(listed -> listed.generation() >= node.generation());
+  }
+
   /** Whether the node was a member, and is in neither of the last two lists. */
   public boolean hasLeft(NodeId node) {
     return steps.stream().anyMatch(step -> step.membership().contains(node))
         && steps.reversed().stream().limit(2).noneMatch(step -> step.membership().contains(node));
   }
 
-  /** The names that members have had, and that the latest list lacks. */
-  public List<String> formerNames() {
+  /** The last machine of each name that members have had, and that the latest list lacks. */
+  public List<NodeId> formerMembers() {
     return steps.stream()
         .flatMap(step -> step.membership().members().keySet().stream())
         .map(NodeId::name)
         .distinct()
         .filter(name -> steps.getLast().membership().named(name).isEmpty())
+        .map(name -> new NodeId(name, successorTo(name).generation() - 1))
         .toList();
   }
 

@@ -189,7 +189,9 @@ public sealed interface Message {
    * @param knownCommit any log that ends before this lacks a commit
    * @param distanceNanos how far the member is from its nearest majority
    * @param members the last two lists in its log, the later last
-   * @param formerNames those that earlier lists had, and the last lacks
+   * @param formerMembers the last machine of each name that earlier lists had, and the last lacks
+   * @param newcomers the machines that it is configured for or was called by, and its log has never
+   *     listed
    * @param founded false if its log has no list, and {@code members} is from its configuration
    * @param protocol the newest version of the peer protocol that it speaks
    * @param remembers whether it has {@code toBoot} on its disk
@@ -209,7 +211,8 @@ public sealed interface Message {
       boolean stalled,
       long distanceNanos,
       List<Membership> members,
-      List<String> formerNames,
+      List<NodeId> formerMembers,
+      List<NodeId> newcomers,
       boolean founded,
       String region,
       int protocol,
@@ -224,10 +227,11 @@ public sealed interface Message {
           && members.stream().noneMatch(list -> list.contains(member));
     }
 
-    /** Whether any member has ever had this name, as far as its log goes. */
-    public boolean knows(String name) {
-      return formerNames.contains(name)
-          || members.stream().anyMatch(list -> list.named(name).isPresent());
+    /** Whether a member has this machine's name, or it has left, as far as its log goes. */
+    public boolean knows(NodeId node) {
+      return members.getLast().named(node.name()).isPresent()
+          || formerMembers.stream()
+              .anyMatch(f -> f.name().equals(node.name()) && f.generation() >= node.generation());
     }
   }
 

@@ -116,7 +116,7 @@ public final class ConfigFile {
         top.optional("witness", path, NodeConfig.defaultWitness(cluster, name)),
         listen,
         new Tls(tls.required("ca", path), tls.required("cert", path), tls.required("key", path)),
-        top.sections("member", "name", "region", "peer", "url").stream()
+        top.sections("member", "name", "region", "peer", "url", "generation").stream()
             .map(ConfigFile::member)
             .toList(),
         top.list("applications", path),
@@ -142,7 +142,8 @@ public final class ConfigFile {
         member.required("name", identity()),
         member.required("region", identity()),
         member.required("peer", Address::parse),
-        member.required("url", URI::create));
+        member.required("url", URI::create),
+        member.optional("generation", Integer::parseInt, 0));
   }
 
   private static Budget budget(Section top) {
@@ -230,12 +231,13 @@ public final class ConfigFile {
   }
 
   private static String format(Member member) {
-    return "\n[[member]]\nname = %s\nregion = %s\npeer = %s\nurl = %s\n"
+    return "\n[[member]]\nname = %s\nregion = %s\npeer = %s\nurl = %s\n%s"
         .formatted(
             quote(member.name()),
             quote(member.region()),
             quote(member.peer()),
-            quote(member.url()));
+            quote(member.url()),
+            member.generation() == 0 ? "" : "generation = " + quote(member.generation()) + "\n");
   }
 
   /** A JSON string is also a TOML basic string. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.log.NodeId;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -97,8 +98,14 @@ public record NodeConfig(
    *
    * @param peer its peer port, as this node dials it
    * @param url its client interface, as clients reach it
+   * @param generation its machine's, which tells a name that was added again from one that has left
    */
-  public record Member(String name, String region, Address peer, URI url) {
+  public record Member(String name, String region, Address peer, URI url, int generation) {
+    /** A founder, or a member whose generation is not known yet. */
+    public Member(String name, String region, Address peer, URI url) {
+      this(name, region, peer, url, 0);
+    }
+
     /** Checks the names and the URL. */
     public Member {
       requireName("member.name", name);
@@ -106,6 +113,17 @@ public record NodeConfig(
       if (!"https".equals(url.getScheme()) || url.getHost() == null || url.getPort() < 0) {
         throw new ConfigException("member.url", "must be https://host:port, not '" + url + "'");
       }
+      if (generation < 0) {
+        throw new ConfigException("member.generation", "must not be negative");
+      }
+    }
+
+    public Member withGeneration(int given) {
+      return new Member(name, region, peer, url, given);
+    }
+
+    public NodeId machine() {
+      return new NodeId(name, generation);
     }
   }
 

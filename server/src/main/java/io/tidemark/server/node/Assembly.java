@@ -9,6 +9,7 @@ import io.tidemark.consensus.Settings;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
+import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.app.Suspects;
@@ -70,6 +71,7 @@ final class Assembly implements AutoCloseable {
   private final Repair repair;
   private final KeptRevocations keptRevocations;
   private final KeptPins keptPins;
+  private final KeptCallers keptCallers;
   private final SharedPins sharedPins;
   private volatile NodeConfig config;
   private volatile Membership members;
@@ -105,6 +107,8 @@ final class Assembly implements AutoCloseable {
       Predicate<Identity> revoked =
           id -> logged.contains(id.serial()) || revocations.isRevoked(id.principal(), id.serial());
       peers = own(new Peers(config, tls, revoked));
+      keptCallers = new KeptCallers(new FileDisk(storage.folder().path()));
+      peers.setUnlistedCallers(keptCallers.saved());
       members =
           storage.log().log().members().latest().orElse(Membership.founders(config.memberNames()));
       sharedPins = new SharedPins(peers, history);
@@ -187,6 +191,10 @@ final class Assembly implements AutoCloseable {
   Optional<Opening> stepRepair() {
     keptRevocations.save();
     keptPins.save();
+    if (replica.standing().hasLease(BootClock.nowNanos())) {
+      peers.setUnlistedCallers(Set.of()); // The log is current, and lists those that are members.
+    }
+    keptCallers.save(peers.unlistedCallers());
     sharedPins.tell(config.peers());
     return repair.step(replica, !config.peers().isEmpty());
   }

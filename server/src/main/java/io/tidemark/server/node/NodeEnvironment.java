@@ -7,6 +7,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Entry;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.WitnessState;
@@ -180,8 +181,8 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
-  public Set<String> unlistedCallers() {
-    return peers.unlistedCallers();
+  public Set<NodeId> knownMachines() {
+    return peers.knownMachines();
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.tidemark.log.NodeId;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   /** The last word on whether to talk to this process of a node. */
   interface Check {
-    void require(String peer, long process) throws ProtocolException;
+    void require(NodeId peer, long process) throws ProtocolException;
   }
 
   /** A node has proved its name, and is not talked to for the reason in the message. */
@@ -146,7 +147,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     try {
       Greeting theirs = Doorman.parse(frame);
       int version = doorman.agreeWith(theirs);
-      check.require(peer, theirs.getProcess());
+      check.require(new NodeId(peer, identity.generation()), theirs.getProcess());
       OpenLane open = doorman.lane(request == null ? theirs : request);
       moveToLane(
           channel, open, new Connection(channel, identity, theirs, version, open, request != null));

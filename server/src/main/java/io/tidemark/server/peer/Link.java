@@ -3,6 +3,7 @@ package io.tidemark.server.peer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.log.NodeId;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.NodeTls;
@@ -307,9 +308,9 @@ final class Link {
                 sockets.setUpLoop());
   }
 
-  private void requirePeer(String answering, long process) throws ProtocolException {
-    if (!answering.equals(peer)) {
-      throw new ProtocolException("node " + answering + " answers there");
+  private void requirePeer(NodeId answering, long process) throws ProtocolException {
+    if (!answering.name().equals(peer)) {
+      throw new ProtocolException("node " + answering.name() + " answers there");
     }
     requireOriginal(process);
   }

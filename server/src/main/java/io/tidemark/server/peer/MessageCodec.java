@@ -266,7 +266,8 @@ public final class MessageCodec {
         .setStalled(m.stalled())
         .setDistanceNanos(m.distanceNanos())
         .addAllMembers(m.members().stream().map(l -> ByteString.copyFrom(l.encode())).toList())
-        .addAllFormerNames(m.formerNames())
+        .addAllFormerMembers(m.formerMembers().stream().map(MessageCodec::encode).toList())
+        .addAllNewcomers(m.newcomers().stream().map(MessageCodec::encode).toList())
         .setFounded(m.founded())
         .setRegion(m.region())
         .setProtocol(m.protocol())
@@ -290,13 +291,25 @@ public final class MessageCodec {
         m.getStalled(),
         natural(m.getDistanceNanos()),
         m.getMembersList().stream().map(l -> Membership.decode(l.asReadOnlyByteBuffer())).toList(),
-        List.copyOf(m.getFormerNamesList()),
+        m.getFormerMembersList().stream().map(MessageCodec::decode).toList(),
+        m.getNewcomersList().stream().map(MessageCodec::decode).toList(),
         m.getFounded(),
         m.getRegion(),
         m.getProtocol(),
         m.getRemembers(),
         List.copyOf(m.getUnreachedList()),
         sightings);
+  }
+
+  private static Peer.Report.Machine encode(NodeId node) {
+    return Peer.Report.Machine.newBuilder()
+        .setName(node.name())
+        .setGeneration(node.generation())
+        .build();
+  }
+
+  private static NodeId decode(Peer.Report.Machine m) {
+    return new NodeId(m.getName(), m.getGeneration());
   }
 
   private static Peer.Sighting.Builder encode(Sighting m) {

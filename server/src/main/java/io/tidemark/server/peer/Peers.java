@@ -1,13 +1,16 @@
 package io.tidemark.server.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
@@ -43,10 +46,11 @@ public final class Peers implements AutoCloseable {
   private final Sockets sockets = new Sockets();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Map<Lane, OpenLane> lanes = new EnumMap<>(Lane.class);
-  private final Set<String> unlistedCallers = ConcurrentHashMap.newKeySet();
+  private final Set<NodeId> unlistedCallers = ConcurrentHashMap.newKeySet();
   private final NodeConfig config;
   private final NodeTls tls;
   private final Doorman doorman;
+  private volatile Set<NodeId> configured = Set.of();
 
   // The set-up thread's.
   private int handshakes;
@@ -143,8 +147,19 @@ public final class Peers implements AutoCloseable {
   }
 
   /** The nodes in good standing that were turned away, because the configuration lacked them. */
-  public Set<String> unlistedCallers() {
+  public Set<NodeId> unlistedCallers() {
     return Set.copyOf(unlistedCallers);
+  }
+
+  /** Counts these as turned away, in place of those so far. */
+  public void setUnlistedCallers(Set<NodeId> callers) {
+    unlistedCallers.clear();
+    unlistedCallers.addAll(callers);
+  }
+
+  /** Those, and the machines that the configuration lists now. */
+  public Set<NodeId> knownMachines() {
+    return Sets.union(configured, unlistedCallers());
   }
 
   public Traffic traffic(Lane lane) {
@@ -181,6 +196,8 @@ public final class Peers implements AutoCloseable {
   }
 
   private void takeUp(NodeConfig changed) {
+    configured =
+        changed.members().stream().map(NodeConfig.Member::machine).collect(toUnmodifiableSet());
     Set<String> left = new HashSet<>(links.keySet());
     for (NodeConfig.Member peer : changed.peers()) {
       left.remove(peer.name());
@@ -226,14 +243,14 @@ public final class Peers implements AutoCloseable {
                 sockets.setUpLoop());
   }
 
-  private void requireMember(String peer, long process) throws ProtocolException {
-    Link link = links.get(peer);
+  private void requireMember(NodeId peer, long process) throws ProtocolException {
+    Link link = links.get(peer.name());
     if (link == null) {
       if (unlistedCallers.size() < Membership.MAX_MEMBERS) {
         unlistedCallers.add(peer);
       }
       throw new ProtocolException(
-          "the configuration of %s does not list %s".formatted(config.name(), peer));
+          "the configuration of %s does not list %s".formatted(config.name(), peer.name()));
     }
     link.requireOriginal(process);
   }

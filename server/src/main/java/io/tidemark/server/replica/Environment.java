@@ -5,6 +5,7 @@ import io.tidemark.consensus.Host;
 import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public interface Environment {
     return false;
   }
 
-  default Set<String> unlistedCallers() {
+  default Set<NodeId> knownMachines() {
     return Set.of();
   }
 

@@ -11,6 +11,7 @@ import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
 import io.tidemark.store.Store;
 import java.util.ArrayList;
@@ -309,8 +310,8 @@ public final class Replica {
     }
 
     @Override
-    public Set<String> unlistedCallers() {
-      return environment.unlistedCallers();
+    public Set<NodeId> knownMachines() {
+      return environment.knownMachines();
     }
 
     @Override

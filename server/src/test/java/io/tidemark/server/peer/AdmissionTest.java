@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.log.NodeId;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
@@ -58,7 +59,8 @@ class AdmissionTest {
     assertThat(isWelcomed(issueNode(network.authority, "d"), CONTROL)).isFalse();
     assertThat(isWelcomed(issueNode(network.authority, "e"), otherIncarnation)).isFalse();
 
-    assertThat(a.unlistedCallers()).containsExactly("d");
+    assertThat(a.unlistedCallers()).containsExactly(new NodeId("d", 0));
+    assertThat(a.knownMachines()).map(NodeId::name).containsExactlyInAnyOrder("a", "b", "c", "d");
   }
 
   private boolean isWelcomed(Credential credential, Greeting greeting) throws IOException {

@@ -81,14 +81,14 @@ final class Cluster {
   }
 
   /**
-   * The names in a starting node's configuration, which may or may not have been kept up to date.
+   * The machines in a starting node's configuration, which may or may not have been kept up to
+   * date.
    */
-  List<String> configuredNames() {
-    List<String> now = members().stream().map(Machine::name).sorted().toList();
-    return files == Files.STALE
-            || now.equals(profile.names())
-            || (files == Files.EITHER && world.chance(0.5))
-        ? profile.names()
+  List<NodeId> configured() {
+    List<NodeId> now = members().stream().map(Machine::id).sorted().toList();
+    boolean sameNames = now.stream().map(NodeId::name).toList().equals(profile.names());
+    return files == Files.STALE || (files == Files.EITHER && !sameNames && world.chance(0.5))
+        ? List.copyOf(Membership.founders(profile.names()).members().keySet())
         : now;
   }
 

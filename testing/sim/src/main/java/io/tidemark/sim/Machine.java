@@ -43,7 +43,7 @@ final class Machine {
   private Duration clockDoubt = Duration.ZERO;
   private Folder folder;
   private Folder backup;
-  private Set<String> unlistedCallers = Set.of();
+  private Set<NodeId> unlistedCallers = Set.of();
   private @Nullable WitnessState witness;
   private Logbook logbook = blankLogbook();
   private @Nullable Node node;
@@ -150,12 +150,12 @@ final class Machine {
     clockDoubt = doubt;
   }
 
-  Set<String> unlistedCallers() {
+  Set<NodeId> unlistedCallers() {
     return unlistedCallers;
   }
 
   /** Simulated links turn nobody away, so a story cuts them and says whom. */
-  void turnAway(Set<String> callers) {
+  void turnAway(Set<NodeId> callers) {
     unlistedCallers = callers;
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.consensus.message.ArchiveView.State;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
 import io.tidemark.server.replica.Core;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -44,6 +46,7 @@ final class Node implements Core {
   private final Cluster cluster;
   private final World world;
   private final Machine machine;
+  private final List<NodeId> configured;
   private final Storage storage;
   private final Replica replica;
   private final Reception reception;
@@ -68,12 +71,13 @@ final class Node implements Core {
     world = cluster.world();
     Profile profile = cluster.profile();
     storage = new Storage(cluster, machine, this);
+    configured = cluster.configured();
     var settings =
         new Settings(
             machine.id(),
             Profile.regionOf(machine.name()),
             machine.protocol(),
-            Membership.founders(cluster.configuredNames()),
+            Membership.founders(configured.stream().map(NodeId::name).toList()),
             machine.mayFound(),
             Settings.DEFAULT_LEASE,
             profile.inFlightBytes(),
@@ -347,8 +351,10 @@ final class Node implements Core {
     }
 
     @Override
-    public Set<String> unlistedCallers() {
-      return machine.unlistedCallers();
+    public Set<NodeId> knownMachines() {
+      var known = new HashSet<>(configured);
+      known.addAll(machine.unlistedCallers());
+      return known;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tidemark.sim;
 import static io.tidemark.consensus.MemberChange.Kind.PROMOTE;
 import static io.tidemark.consensus.MemberChange.Kind.REMOVE;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
@@ -10,6 +11,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Membership.Suffrage;
+import io.tidemark.log.NodeId;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -35,7 +37,7 @@ class OutvotedFoundersTest {
   @Test
   void andForThoseThatTheyHaveTurnedAway() {
     TxId id = growAndGoBack();
-    founders.forEach(founder -> founder.turnAway(Set.copyOf(NEWCOMERS)));
+    founders.forEach(founder -> founder.turnAway(newcomers()));
 
     startFoundersAlone(Cluster.Files.STALE);
 
@@ -63,7 +65,6 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  @KnownIssue("old images of two voters of five serve if they list the newcomers as former members")
   void orAsFormerMembers() {
     addAndRemoveTheNewcomers();
     TxId id = growAndGoBack();
@@ -71,6 +72,28 @@ class OutvotedFoundersTest {
     startFoundersAlone(Cluster.Files.CURRENT);
 
     assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  void andOneCallToOneOfThemIsEnough() {
+    addAndRemoveTheNewcomers();
+    TxId id = growAndGoBack();
+    founders.getFirst().turnAway(newcomers());
+
+    startFoundersAlone(Cluster.Files.STALE);
+
+    assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  void theMachinesThatHaveLeftHoldUpNobodyThoughTheyCall() {
+    addAndRemoveTheNewcomers();
+    founders.forEach(Machine::powerOff);
+    founders.forEach(founder -> founder.turnAway(newcomers()));
+
+    startFoundersAlone(Cluster.Files.STALE);
+
+    s.commit(s.leader());
   }
 
   @Test
@@ -144,7 +167,7 @@ class OutvotedFoundersTest {
     List<Machine> rest = s.allBut(removed);
     Machine emptied = rest.getFirst();
     emptied.wipe();
-    rest.forEach(machine -> machine.turnAway(Set.of(removed.name())));
+    rest.forEach(machine -> machine.turnAway(Set.of(removed.id())));
     s.cluster.configure(Cluster.Files.STALE);
     s.cluster.setTap((_, _, message) -> !(message instanceof Message.VoteRequest));
 
@@ -184,6 +207,10 @@ class OutvotedFoundersTest {
     s.run(ofSeconds(1));
   }
 
+  private Set<NodeId> newcomers() {
+    return NEWCOMERS.stream().map(name -> s.machine(name).id()).collect(toSet());
+  }
+
   private void promote() {
     NEWCOMERS.forEach(name -> assertThat(s.change(PROMOTE, name)).isCompleted());
     s.await("five voters", () -> s.cluster.history().members().voters().size() == 5);
@@ -200,6 +227,8 @@ class OutvotedFoundersTest {
       assertThat(s.limitedBy(founder)).contains("roll call from east-8", "east-9");
     }
     s.healAndSettle();
-    s.assertEverywhere(id, TxStatus.COMMITTED);
+    for (Machine member : s.cluster.members()) {
+      assertThat(s.status(member, id).answer()).isEqualTo(TxStatus.COMMITTED);
+    }
   }
 }
