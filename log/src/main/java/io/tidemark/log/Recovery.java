@@ -1,6 +1,8 @@
 package io.tidemark.log;
 
 import io.tidemark.log.disk.Disk;
+import io.tidemark.log.disk.UnreadableException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
   private static final Pattern NUMBERED = Pattern.compile("([0-9]{12,18})(\\.seg|\\.spare)");
 
+  /** Bytes that are further apart do not share a sector, or a page of the cache. */
+  private static final int FAR_BYTES = 64 << 10;
+
   final SegmentChain chain = new SegmentChain();
   final List<String> spares = new ArrayList<>();
   final List<String> damage = new ArrayList<>();
@@ -29,9 +34,38 @@ final class Recovery {
 
   private final Disk disk;
   private final long neededAfter;
+  private final boolean mayCut;
 
-  Recovery(Disk disk, long neededAfter) {
+  /** Ends a first look at damage, before anything is changed. */
+  private static final class SuspectedDamage extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /**
+   * Cutting the log cannot be undone, so damage must show twice, on a disk that works otherwise.
+   *
+   * @throws UnreadableException if the disk does not. The folder is then as it was
+   */
+  static Recovery of(Disk disk, long neededAfter) {
+    try {
+      return new Recovery(disk, neededAfter, false);
+    } catch (SuspectedDamage _) {
+      return new Recovery(disk, neededAfter, true);
+    }
+  }
+
+  /** Whether every record is sound. It changes nothing. */
+  static boolean isSound(Disk disk) {
+    try {
+      return new Recovery(disk, 0, false).damage.isEmpty();
+    } catch (SuspectedDamage _) {
+      return false;
+    }
+  }
+
+  private Recovery(Disk disk, long neededAfter, boolean mayCut) {
     this.disk = disk;
+    this.mayCut = mayCut;
     this.neededAfter = neededAfter;
     // A killed process leaves unsynced changes visible. Nothing counts until it is durable.
     disk.syncFolder();
@@ -63,6 +97,10 @@ final class Recovery {
 
   /** Call it before cutting the damage away, after which no later start could tell. */
   private void noteLoss(String what) {
+    requireWorkingDisk();
+    if (!mayCut) {
+      throw new SuspectedDamage();
+    }
     damage.add(what);
     if (vote.intact()) {
       vote = vote.withIntact(false);
@@ -70,8 +108,32 @@ final class Recovery {
     }
   }
 
+  /**
+   * A bad sector is in one place. If several ends of segments fail, or the only one, the disk is
+   * out of reach.
+   */
+  private void requireWorkingDisk() {
+    var failures = new ArrayList<UnreadableException>();
+    int tries = 0;
+    for (String name : disk.list().stream().filter(n -> n.endsWith(Segment.SUFFIX)).toList()) {
+      try (Disk.File file = disk.openToRead(name)) {
+        for (long offset : file.size() > FAR_BYTES ? List.of(0L, file.size() - 1) : List.of(0L)) {
+          tries++;
+          try {
+            file.read(offset, ByteBuffer.allocate(1));
+          } catch (UnreadableException e) {
+            failures.add(e);
+          }
+        }
+      }
+    }
+    if (failures.size() > 1 || (tries == 1 && !failures.isEmpty())) {
+      throw failures.getFirst();
+    }
+  }
+
   private void readHeaders(List<String> names) {
-    List<String> unreadable = new ArrayList<>();
+    List<Long> unreadable = new ArrayList<>();
     long newestPresent = 0;
     for (String name : names) {
       Matcher numbered = NUMBERED.matcher(name);
@@ -82,7 +144,7 @@ final class Recovery {
       highestNumber = Math.max(highestNumber, number);
       if (name.endsWith(Segment.SUFFIX)) {
         newestPresent = Math.max(newestPresent, number);
-        Segment.open(disk, number).ifPresentOrElse(chain::add, () -> unreadable.add(name));
+        Segment.open(disk, number).ifPresentOrElse(chain::add, () -> unreadable.add(number));
       } else {
         spares.add(name);
       }
@@ -92,11 +154,25 @@ final class Recovery {
       noteLoss(
           "log segment %s is missing".formatted(Segment.fileName(mark.number(), Segment.SUFFIX)));
     }
-    for (String name : unreadable) {
+    unreadable.forEach(this::passOver);
+  }
+
+  /** A segment whose header is damaged is no loss if the engine holds all that it can have had. */
+  private void passOver(long number) {
+    String name = Segment.fileName(number, Segment.SUFFIX);
+    Segment next =
+        chain.segments().stream().filter(s -> s.number > number).findFirst().orElse(null);
+    if (next == null || next.start.seqno() == 0 || next.start.seqno() > neededAfter) {
       noteLoss("log segment %s has a damaged header".formatted(name));
-      disk.delete(name);
-      disk.syncFolder();
+    } else if (!next.equals(chain.segments().getFirst())) {
+      // The file stays, so that later starts know of the hole too.
+      chain.noteDamageThrough(next.start.id());
+      return;
+    } else if (!mayCut) {
+      throw new SuspectedDamage();
     }
+    disk.delete(name);
+    disk.syncFolder();
   }
 
   /** Finds where a segment's intact records end, and says whether the next segment starts there. */

@@ -19,7 +19,7 @@ public final class SegmentedLog implements AutoCloseable {
   private final List<String> damage;
 
   private SegmentedLog(Disk disk, LogOptions options, RandomGenerator random, long neededAfter) {
-    var recovered = new Recovery(disk, neededAfter);
+    var recovered = Recovery.of(disk, neededAfter);
     chain = recovered.chain;
     damage = List.copyOf(recovered.damage);
     writer = new SegmentWriter(disk, options, random, recovered);
@@ -38,10 +38,17 @@ public final class SegmentedLog implements AutoCloseable {
    * @param random used by the writer thread, for one number a segment
    * @param neededAfter the engine's position. It is committed; only entries after it are checked
    * @throws UnknownFormatException if a later release wrote the folder
+   * @throws io.tidemark.log.disk.UnreadableException if the disk fails in many places. It may come
+   *     back
    */
   public static SegmentedLog open(
       Disk disk, LogOptions options, RandomGenerator random, long neededAfter) {
     return new SegmentedLog(disk, options, random, neededAfter);
+  }
+
+  /** Whether opening it for an empty engine would find no damage, and so cut nothing. */
+  public static boolean isSound(Disk disk) {
+    return Recovery.isSound(disk);
   }
 
   /** Whatever may yet be truncated has to be in memory. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.log.disk.UnreadableException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 
 class DamageTest {
   private static void overwrite(Disk disk, String name, long offset, byte[] bytes) {
@@ -151,6 +153,49 @@ class DamageTest {
     var after = SegmentedLog.open(disk, options, random, flushed);
     assertThat(after.damage()).isEmpty();
     assertThat(after.reader().read(flushed, Integer.MAX_VALUE)).isEqualTo(needed);
+  }
+
+  @Property
+  void aDiskThatIsOutOfReachAtTheStartLosesNothing(@ForAll @IntRange(min = 1, max = 30) int count) {
+    var random = new Random(7);
+    var disk = new SimulatedDisk(random);
+    var before = SegmentedLog.open(disk, TINY, random, 0);
+    before.log().saveVote(new Vote(1, "a", true));
+    List<Entry> written = Entries.fill(before, 1, count, random);
+    segmentsOf(disk).forEach(name -> disk.makeUnreadable(name, 0));
+
+    assertThatThrownBy(() -> SegmentedLog.open(disk, TINY, random, 0))
+        .isInstanceOf(UnreadableException.class);
+
+    segmentsOf(disk).forEach(name -> disk.makeUnreadable(name, -1));
+    var after = SegmentedLog.open(disk, TINY, random, 0);
+    assertThat(after.isIntact()).isTrue();
+    assertThat(Entries.readAll(after.reader())).isEqualTo(written);
+  }
+
+  @Property
+  void aDamagedHeaderOfAFlushedSegmentIsNoLoss(@ForAll long seed) {
+    var random = new Random(seed);
+    var disk = new SimulatedDisk(random);
+    var before = SegmentedLog.open(disk, TINY, random, 0);
+    before.log().saveVote(new Vote(1, "a", true));
+    while (segmentsOf(disk).size() < 4) {
+      Entries.fill(before, 1, 10, random);
+    }
+    long flushed = before.log().last().seqno();
+    List<Entry> needed = Entries.fill(before, 1, 3, random);
+    overwrite(disk, segmentsOf(disk).get(random.nextInt(2)), 0, new byte[8]);
+
+    for (int start = 0; start < 2; start++) {
+      var after = SegmentedLog.open(disk, TINY, random, flushed);
+      assertThat(after.isIntact()).isTrue();
+      assertThat(after.reader().base().seqno()).isBetween(1L, flushed);
+      assertThat(Entries.readAll(after.reader())).containsAll(needed);
+    }
+  }
+
+  private static List<String> segmentsOf(Disk disk) {
+    return disk.list().stream().filter(name -> name.endsWith(Segment.SUFFIX)).toList();
   }
 
   @Example

@@ -2,6 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.Log;
+import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.os.Trees;
@@ -61,6 +62,10 @@ record Salvage(DataFolder folder, Witness witness, boolean hasPeers, Parts parts
   }
 
   private Assembly withoutState(Exception cause) throws IOException {
+    // The state may open at the next try, and would then need what follows old damage in the log.
+    if (!hasPeers && !SegmentedLog.isSound(folder.logDisk())) {
+      return startEmpty(cause);
+    }
     Storage storage = parts.open(false);
     Log log = storage.log().log();
     boolean isEmpty = log.last().seqno() == 0;
