@@ -31,7 +31,7 @@ Each has its page under [bugs](bugs/README.md).
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
 - After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after.
-- By reading: A restart forgets which unlisted nodes have called. A stopping node that gets the lead may exit before another is warm.
+- By reading: A stopping node that gets the lead may exit before another is warm.
 - After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
 - Seen once each: a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.

@@ -19,6 +19,7 @@ On real nodes, both forms of the tester's case now wait, in one run each.
 **Cost.** Peer protocol 6. A name in `node.toml` that was never a member's, or whose addition `recover` lost, makes a cluster wait after all its machines have rebooted.
 
 **What stays open, and why.** With `node.toml` as old as the images, and no newcomer calling before the roll call ends, the three are in the very state of a cluster that never grew, after a power cut.
-That must serve. `andIfNothingNamesANewcomer` is the known issue. A newcomer that took the name of a former member is no sign either.
+That must serve. `andIfNothingNamesANewcomer` is the known issue.
+Newcomers that the images list as [non-voters](old-images-list-newcomers-as-non-voters.md) or as [former members](old-images-list-newcomers-as-former-members.md) have pages of their own.
 
 **Ruled out.** Awaiting every configured name. A removed node that is left in `node.toml` would then stop the cluster at its next power cut.

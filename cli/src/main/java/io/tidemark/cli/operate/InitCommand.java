@@ -120,7 +120,9 @@ public final class InitCommand implements Callable<Integer> {
       requireOldArchiveKey();
     }
     List<NodeConfig.Member> members =
-        regions.isEmpty() ? old.stream().map(NodeConfig::self).toList() : Hosts.members(regions);
+        regions.isEmpty()
+            ? old.stream().map(config -> config.self().withGeneration(0)).toList()
+            : Hosts.members(regions);
     for (int i = 0; from != null && i < members.size(); i++) {
       ClusterFolder.open(from).requireUnrevoked(members.get(i).name());
     }

@@ -37,7 +37,9 @@ public final class MemberCommand {
     var files = new MemberFiles(cluster, folder.path());
     files.place(member);
     try (var nodes = admin.connect(cluster)) {
-      files.certify(member, nodes.changeMember(Kind.ADD, name).getGeneration());
+      int generation = nodes.changeMember(Kind.ADD, name).getGeneration();
+      files.place(member.withGeneration(generation));
+      files.certify(member, generation);
     }
     if (!cluster.names().contains(name)) {
       ClusterFolder.open(folder.path()).noteVotes(name, false);

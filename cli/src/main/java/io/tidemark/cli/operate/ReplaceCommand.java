@@ -42,6 +42,7 @@ public final class ReplaceCommand implements Callable<Integer> {
             node + " is running, so nothing was done; check the name, and stop it or add --force");
       }
       int generation = nodes.changeMember(ChangeMemberRequest.Kind.REPLACE, node).getGeneration();
+      files.place(successor.withGeneration(generation));
       files.revoke(node, nodes);
       files.certify(successor, generation);
     }
