@@ -39,6 +39,7 @@ The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-
 - Data that is set back on purpose needs `recover`.
 - One node that finds the archive ahead stops all writes, so to give those commits up every node needs the new `url`. A leader that awaits its archive holds up all writes for 4 s, or for as long as no other node may go on.
 - A new archive is begun only once a majority has reached it.
+- A feed that is too old gets `UNAVAILABLE` from the Java client while a member is down.
 - A node with several log files that cannot be read does not start until they can, or its folder is emptied.
 - A name in any voter's `node.toml` that was never a member's blocks a roll call. So do two non-voters that are down, and one delays it by 1 s.
 

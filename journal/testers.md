@@ -24,13 +24,15 @@ Each has its page under [bugs](bugs/README.md).
 | Between 0e09e60 and 54b15f1, aimed at the fixes | 7 | 4 | 3 |
 | eca52f2 | 4 | 3 | 8 |
 | 8de3a2a, aimed at the fixes | 2 | 3 | 3 |
+| 13a4228 | 3 | 3 | 5 |
 
 ## Leads that nobody has tried
 
 - A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
-- After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after.
+- After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after. A later tester did not see it again.
+- By reading: An empty `to=` in a scan over HTTPS gives no rows. A read that fails in a repeated `transact` may hide the first outcome.
 - By reading: A stopping node that gets the lead may exit before another is warm.
 - After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
 - Seen once each: a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
