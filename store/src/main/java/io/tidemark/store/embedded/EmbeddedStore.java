@@ -202,9 +202,8 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** The key's value at the head, or null if it is absent. */
   public @Nullable Bytes get(Table table, Bytes key) {
-    try (Snapshot snapshot = head()) {
-      return snapshot.get(catalogs.at(snapshot).stored(table).table(), key);
-    }
+    return this.<@Nullable Bytes>readHead(
+        head -> head.get(catalogs.at(head).stored(table).table(), key));
   }
 
   @CanIgnoreReturnValue
@@ -298,10 +297,26 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** The state at a pending version, or at a committed one within the history's retention. */
   public Snapshot snapshotAt(TxId version) {
-    try (Snapshot head = head()) {
-      Terms.requireKept(version, head.version(), head);
+    return readHead(
+        head -> {
+          Terms.requireKept(version, head.version(), head);
+          return guarded(store.snapshotAt(version));
+        });
+  }
+
+  /** Reads again if a rollback undoes the head meanwhile, since the caller did not name it. */
+  private <R extends @Nullable Object> R readHead(Function<Snapshot, R> read) {
+    while (true) {
+      try (Snapshot head = head()) {
+        try {
+          return read.apply(head);
+        } catch (TidemarkException e) {
+          if (e.code() != ErrorCode.ROLLED_BACK || !head.isRolledBack()) {
+            throw e;
+          }
+        }
+      }
     }
-    return guarded(store.snapshotAt(version));
   }
 
   /**
