@@ -32,7 +32,6 @@ Each has its page under [bugs](bugs/README.md).
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
 - After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after. A later tester did not see it again.
-- By reading: An empty `to=` in a scan over HTTPS gives no rows. A read that fails in a repeated `transact` may hide the first outcome.
 - By reading: A stopping node that gets the lead may exit before another is warm.
 - After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
 - Seen once each: a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
@@ -40,6 +39,7 @@ Each has its page under [bugs](bugs/README.md).
 
 ## Leads that were no bugs
 
+- An empty `to=` in a scan over HTTPS gives no rows. The manual says that keys are below `to`, and none is below the empty one. This was read, and not run.
 - `recover` gives up a newcomer as generation 0, so its return under a later one does not call the recovery off. But its answer then counts, and its log is taken if it is the best, so no more is lost than the operator accepted. This was read, and not run.
 - A member can make a pin on a node that has been cut off for over 10 s, and `/readyz/reads` stays 200. `CutOffIT` shows both, and that the pinned version cannot be read. An audit's pin must outlast an outage, and that probe is for operators' reads.
 - A replaced state is dropped when under 2 GiB are free, pinned or not. [The manual](../docs/storage.md) states that bound, and a read or renewal then gets `TOO_OLD`. This was read, and not run.

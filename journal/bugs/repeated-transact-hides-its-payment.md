@@ -10,9 +10,11 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** When a body under the caller's own ID throws, the client looks the ID up. If it has run the call fails with `REQUEST_ID_REUSED`, and if the look-up cannot tell, with `UNKNOWN`.
 
+**The first fix was too narrow.** A model testing the clients at 0b9e599 showed two ways past it. A body that threw a `TidemarkException` was taken for a failed request. And the look-up shows only what is Committed, so it missed
+a first call whose Pending debit the body had just read, which is the usual state after `UNKNOWN`. Now every exception but `ROLLED_BACK` leads to the look-up, and that waits until the version which the body read is final. If it is Invalid, the body runs again.
+
 **Rejected.** Cancelling the ID, which would also stop an earlier attempt that is still on its way. It would use the ID up at the first lack of funds. Such an attempt commits only if all that it read is unchanged, and on those values the body had not thrown.
-A failed read is left as it is: like the refusal of a resend, it speaks only of that attempt.
 
-**Test.** `WritesTest.aBodyThatThrowsDoesNotHideAnEarlierCallUnderItsRequestId`, seen to fail without the fix.
+**Tests.** `WritesTest.aBodyThatThrowsDoesNotHideAnEarlierCallUnderItsRequestId` and `RepeatedTransactTest`, seen to fail without the fix.
 
-**Cost.** One linearizable read when such a body throws. Where 0.1.0 has forgotten IDs, a look-up can vouch only for a UUID of version 7, so under any other ID the body's exception arrives as the cause of `UNKNOWN`.
+**Cost.** A wait for a commit and one linearizable read when such a body throws, both within the call's timeout. A read that uses all of it up now ends in `UNKNOWN`. Where 0.1.0 has forgotten IDs, a look-up can vouch only for a UUID of version 7, so under any other ID the body's exception arrives as the cause of `UNKNOWN`.

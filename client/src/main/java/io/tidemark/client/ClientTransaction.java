@@ -8,6 +8,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Commit;
 import io.tidemark.wire.v1.KeyRead;
@@ -19,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at a transaction that runs in the client. Reads see one version and the transaction's own
@@ -38,7 +40,7 @@ public final class ClientTransaction {
   /** What has been added to each key on top of what {@link #seen} has, or will once it is read. */
   private final Map<TableKey, Long> added = new HashMap<>();
 
-  private View view = View.CURRENT;
+  private @Nullable TxId version;
 
   ClientTransaction(Dispatcher dispatcher, Reads reads) {
     this.dispatcher = dispatcher;
@@ -58,8 +60,8 @@ public final class ClientTransaction {
             .map(key -> new TableKey(table, key))
             .toList();
     if (!missing.isEmpty()) {
-      Read<List<Optional<Row>>> read = dispatcher.await(reads.getAll(missing, view));
-      view = View.at(read.asOf());
+      Read<List<Optional<Row>>> read = dispatcher.await(reads.getAll(missing, view()));
+      version = read.asOf();
       for (int i = 0; i < missing.size(); i++) {
         remember(missing.get(i), read.value().get(i));
       }
@@ -69,8 +71,8 @@ public final class ClientTransaction {
 
   /** Every key in the range, with its value. A key that enters the range later is a conflict. */
   public NavigableMap<Bytes, Bytes> scan(String table, KeyRange range) {
-    Rows rows = reads.scan(table, range, Order.FORWARD, view);
-    view = View.at(rows.asOf());
+    Rows rows = reads.scan(table, range, Order.FORWARD, view());
+    version = rows.asOf();
     rows.forEach(row -> remember(new TableKey(table, row.key()), Optional.of(row)));
     commit.addRanges(Wire.range(table, range));
     added.keySet().stream()
@@ -106,6 +108,15 @@ public final class ClientTransaction {
   public void add(String table, Bytes key, long delta, long min, long max) {
     added.merge(new TableKey(table, key), delta, Long::sum);
     commit.addMutations(Write.addition(table, key, delta, min, max));
+  }
+
+  /** The version that it reads, once it has read. */
+  @Nullable TxId version() {
+    return version;
+  }
+
+  private View view() {
+    return version == null ? View.CURRENT : View.at(version);
   }
 
   Commit toCommit() {

@@ -83,6 +83,10 @@ public final class TidemarkClient implements AutoCloseable {
    * @throws TidemarkException {@code TOO_OLD} if the request is too old to tell
    */
   public Optional<Outcome> lookUp(String requestId) {
+    return lookUp(requestId, dispatcher.timeout());
+  }
+
+  private Optional<Outcome> lookUp(String requestId, Duration timeout) {
     var request = LookUpRequest.newBuilder().setRequestId(Wire.bytes(Bytes.utf8(requestId)));
     try {
       return Optional.of(
@@ -95,7 +99,8 @@ public final class TidemarkClient implements AutoCloseable {
                         Outcome outcome = Outcome.of(reply.getWrite());
                         dispatcher.committed(outcome.id());
                         return outcome;
-                      }))));
+                      }),
+                  timeout)));
     } catch (TidemarkException e) {
       if (e.code() == ErrorCode.NOT_FOUND) {
         return Optional.empty();
@@ -125,8 +130,7 @@ public final class TidemarkClient implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public Outcome transact(Consumer<ClientTransaction> body) {
-    return new Transactor(dispatcher, Write.of(Commit.getDefaultInstance()), Optional::empty, body)
-        .run();
+    return new Transactor(dispatcher, Write.of(Commit.getDefaultInstance()), null, body).run();
   }
 
   /**
@@ -137,7 +141,11 @@ public final class TidemarkClient implements AutoCloseable {
   @CanIgnoreReturnValue
   public Outcome transact(String requestId, Consumer<ClientTransaction> body) {
     Write identified = Write.of(Commit.getDefaultInstance()).withRequestId(requestId);
-    return new Transactor(dispatcher, identified, () -> lookUp(requestId), body).run();
+    var earlierCall =
+        new Transactor.EarlierCall(
+            (id, timeout) -> dispatcher.await(statusAsync(id, true, timeout)),
+            timeout -> lookUp(requestId, timeout));
+    return new Transactor(dispatcher, identified, earlierCall, body).run();
   }
 
   public Read<Optional<Row>> get(String table, Bytes key, View view) {
@@ -246,13 +254,18 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   public CompletableFuture<TxStatus> statusAsync(TxId id, boolean untilFinal) {
+    return statusAsync(id, untilFinal, dispatcher.timeout());
+  }
+
+  private CompletableFuture<TxStatus> statusAsync(TxId id, boolean untilFinal, Duration timeout) {
     TxRequest.Builder request =
         TxRequest.newBuilder().setTxid(Wire.version(id)).setWaitUntilFinal(untilFinal);
     return dispatcher.submit(
         new Query<>(
             Route.NEARBY,
             Request.newBuilder().setTx(request),
-            (reply, from) -> Watch.learn(id, reply, untilFinal, dispatcher)));
+            (reply, from) -> Watch.learn(id, reply, untilFinal, dispatcher)),
+        timeout);
   }
 
   public Admin admin() {

@@ -2,12 +2,17 @@ package io.tidemark.client;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a client transaction until a try commits. All tries share one request ID, so at most one
@@ -21,18 +26,23 @@ final class Transactor {
   /** Has the request ID of all tries. */
   private final Write identified;
 
-  /** Finds what an earlier call under that ID did, if there can have been one. */
-  private final Supplier<Optional<Outcome>> earlierCall;
+  /** Null if the ID is a new one. */
+  private final @Nullable EarlierCall earlierCall;
 
   private volatile boolean inDoubt;
 
   /** A read has failed with the one notice that an earlier write is Invalid. */
   private volatile boolean ownWriteUndone;
 
+  /** How to find what an earlier call under the ID did, each step within a timeout. */
+  record EarlierCall(
+      BiFunction<TxId, Duration, TxStatus> awaitFinal,
+      Function<Duration, Optional<Outcome>> lookUp) {}
+
   Transactor(
       Dispatcher dispatcher,
       Write identified,
-      Supplier<Optional<Outcome>> earlierCall,
+      @Nullable EarlierCall earlierCall,
       Consumer<ClientTransaction> body) {
     this.earlierCall = earlierCall;
     this.identified = identified;
@@ -59,21 +69,30 @@ final class Transactor {
           throw verdict(error);
         }
       } catch (RuntimeException e) {
-        if (inDoubt) {
-          throw verdict(e);
-        }
-        return unlessRunBefore(e);
+        throw verdict(e);
       }
     }
   }
 
   /** A body may throw because it has read what an earlier call under its ID did. */
-  private Outcome unlessRunBefore(RuntimeException thrown) {
+  private Outcome unlessRunBefore(RuntimeException thrown, @Nullable TxId read) {
+    boolean isNotice = thrown instanceof TidemarkException e && e.code() == ErrorCode.ROLLED_BACK;
+    if (earlierCall == null || inDoubt || isNotice) {
+      throw thrown;
+    }
+    boolean isUndone;
     Optional<Outcome> earlier;
     try {
-      earlier = earlierCall.get();
+      // A look-up shows only what is Committed, and the body may have read more.
+      isUndone =
+          read != null && earlierCall.awaitFinal().apply(read, left.get()) == TxStatus.INVALID;
+      earlier = isUndone ? Optional.empty() : earlierCall.lookUp().apply(left.get());
     } catch (TidemarkException cannotTell) {
       throw unknown(cannotTell).withCause(thrown);
+    }
+    if (isUndone) {
+      throw new TidemarkException(ErrorCode.ROLLED_BACK, "version " + read + " was rolled back")
+          .withCause(thrown);
     }
     Outcome outcome = earlier.orElseThrow(() -> thrown);
     if (outcome.cancelled()) {
@@ -90,7 +109,11 @@ final class Transactor {
   private Outcome attempt(Route route) {
     var reads = new Reads(dispatcher, () -> route, left, this::takeNotice);
     var tx = new ClientTransaction(dispatcher, reads);
-    body.accept(tx);
+    try {
+      body.accept(tx);
+    } catch (RuntimeException e) {
+      return unlessRunBefore(e, tx.version());
+    }
     var operation =
         new WriteOperation.UntilCommitted(identified.replacedBy(tx.toCommit()), dispatcher);
     try {
