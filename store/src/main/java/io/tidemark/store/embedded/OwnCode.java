@@ -2,7 +2,6 @@ package io.tidemark.store.embedded;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.procedure.Application;
@@ -12,13 +11,9 @@ import io.tidemark.store.Catalog;
 import io.tidemark.store.app.ApplicationVersion;
 import io.tidemark.store.app.Holdings;
 import io.tidemark.store.app.Library;
-import java.io.File;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,25 +49,11 @@ record OwnCode(String version, ApplicationVersion code) implements Library {
 
   /** Changes with any jar on the class path. Code from anywhere else counts as new each time. */
   private static String origin(Class<?> type) {
-    List<File> classPath =
-        Splitter.on(File.pathSeparator)
-            .splitToStream(System.getProperty("java.class.path", ""))
-            .map(File::new)
-            .toList();
-    boolean isInJars =
+    boolean isOnClassPath =
         ClassLoader.getSystemClassLoader().equals(type.getClassLoader())
-            && !type.getModule().isNamed()
-            && classPath.stream().allMatch(File::isFile);
-    return isInJars
-        ? classPath.stream().map(OwnCode::checksums).toList().toString()
-        : UUID.randomUUID().toString();
-  }
-
-  private static long checksums(File jar) {
-    try (var entries = new ZipFile(jar)) {
-      return entries.stream().mapToLong(ZipEntry::getCrc).reduce(0, (sum, crc) -> 31 * sum + crc);
-    } catch (IOException noJar) {
-      return jar.lastModified();
-    }
+            && !type.getModule().isNamed();
+    return ClassPath.fingerprint(System.getProperty("java.class.path", ""))
+        .filter(_ -> isOnClassPath)
+        .orElseGet(() -> UUID.randomUUID().toString());
   }
 }

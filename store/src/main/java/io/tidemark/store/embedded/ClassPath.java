@@ -1,0 +1,58 @@
+package io.tidemark.store.embedded;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import java.io.File;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.zip.ZipEntry;
+import org.jspecify.annotations.Nullable;
+
+/** The jars of a class path, with those that their manifests add to it. */
+final class ClassPath {
+  private final Map<File, Long> checksums = new LinkedHashMap<>();
+
+  private ClassPath() {}
+
+  /** Changes with any of the jars. Empty if classes can come from anywhere else. */
+  static Optional<String> fingerprint(String classPath) {
+    var jars = new ClassPath();
+    try {
+      for (String entry : Splitter.on(File.pathSeparator).split(classPath)) {
+        jars.add(new File(entry));
+      }
+    } catch (IOException | IllegalArgumentException noJar) {
+      return Optional.empty();
+    }
+    return Optional.of(jars.checksums.values().toString());
+  }
+
+  private void add(File entry) throws IOException {
+    File file = entry.getCanonicalFile();
+    if (checksums.containsKey(file)) {
+      return;
+    }
+    try (var jar = new JarFile(file)) {
+      checksums.put(
+          file, jar.stream().mapToLong(ZipEntry::getCrc).reduce(0, (sum, crc) -> 31 * sum + crc));
+      for (String url : Splitter.on(' ').omitEmptyStrings().split(addedBy(jar.getManifest()))) {
+        // Libraries often name jars that are not there, and the loader passes over those.
+        File added = new File(file.toURI().resolve(url));
+        if (added.exists()) {
+          add(added);
+        }
+      }
+    }
+  }
+
+  private static String addedBy(@Nullable Manifest manifest) {
+    return manifest == null
+        ? ""
+        : Strings.nullToEmpty(manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH));
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.store.embedded;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.zip.ZipEntry;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClassPathTest {
+  @TempDir Path folder;
+
+  @Test
+  void aJarThatOnlyAManifestNamesCountsToo() throws IOException {
+    jar("app.jar", "absent.jar middle.jar", "main");
+    jar("middle.jar", "app.jar the%20domain.jar", "glue");
+    jar("the domain.jar", "", "by city");
+    Optional<String> before = fingerprint();
+    assertThat(fingerprint()).isPresent().isEqualTo(before);
+
+    jar("the domain.jar", "", "by country");
+    assertThat(fingerprint()).isPresent().isNotEqualTo(before);
+  }
+
+  @Test
+  void aFolderThatAManifestNamesCanHoldAnything() throws IOException {
+    jar("app.jar", "classes/", "main");
+    Files.createDirectory(folder.resolve("classes"));
+    assertThat(fingerprint()).isEmpty();
+  }
+
+  private Optional<String> fingerprint() {
+    return ClassPath.fingerprint(folder.resolve("app.jar").toString());
+  }
+
+  private void jar(String name, String added, String content) throws IOException {
+    var manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, added);
+    try (var jar = new JarOutputStream(Files.newOutputStream(folder.resolve(name)), manifest)) {
+      jar.putNextEntry(new ZipEntry("Code.class"));
+      jar.write(content.getBytes(UTF_8));
+    }
+  }
+}
