@@ -108,7 +108,10 @@ public final class Admin {
     return new Feed(dispatcher, after, wanted.addAllTables(tables));
   }
 
-  /** Waits until a Committed ID is in the archive, and returns how far that reaches. */
+  /**
+   * Waits until a Committed ID is in the archive and all that a restore needs has been read back,
+   * and returns how far that reaches.
+   */
   public TxId syncArchive(TxId through, Duration timeout) {
     var sync = ArchiveSyncRequest.newBuilder().setThrough(Wire.version(through));
     return dispatcher.await(

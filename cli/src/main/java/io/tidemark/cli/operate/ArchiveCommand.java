@@ -1,5 +1,7 @@
 package io.tidemark.cli.operate;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
@@ -18,12 +20,14 @@ public final class ArchiveCommand {
   /** Asks again for as long as the archive may only be behind. */
   @Command(
       name = "sync",
-      description = "Return once all that is Committed by now is in the archive.")
+      description =
+          "Return once all that is Committed by now is in the archive, and has been read back.")
   static final class Sync extends ClientCommand {
     @Option(
         names = "--wait",
         paramLabel = "SECONDS",
-        description = "How long the archive may take. Default: ${DEFAULT-VALUE}.")
+        description =
+            "How long it may take. It reads the newest copy of the state and the log since. Default: ${DEFAULT-VALUE}.")
     long waitSeconds = 60;
 
     private record Synced(TxId through) {}
@@ -31,10 +35,21 @@ public final class ArchiveCommand {
     @Override
     protected Exit run() throws IOException {
       TxId committed = client().version(View.LINEARIZABLE);
-      TxId through = client().admin().syncArchive(committed, Duration.ofSeconds(waitSeconds));
+      TxId through = sync(committed);
       requireFoldersArchiveKey();
       print(new Synced(through), () -> "The archive holds everything through " + through + ".");
       return Exit.OK;
+    }
+
+    private TxId sync(TxId committed) throws IOException {
+      try {
+        return client().admin().syncArchive(committed, Duration.ofSeconds(waitSeconds));
+      } catch (TidemarkException e) {
+        if (e.code() == ErrorCode.UNAVAILABLE) {
+          remark("A sync reads all that a restore needs, so a large state takes a longer --wait.");
+        }
+        throw e;
+      }
     }
   }
 }

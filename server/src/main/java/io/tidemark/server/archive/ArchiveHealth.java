@@ -60,13 +60,16 @@ final class ArchiveHealth {
   }
 
   synchronized void failed(String job, Exception failure) {
-    String why =
-        failure instanceof FileSystemException || failure.getMessage() == null
-            ? failure.toString()
-            : failure.getMessage();
+    String why = reasonOf(failure);
     if (failures.put(job, why) == null) {
       LOG.warn("The archive fails at {}: {}", job, why);
     }
+  }
+
+  static String reasonOf(Exception failure) {
+    return failure instanceof FileSystemException || failure.getMessage() == null
+        ? failure.toString()
+        : failure.getMessage();
   }
 
   synchronized boolean fails(String job) {

@@ -67,7 +67,10 @@ public interface ArchiveService extends AutoCloseable {
   /** The same, for a reader with other needs. */
   LogReader log(Supplier<TermHistory> terms, Reading reading);
 
-  /** Has a Committed ID archived at once. Completes when that is done, or fails within seconds. */
+  /**
+   * Has a Committed ID archived at once, or fails within seconds. Then completes once all that a
+   * restore needs has been read from the archive, however long that takes.
+   */
   CompletableFuture<TxId> sync(TxId through);
 
   Optional<ArchiveStatus> status();

@@ -124,6 +124,9 @@ public final class Archiver {
   /** Chunks that the scrub has found damaged, and this node's log could not supply. */
   private final Set<Span> rotten = new HashSet<>();
 
+  /** Chunks that another thread has found damaged. */
+  private final Set<Span> suspect = ConcurrentHashMap.newKeySet();
+
   private final AtomicBoolean isCheckWanted = new AtomicBoolean();
   private final AtomicLong checks = new AtomicLong();
   private long checkDueNanos;
@@ -172,10 +175,25 @@ public final class Archiver {
     return checks.get();
   }
 
+  /**
+   * Any thread. Has the next step read a chunk and repair it, or says that this node's log cannot.
+   */
+  boolean reread(Span span) {
+    if (!isWithinOwnLog(span)) {
+      return false;
+    }
+    suspect.add(span);
+    return true;
+  }
+
   /** Does what is due, and says whether more may be due at once. */
   public boolean step() throws IOException {
     if (progress.through().seqno() < log.base().seqno()) {
       startOver();
+    }
+    for (Span span : List.copyOf(suspect)) {
+      suspect.remove(span);
+      var _ = readOrRepair(span);
     }
     long through = progress.through().seqno();
     List<Span> listed = archive.chunksFrom(through);
@@ -411,9 +429,7 @@ public final class Archiver {
   /** Writes a chunk again from the log. One that this log cannot supply is passed over. */
   private void repair(Span span) throws IOException {
     LogChunk own =
-        span.first() > log.base().seqno() && span.last() <= committedSeqno()
-            ? cut(span.first() - 1, span.last(), 2 * CHUNK_BYTES)
-            : null;
+        isWithinOwnLog(span) ? cut(span.first() - 1, span.last(), 2 * CHUNK_BYTES) : null;
     if (own != null && own.firstSeqno() == span.first() && own.end().seqno() == span.last()) {
       // The read may have been at fault, and this write may be: keep the log until it is read back.
       stepBackTo(span.first() - 1);
@@ -422,6 +438,10 @@ public final class Archiver {
     } else {
       unreadable.add(span);
     }
+  }
+
+  private boolean isWithinOwnLog(Span span) {
+    return span.first() > log.base().seqno() && span.last() <= committedSeqno();
   }
 
   private void stepBackTo(long seqno) {
@@ -455,6 +475,12 @@ public final class Archiver {
       startOver();
       throw new IOException("it has lost a chunk that it held, which is being written again");
     }
+    int bytes = readOrRepair(span);
+    scrubDueNanos = host.nowNanos() + SCRUB_NANOS_PER_BYTE * bytes;
+  }
+
+  /** Returns the size of the chunk, if it was whole. */
+  private int readOrRepair(Span span) throws IOException {
     Optional<LogChunk> chunk = readOrReport(span);
     if (chunk.isEmpty()) {
       repair(span);
@@ -462,7 +488,7 @@ public final class Archiver {
         rotten.add(span);
       }
     }
-    scrubDueNanos = host.nowNanos() + SCRUB_NANOS_PER_BYTE * chunk.map(LogChunk::bytes).orElse(0);
+    return chunk.map(LogChunk::bytes).orElse(0);
   }
 
   private void checkRestorable() throws IOException {

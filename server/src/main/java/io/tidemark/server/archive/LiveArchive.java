@@ -29,15 +29,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -46,7 +49,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the {@link Archiver}, the {@link StateCopier} and the {@link UnbrokenLog} a thread each.
+ * Gives the {@link Archiver}, the {@link StateCopier}, the {@link UnbrokenLog} and the {@link
+ * RestoreCheck} a thread each.
  */
 final class LiveArchive implements ArchiveService, Archiver.Host {
   private static final Duration BUSY_PAUSE = Duration.ofSeconds(1);
@@ -59,10 +63,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private static final String STATE_JOB = "taking the state";
   private static final String SURVEY_JOB = "reading what is due to retire";
   private static final String REVOCATIONS_JOB = "reading the revocations";
+  private static final String SYNC_JOB = "reading what a restore needs";
   private static final Duration REVOCATIONS_PAUSE = Duration.ofMinutes(1);
 
   /** A job that only checks rests this many times as long as it took. */
   private static final int SURVEY_REST = 20;
+
+  /** A sync whose ID is in the archive, going by the objects' names. */
+  private record Sync(TxId archived, CompletableFuture<TxId> answer) {}
 
   private final NodeConfig config;
   private final ArchiveConfig settings;
@@ -78,10 +86,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final UnbrokenLog unbroken;
   private final Archiver archiver;
   private final StateCopier copier;
+  private final RestoreCheck restoreCheck;
+  private final BlockingQueue<Sync> syncs = new LinkedBlockingQueue<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory());
   private final Semaphore wake = new Semaphore(0);
-  private final Semaphore wakeRevocations = new Semaphore(0);
+  private final Semaphore wakeSyncs = new Semaphore(0);
   private final Set<String> savedRevocations = new HashSet<>();
   private final Bookmark endMark;
   private final ArchiveEnd end;
@@ -131,6 +141,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
             lasting,
             AtOnce.withinHeap(threads),
             health::damaged);
+    restoreCheck =
+        new RestoreCheck(archive, archiver, copier, AtOnce.withinHeap(threads), this::damaged);
   }
 
   @Override
@@ -140,7 +152,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     threads.execute(() -> repeat(STATE_JOB, this::takeState, new Semaphore(0)));
     threads.execute(() -> repeat(SURVEY_JOB, this::survey, new Semaphore(0)));
     threads.execute(
-        () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), wakeRevocations));
+        () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
+    threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
   }
 
   private Instant lastingTime(Engine engine) {
@@ -246,6 +259,25 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     return REVOCATIONS_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
+  /** One reading answers all who asked before it began. */
+  private Duration answerSyncs(Supplier<List<Row>> revocations) {
+    List<Sync> asked = new ArrayList<>();
+    if (syncs.drainTo(asked) == 0) {
+      return IDLE_PAUSE;
+    }
+    TxId id = asked.stream().map(Sync::archived).max(Comparator.naturalOrder()).orElseThrow();
+    try {
+      var _ = mendRevocations(revocations);
+      TxId through = restoreCheck.require(id);
+      asked.forEach(sync -> sync.answer().complete(through));
+    } catch (IOException | RuntimeException e) {
+      wake.release();
+      TidemarkException failure = notKnownToHold(id, ArchiveHealth.reasonOf(e));
+      asked.forEach(sync -> sync.answer().completeExceptionally(failure));
+    }
+    return Duration.ZERO;
+  }
+
   private void saveRevocations(List<Row> rows) throws IOException {
     if (savedRevocations.isEmpty() && !rows.isEmpty()) {
       savedRevocations.addAll(archive.listAll(archive.revocationFolder()));
@@ -308,22 +340,31 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   @Override
   public CompletableFuture<TxId> sync(TxId through) {
     archiver.hurry(through.seqno());
-    wakeRevocations.release();
-    return whenArchived(through, archiver.checks(), SYNC_WAIT.dividedBy(SYNC_POLL));
+    return whenArchived(through, archiver.checks(), SYNC_WAIT.dividedBy(SYNC_POLL))
+        .thenCompose(this::whenReadBack);
+  }
+
+  private CompletableFuture<TxId> whenReadBack(TxId id) {
+    var answer = new CompletableFuture<TxId>();
+    syncs.add(new Sync(id, answer));
+    wakeSyncs.release();
+    return answer;
+  }
+
+  private static TidemarkException notKnownToHold(TxId id, String problem) {
+    return TidemarkException.unavailable(
+        "the archive is not known to hold %s%s"
+            .formatted(id, problem.isEmpty() ? "" : ": " + problem));
   }
 
   /** What was found before the question does not count: the archive may have gone since. */
   private CompletableFuture<TxId> whenArchived(TxId id, long looksBefore, long pollsLeft) {
     if (archiver.checks() > looksBefore
         && Math.min(archivedSeqno(), revocationsSeqno) >= id.seqno()) {
-      return CompletableFuture.completedFuture(archiver.progress().through());
+      return CompletableFuture.completedFuture(id);
     }
-    String problem = health.problem();
     if (pollsLeft == 0) {
-      return CompletableFuture.failedFuture(
-          TidemarkException.unavailable(
-              "the archive is not known to hold %s%s"
-                  .formatted(id, problem.isEmpty() ? "" : ": " + problem)));
+      return CompletableFuture.failedFuture(notKnownToHold(id, health.problem()));
     }
     if (pollsLeft % 10 == 0) {
       archiver.askForCheck();

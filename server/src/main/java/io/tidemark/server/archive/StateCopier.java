@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a node's state into the archive, so that a restore need not replay the whole log, and
  * applies the retention. Pieces are named by their content, so those that an earlier copy has, or
- * an interrupted one, are read and not sent again. One thread at a time.
+ * an interrupted one, are read and not sent again. Calls wait for each other.
  */
 public final class StateCopier {
   private static final Logger LOG = LoggerFactory.getLogger(StateCopier.class);
@@ -95,7 +95,7 @@ public final class StateCopier {
   }
 
   /** Does what is due, which may take hours. */
-  public void step() throws IOException {
+  public synchronized void step() throws IOException {
     Archiver.Progress now = progress.get();
     if (unpublished == null && now.writing() && (isDue(now) || findsRot())) {
       unpublished = upload();
@@ -111,6 +111,18 @@ public final class StateCopier {
       LOG.info("Archived the state at {}, of {} bytes", copy.position(), copy.bytes());
       prune(Math.min(now.millis(), lasting.millis()));
     }
+  }
+
+  /**
+   * Makes a copy now, whichever node writes, unless there is another than these by now. Returns how
+   * far the log must be archived for a later step to publish it.
+   */
+  synchronized long replace(List<StateCopy.Listed> useless) throws IOException {
+    if (unpublished == null && useless.containsAll(StateCopy.list(archive))) {
+      unpublished = upload();
+      step();
+    }
+    return unpublished == null ? 0 : unpublished.position().seqno();
   }
 
   /** A copy is due once replaying the log since the last would take longer than fetching one. */

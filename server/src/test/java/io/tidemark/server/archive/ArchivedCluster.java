@@ -199,6 +199,12 @@ final class ArchivedCluster {
       }
     }
 
+    /** What a sync does once the objects' names are in order. */
+    TxId readBack() throws IOException {
+      return new RestoreCheck(archive, archiver, copier, new AtOnce(Runnable::run, 3), damage::add)
+          .require(archiver.progress().through());
+    }
+
     boolean isSettled() {
       return archiver.progress().restorable() && archiver.progress().through().equals(end.id());
     }

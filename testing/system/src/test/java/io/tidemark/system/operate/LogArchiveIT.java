@@ -174,6 +174,39 @@ class LogArchiveIT {
         .contains("cannot read the revocations", "mount it, or make it");
   }
 
+  @Test
+  void whatASyncVouchesForIsRestoredThoughEveryChunkAndPieceHadJustRotted() throws Exception {
+    var shell = new Shell(folder);
+    Path archive = folder.resolve("archive");
+    TxId last;
+    try (var cluster = startOld(archive.toUri());
+        var admin = connect(cluster.file(), cluster.file().admin())) {
+      fill(admin, 30);
+      last = admin.write(note("last")).id();
+      shell.ok("tidemark archive sync --dir old --wait 200");
+      try (Stream<Path> objects =
+          Files.find(
+              archive,
+              9,
+              (file, kind) ->
+                  kind.isRegularFile() && file.toString().matches(".*/(log|pieces)/[^.]*"))) {
+        for (Path object : objects.toList()) {
+          Files.write(object, new byte[1]);
+        }
+      }
+      shell.ok("tidemark archive sync --dir old --wait 200");
+      for (String node : cluster.file().names()) {
+        cluster.powerOff(node);
+      }
+    }
+
+    shell.ok("tidemark init --dir new --from old");
+    String restored =
+        shell.ok("tidemark restore --archive '%s' new/east-1/node.toml".formatted(archive.toUri()));
+    String through = restored.replaceFirst("(?s).*Restored through ([0-9.]+),.*", "$1");
+    assertThat(TxId.parse(through)).isGreaterThanOrEqualTo(last);
+  }
+
   private static void assertThatADamagedRevocationIsWrittenAgain(
       Shell shell, TidemarkClient admin, Path archive) throws IOException {
     admin.admin().revokeIdentity(THIEF.name());
