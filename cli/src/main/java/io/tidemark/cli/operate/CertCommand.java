@@ -10,6 +10,7 @@ import io.tidemark.cli.operate.Register.Entry;
 import io.tidemark.cli.operate.Register.State;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.cli.user.Text;
+import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
@@ -94,6 +95,7 @@ public final class CertCommand {
       throw new IllegalArgumentException(
           "nodes get their certificates from init, replace and cert rotate");
     }
+    requireOwnKeyFile(files, false);
     for (String file : List.of(files.cert(), files.key())) {
       if (Files.exists(Path.of(file))) {
         throw new IllegalArgumentException(file + " exists; 'cert rotate' renews a certificate");
@@ -117,6 +119,7 @@ public final class CertCommand {
             ? new KeyFiles(own.tls(name).cert().toString(), own.tls(name).key().toString())
             : cluster.keyFiles(name);
     Identity old = Identity.read(Path.of(files.cert()));
+    requireOwnKeyFile(files, true);
     if (terms.request != null && (node || files.equals(cluster.admin()))) {
       throw new IllegalArgumentException("this folder needs the key of " + name + ", so no --csr");
     }
@@ -199,6 +202,16 @@ public final class CertCommand {
               entry.state().word));
     }
     System.out.println(Text.table(rows));
+  }
+
+  /** Nothing can read the archive once its key has been written over. */
+  private static void requireOwnKeyFile(KeyFiles files, boolean isRotation) throws IOException {
+    Path key = Path.of(files.key());
+    if (key.endsWith(ArchiveKey.FILE_NAME)
+        && !(isRotation && (Files.notExists(key) || ArchiveKey.isAClients(key)))) {
+      throw new IllegalArgumentException(
+          key + " is the place of the archive's key; give the client another name");
+    }
   }
 
   private Register register() throws IOException {

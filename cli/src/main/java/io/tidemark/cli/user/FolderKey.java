@@ -25,9 +25,9 @@ record FolderKey(String fingerprint) {
       return UNKNOWN;
     }
     Path file = Path.of(connection.folder.cluster().ca()).resolveSibling(ArchiveKey.FILE_NAME);
-    // A client's copy of the folder has neither key.
-    if (Files.notExists(file) && Files.exists(file.resolveSibling("ca.key"))) {
-      return MISSING;
+    if (Files.notExists(file) || ArchiveKey.isAClients(file)) {
+      // A client's copy of the folder has neither key.
+      return Files.exists(file.resolveSibling("ca.key")) ? MISSING : UNKNOWN;
     }
     return Files.isReadable(file) ? new FolderKey(ArchiveKey.read(file).fingerprint()) : UNKNOWN;
   }

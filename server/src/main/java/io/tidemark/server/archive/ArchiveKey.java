@@ -56,6 +56,12 @@ public final class ArchiveKey {
     return new ArchiveKey(HexFormat.of().parseHex(text));
   }
 
+  /** Whether it is a PEM file, as the key of a client named "archive" has the same file name. */
+  public static boolean isAClients(Path file) throws IOException {
+    return Files.isReadable(file)
+        && new String(Files.readAllBytes(file), UTF_8).strip().startsWith("-----BEGIN");
+  }
+
   /** Writes a new file that only its owner can read. */
   public void write(Path file) throws IOException {
     Files.createFile(
