@@ -9,7 +9,7 @@ Kind: promise. State: fixed.
 **Cause.** Only an object that failed its check counted as damaged, as [it once was in a node's own files](unreadable-sector-is-not-damage.md).
 
 **Fix.** Three such errors in a row count as damage too. The search for the archive's end is the exception. A failing share gives the same error, and an end that seemed earlier could let a cluster
-that is behind commit. So while the last chunk cannot be read, a node that starts archives nothing, and `status` names the object.
+that is behind commit. So while the last chunk cannot be read, a node that starts archives nothing [unless it has read that chunk before](unreadable-last-chunk-stops-the-archive.md), and `status` names the object.
 
 **Test.** `ArchiveTest.aChunkOnABadSectorIsWrittenAgain`, `aRestorePassesOverACopyOnABadSector` and `chunksThatCannotBeReadDoNotMakeTheArchiveSeemShorter`. They fail if the error is not recognised.
 

@@ -220,7 +220,9 @@ public final class RestoreCommand implements Callable<Integer> {
       return ArchiveRestore.to(source, TxId.parse(to));
     }
     try {
-      return ArchiveRestore.to(source, OffsetDateTime.parse(to).toInstant().toEpochMilli());
+      var restore = ArchiveRestore.to(source, OffsetDateTime.parse(to).toInstant().toEpochMilli());
+      restore.requireLogPastTheTime();
+      return restore;
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
           "--to takes an ID such as 2.451, or a time with its zone such as 2027-03-01T17:00:00Z",

@@ -1,6 +1,7 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
 import io.tidemark.log.disk.UnreadableException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.store.data.ByteReader;
@@ -186,6 +187,23 @@ public record Archive(
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The last whole chunk's ID.
+   *
+   * @param checked the caller has compared the chunks through here with its log, so it knows what
+   *     one that ends here holds, even if that cannot be read now
+   */
+  TxId end(TxId checked) throws IOException {
+    try {
+      return lastChunk().map(LogChunk::end).orElse(TxId.ZERO);
+    } catch (DamagedObjectException e) {
+      if (lastSpan().orElseThrow(() -> e).last() != checked.seqno()) {
+        throw e;
+      }
+      return checked;
+    }
   }
 
   Optional<Span> lastSpanBefore(long limit) throws IOException {

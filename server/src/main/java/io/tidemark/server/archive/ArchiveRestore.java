@@ -48,19 +48,41 @@ public final class ArchiveRestore {
     var log = new ArchivedLog(archive, _ -> {});
     LogChunk chunk = chunkWithTermsOf(id, log).orElse(null);
     if (chunk == null) {
-      throw new IOException(
-          "the archive has no Committed transaction %s; %s"
-              .formatted(
-                  id,
-                  log.of(id.term())
-                      .lastChunk()
-                      .map(last -> "its last is " + last.end())
-                      .orElse(
-                          "it has nothing of cluster "
-                              + archive.cluster()
-                              + " that this key opens")));
+      throw whyItLacks(id, log.of(id.term()));
     }
     return new ArchiveRestore(archive, log, chunk.terms(), id.seqno(), Long.MAX_VALUE);
+  }
+
+  private static IOException whyItLacks(TxId id, Archive part) throws IOException {
+    String none = "the archive has no Committed transaction ";
+    LogChunk last = part.lastChunk().orElse(null);
+    if (last == null) {
+      return new IOException(
+          none + id + "; it has nothing of cluster " + part.cluster() + " that this key opens");
+    }
+    if (id.seqno() > last.end().seqno()) {
+      TxId vouched = Receipt.read(part).map(Receipt::end).orElse(TxId.ZERO);
+      if (id.seqno() <= vouched.seqno()) {
+        return lostEnd(vouched, "To do without them, restore to " + last.end());
+      }
+    } else if (last.terms().termAt(id.seqno()) == id.term()) {
+      Optional<Archive.Span> before = part.lastSpanBefore(id.seqno());
+      if (before.isPresent()) {
+        long seqno = before.get().last();
+        return new IOException(
+            "the archive lacks the log of %s: that chunk is missing. The last ID before it is %s"
+                .formatted(id, new TxId(last.terms().termAt(seqno), seqno)));
+      }
+      return new IOException(
+          none
+              + "as early as %s: the retention has deleted that log, or it is lost, or was never archived"
+                  .formatted(id)
+              + StateCopy.list(part).stream()
+                  .findFirst()
+                  .map(copy -> ". The oldest copy of the state is at " + copy.position())
+                  .orElse(""));
+    }
+    return new IOException(none + id + "; its last is " + last.end());
   }
 
   /** A copy of the state at the ID needs no entry, so another chunk's term history will do. */
@@ -125,6 +147,37 @@ public final class ArchiveRestore {
       }
       return whole;
     }
+  }
+
+  /**
+   * Refuses a time that the archive's log has not passed. Nothing there tells a cluster that was
+   * quiet from one whose last commits were never archived.
+   */
+  public void requireLogPastTheTime() throws IOException {
+    var end = new TxId(terms.termAt(lastSeqno), lastSeqno);
+    if (latestMillis(log.of(end.term())) <= lastMillis) {
+      throw new IOException(
+          ("the archive ends at %s, and has nothing that is dated after that time, so commits from"
+                  + " before it may be missing. For all that it has, restore to %1$s")
+              .formatted(end));
+    }
+  }
+
+  /** That of the last chunk to be restored that is whole and has a time, or 0. */
+  private long latestMillis(Archive part) throws IOException {
+    for (Optional<Archive.Span> span = part.lastSpanBefore(lastSeqno + 1);
+        span.isPresent();
+        span = part.lastSpanBefore(span.get().last())) {
+      try {
+        long millis = part.get(span.get()).millis();
+        if (millis > 0) {
+          return millis;
+        }
+      } catch (DamagedObjectException _) {
+        // An earlier one may do.
+      }
+    }
+    return 0;
   }
 
   /**
@@ -195,7 +248,7 @@ public final class ArchiveRestore {
       if (entries.isEmpty() || entries.getFirst().firstSeqno() != position.seqno() + 1) {
         throw new IOException(
             position.seqno() == 0
-                ? "the archive does not reach back that far: it has no whole copy of the state from before then"
+                ? "the archive does not reach back that far: it lacks the start of the log, and a whole copy of the state from before then"
                 : "the archive lacks the log after " + position + reach);
       }
       return entries;

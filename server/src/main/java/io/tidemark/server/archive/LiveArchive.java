@@ -227,7 +227,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   }
 
   private TxId findEnd() throws IOException {
-    TxId found = archive.lastChunk().map(LogChunk::end).orElse(TxId.ZERO);
+    TxId found = archive.end(bookmark.read().orElse(TxId.ZERO));
     endMark.write(found);
     return found;
   }

@@ -83,6 +83,31 @@ class ArchiveRetentionTest {
   }
 
   @Test
+  void soIsOneThatCannotBeRead() throws IOException {
+    cluster.commit();
+    cluster.committed.flush();
+    copyState();
+    assertThat(store.unreadable.addAll(store.names("/pieces/"))).isTrue();
+
+    copyState();
+
+    assertThat(store.unreadable).isEmpty();
+    assertThat(store.copyPuts).isEqualTo(2);
+  }
+
+  @Test
+  void aRestoreToWhatItHasDeletedSaysSo() throws IOException {
+    commitUntilThereAreCopies(1);
+    TxId early = cluster.committed.position();
+    commitFor(RETENTION.multipliedBy(3));
+    TxId oldest = StateCopy.list(archive).getFirst().position();
+
+    assertThatThrownBy(() -> assertRestores(early))
+        .hasMessageContainingAll("retention", "state is at " + oldest);
+    assertRestores(oldest);
+  }
+
+  @Test
   void aCopyRestoresThoughTheChunkThatHoldsItsIdIsDamaged() throws IOException {
     commitUntilThereAreCopies(4);
     cluster.commit();

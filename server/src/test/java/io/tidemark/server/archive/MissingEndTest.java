@@ -8,6 +8,8 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,8 +24,7 @@ class MissingEndTest {
 
   @Test
   void aRestoreToTheEndDoesNotStopShortInSilence() throws IOException {
-    var cluster =
-        new ArchivedCluster(archive, new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
+    ArchivedCluster cluster = founded();
     cluster.commit();
     TxId early = cluster.committed.position();
     long earlyMillis = cluster.millis;
@@ -50,6 +51,71 @@ class MissingEndTest {
     store.names("/log/").forEach(store.objects::remove);
     assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
         .hasMessageContaining("once reached " + last);
+  }
+
+  @Test
+  void aRestoreToAnIdInAMissingChunkSaysThatItIsMissing() throws IOException {
+    ArchivedCluster cluster = founded();
+    List<TxId> ends = new ArrayList<>();
+    for (int chunk = 0; chunk < 4; chunk++) {
+      cluster.commit();
+      cluster.settle();
+      ends.add(cluster.committed.position());
+    }
+    List<String> chunks = store.names("/log/");
+    store.objects.remove(chunks.get(1));
+    store.objects.remove(chunks.get(3));
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, ends.get(1)))
+        .hasMessageContainingAll("lacks the log", "is missing", "before it is " + ends.get(0));
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, ends.get(3)))
+        .hasMessageContainingAll("once reached " + ends.get(3), "restore to " + ends.get(2));
+    for (TxId never : List.of(new TxId(2, ends.get(1).seqno()), new TxId(1, 1000))) {
+      assertThatThrownBy(() -> ArchiveRestore.to(archive, never))
+          .hasMessageContaining("has no Committed transaction " + never);
+    }
+  }
+
+  @Test
+  void aTimeThatTheArchiveHasNotPassedIsRefused() throws IOException {
+    ArchivedCluster cluster = founded();
+    long archivedMillis = cluster.millis;
+    cluster.commit();
+    cluster.settle();
+    TxId archived = cluster.committed.position();
+    long lostMillis = cluster.millis;
+    cluster.commit();
+
+    for (long millis : new long[] {archivedMillis, lostMillis}) {
+      assertThatThrownBy(() -> ArchiveRestore.to(archive, millis).requireLogPastTheTime())
+          .hasMessageContainingAll("may be missing", "restore to " + archived);
+    }
+
+    cluster.settle();
+    ArchiveRestore plan = ArchiveRestore.to(archive, lostMillis - 1);
+    plan.requireLogPastTheTime();
+    assertThat(restored(plan)).isEqualTo(archived);
+  }
+
+  @Test
+  void aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt() throws IOException {
+    ArchivedCluster cluster = founded();
+    cluster.commit();
+    cluster.settle();
+    TxId early = cluster.committed.position();
+    cluster.commit();
+    cluster.settle();
+    TxId last = cluster.committed.position();
+    assertThat(archive.end(early)).isEqualTo(last);
+    store.unreadable.add(store.names("/log/").getLast());
+
+    assertThat(archive.end(last)).isEqualTo(last);
+    assertThatThrownBy(() -> archive.end(early)).hasMessageContaining("cannot be read");
+  }
+
+  private ArchivedCluster founded() {
+    return new ArchivedCluster(
+        archive, new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
   }
 
   private TxId restored(ArchiveRestore plan) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.system.operate;
 
+import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +74,8 @@ class LogArchiveIT {
       String restore = Bucket.ENV + "tidemark restore --archive '%s' --to %s new/east-1/node.toml";
       assertThat(shell.run(restore.formatted(bucket.url(), "1.99999")).output())
           .contains("its last is");
+      assertThat(shell.run(restore.formatted(bucket.url(), "2999-01-01T00:00:00Z")).output())
+          .contains("may be missing");
       assertThat(shell.ok(restore.formatted(bucket.url(), kept))).contains("through " + kept);
       Inventory restored = Inventory.read(folder.resolve("new"));
       try (var _ = startRestored(shell);
@@ -182,16 +185,12 @@ class LogArchiveIT {
     try (var cluster = startOld(archive.toUri());
         var admin = connect(cluster.file(), cluster.file().admin())) {
       fill(admin, 30);
+      shell.ok("tidemark archive sync --dir old --wait 200");
       last = admin.write(note("last")).id();
       shell.ok("tidemark archive sync --dir old --wait 200");
-      try (Stream<Path> objects =
-          Files.find(
-              archive,
-              9,
-              (file, kind) ->
-                  kind.isRegularFile() && file.toString().matches(".*/(log|pieces)/[^.]*"))) {
-        for (Path object : objects.toList()) {
-          Files.write(object, new byte[1]);
+      for (File object : fileTraverser().breadthFirst(archive.toFile())) {
+        if (object.isFile() && object.toString().matches(".*/(log|pieces)/[^.]*")) {
+          Files.write(object.toPath(), new byte[1]);
         }
       }
       shell.ok("tidemark archive sync --dir old --wait 200");

@@ -1,0 +1,17 @@
+# After a restart, a bad sector under the last chunk stopped the archive
+
+Kind: promise. State: fixed.
+
+**Found by** a model testing the operator's tools, as a lead that it had not run.
+
+**How it showed.** In the test below, the search for the archive's end fails for as long as the chunk cannot be read. A starting node does nothing else with the archive until then, so once all had restarted, none wrote the chunk again or any other.
+
+**Cause.** [On purpose](unreadable-object-is-not-damage.md), an unreadable chunk is not passed over, since it may hold commits that the cluster has lost. That applied even to a node that knew what it held.
+
+**Fix.** If the chunk ends at the node's own bookmark, the node has already compared it with its log, and takes that ID for the end. A disk that was set back has an earlier bookmark, and still waits.
+
+**What stays.** A chunk that no node had read before they all restarted. Nothing can show that it holds no lost commits, and `status` names it.
+
+**Test.** `MissingEndTest.aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt`, seen to fail without the fix.
+
+**Cost.** None.
