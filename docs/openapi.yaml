@@ -458,7 +458,7 @@ paths:
   /v1/archive/sync:
     post:
       operationId: syncArchive
-      summary: Has the log archived at once. After `UNAVAILABLE`, ask again. For administrators.
+      summary: Has the log archived at once, and reads back all that a restore needs. After `UNAVAILABLE`, ask again. For administrators.
       parameters:
         - name: through
           in: query

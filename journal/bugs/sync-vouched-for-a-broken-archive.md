@@ -9,7 +9,7 @@ Kind: wrong answer. State: fixed.
 **Cause.** Whether the archive was restorable was worked out only until it first was. And a copy's name passed for the copy.
 
 **Fix.** The writer works it out every 10 s, and any node at each `sync`, from the newest copy's list, its pieces' names and the chunks since. The writer's slow
-rereading now covers those chunks too. A loss shows in `status`, and a new copy bridges it. An object that rots is found [only when it is reread](sync-misses-fresh-damage.md).
+rereading now covers those chunks too. A loss shows in `status`, and a new copy bridges it. An object that rots takes [a reading](sync-misses-fresh-damage.md) to find.
 
 **Test.** `ArchiveTest.theLossOfWhatARestoreNeedsAndNoLogHasIsReportedAndBridged` and `aNodeThatDoesNotWriteLooksAgainWhenItIsAsked`.
 
