@@ -4,7 +4,7 @@ Kind: loss. State: fixed.
 
 **Found by** a model testing the operator's tools, as a lead that it had not run.
 
-**How it showed.** `cert issue archive` put a client's key in `certs/archive.key`, and `init --from` then failed on it. Once an archive was added as the manual says, `cert rotate archive` replaced the archive's key with a client's. Only the nodes' copies were left.
+**How it showed.** `cert issue archive` put a client's key in `certs/archive.key`, and `status` and some forms of `init --from` then failed on it. Once an archive was added as the manual says, `cert rotate archive` replaced the archive's key with a client's. Only the nodes' copies were left.
 
 **Cause.** A client's key is `certs/NAME.key`, and that name was not reserved.
 

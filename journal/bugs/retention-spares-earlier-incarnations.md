@@ -14,4 +14,6 @@ That is worse than wasted space, so the deletion was taken out before any releas
 
 **Not tried.** Each incarnation could keep an object with its own retention and a heartbeat. A cluster that is stopped would still look dead.
 
+**Why no safe fix is automatic.** The two tests below leave the same objects, and in neither does the old cluster run again. One wants them deleted and the other kept. Only an operator knows that an incarnation is gone for good, so a fix needs a command that says so.
+
 **Tests.** `ArchiveRetentionTest.whatCameBeforeARestoreIsDeletedOnceItIsTooOld` is a known issue. `norBesideOneThatIsQuiet` failed with the deletion, and passes without it.

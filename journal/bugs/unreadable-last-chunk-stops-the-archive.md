@@ -4,7 +4,7 @@ Kind: promise. State: fixed.
 
 **Found by** a model testing the operator's tools, as a lead that it had not run.
 
-**How it showed.** In the test below, the search for the archive's end fails for as long as the chunk cannot be read. A starting node does nothing else with the archive until then, so once all had restarted, none wrote the chunk again or any other.
+**How it showed.** A lone node was restarted with `EIO` on that chunk. It committed on, and `archive sync` failed for the 30 s that it was given. The search for the archive's end fails for as long as the chunk cannot be read. A starting node does nothing else with the archive until then, so once all had restarted, none wrote the chunk again or any other.
 
 **Cause.** [On purpose](unreadable-object-is-not-damage.md), an unreadable chunk is not passed over, since it may hold commits that the cluster has lost. That applied even to a node that knew what it held.
 
@@ -12,6 +12,6 @@ Kind: promise. State: fixed.
 
 **What stays.** A chunk that no node had read before they all restarted. Nothing can show that it holds no lost commits, and `status` names it.
 
-**Test.** `MissingEndTest.aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt`, seen to fail without the fix.
+**Test.** `MissingEndTest.aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt`, seen to fail without the fix. The lone node now writes the chunk again, and `sync` passes.
 
 **Cost.** None.
