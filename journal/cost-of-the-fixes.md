@@ -42,10 +42,11 @@ The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-
 - One node that finds the archive ahead stops all writes, so to give those commits up every node needs the new `url`. A leader that awaits its archive holds up all writes for 4 s, or for as long as no other node may go on.
 - A new archive is begun only once a majority has reached it.
 - A feed that is too old gets `UNAVAILABLE` from the Java client while a member is down.
+- A follower that needs entries from a bad sector of its leader's log gets a checkpoint 10 s later, or up to 5 minutes later while the archive lacks that segment. A lone node's archive waits as long.
 - A node with several log files that cannot be read does not start until they can, or its folder is emptied.
 - A name in any voter's `node.toml` that was never a member's blocks a roll call. So do two non-voters that are down, and one delays it by 1 s.
 
 ## Formats
 
 The peer protocol went from 4 to 7. No stored format has changed its version since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
-`flushed`, `revoked`, `pins`, `callers`, `restored`, `log/newest-N`, `log/born-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, `archive/end`, the archive's `appends/`, `key/` and `offered/`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.
+`flushed`, `revoked`, `pins`, `callers`, `restored`, `log/newest-N`, `log/born-N`, `log/cut-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, `archive/end`, the archive's `appends/`, `key/` and `offered/`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.

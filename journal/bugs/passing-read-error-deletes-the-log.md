@@ -1,6 +1,6 @@
 # A read error of 200 ms at a start made a node delete its sound log
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model testing the core on real nodes at 13a4228.
 
@@ -16,7 +16,18 @@ damage that shows twice counts. A lone node without its state first checks its l
 
 **Cost.** A disk that has really lost several segments, or the header of its only one, needs an operator to empty the folder. A damaged log is read twice.
 
-**What stays open.** An error in one place that outlasts both looks is taken for a bad sector, and so is one that spares the segments' ends because they are cached. `SalvageTest.oneSectorThatCanBeReadAgainLaterCostsNothing` is the known issue.
-A running node that meets an error in a flushed segment trims it early, archived or not.
+**What that left.** An error in one place that outlasted both looks was taken for a bad sector, and so was one that spared the segments' ends because they were cached. That cut the log for good.
 
-**Left to try.** Keep the segments that are cut until the node is confirmed, and take them back at a later start. That was thought through and not built: cut files are recycled in place, a newer segment overrides them, and the vote must not go back with them.
+**Second fix.** Such a cut is provisional (`ProvisionalCut`). A file marks it, and no segment is deleted or reused until the node takes an entry or is confirmed, which needs a peer's log or `recover`. Until then a start drops the empty
+segments made since, and reads the old ones again. The running node repeats the failed read every 2 s, and opens its storage again once it works. A really bad sector on one node of several is mended as before.
+
+**Its tests.** `SalvageTest.oneSectorThatCanBeReadAgainLaterCostsNothing` was the known issue. `PassingErrorTest.aCutIsTakenBackOnceTheSectorCanBeRead`, with power cuts, `soIsOneThatMadeTheLogGoOnFromTheEngine`
+and `PassingReadErrorIT.logsThatAreCutAtAStartComeBackWhole`, on one node and three, fail without it.
+
+**Its cost.** The entries come back, but the disk still counts as lost, so a lone node or a majority waits for `recover`. Given after the node has taken its log back, that loses nothing; given before, it loses the rest.
+Nothing is trimmed while a cut is provisional. If the cut log misses the state and the node crashed within a second of a flush, both still move to `damaged/`, whole, for an operator to put back.
+
+**Weighed and dropped.** Taking the vote's "intact" back too would need no operator. But while the log is short, the witness and the peers' memory cannot show that the disk is also old, and that evidence is used up.
+Having a lone node exit would leave no way on from a sector that is really bad, and would not help a majority.
+
+Two relatives: [early trimming](passing-read-error-trims-the-log.md) and [a lone node's state](passing-read-error-leaves-a-state-damaged.md).

@@ -77,7 +77,8 @@ public record Envelope(String magic, int oldestVersion, int version, String what
     }
   }
 
-  private Optional<ByteBuffer> readWhole(Disk.File file) {
+  /** The same, but it throws {@link UnreadableException}. */
+  Optional<ByteBuffer> readWhole(Disk.File file) {
     var prefix = ByteBuffer.allocate(PREFIX_BYTES);
     file.read(0, prefix);
     long total = (long) prefix.getInt(LENGTH_OFFSET) + OVERHEAD_BYTES;

@@ -36,7 +36,8 @@ public interface LogWriter {
    * The same, for a log that is archived.
    *
    * @param archived entries after this are kept however short the disk is. Only damage overrides
-   *     it, since a follower that needs a damaged entry gets a checkpoint only once that is trimmed
+   *     it, since a follower that needs a damaged entry gets a checkpoint only once that is
+   *     trimmed. A sector that cannot be read counts as that after some minutes
    */
   void maintain(long flushed, long wantedAfter, long archived);
 }

@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
  */
 final class NewestMark {
   private static final String PREFIX = "newest-";
-  private static final Pattern NAME = Pattern.compile(PREFIX + "([1-9][0-9]{0,17})");
 
   private final Disk disk;
   private long named;
@@ -20,14 +19,18 @@ final class NewestMark {
   /** Takes a listing of the folder that has been synced. */
   NewestMark(Disk disk, List<String> names) {
     this.disk = disk;
-    named =
-        names.stream()
-            .map(NAME::matcher)
-            .filter(Matcher::matches)
-            .mapToLong(name -> Long.parseLong(name.group(1)))
-            .max()
-            .orElse(0);
+    named = numberAfter(PREFIX, names);
     durable = named;
+  }
+
+  /** The highest number that follows the prefix in any name, or zero. */
+  static long numberAfter(String prefix, List<String> names) {
+    return names.stream()
+        .map(Pattern.compile(prefix + "([1-9][0-9]{0,17})")::matcher)
+        .filter(Matcher::matches)
+        .mapToLong(name -> Long.parseLong(name.group(1)))
+        .max()
+        .orElse(0);
   }
 
   /** Zero if there is no mark, as in a log of release 0.1.0. */

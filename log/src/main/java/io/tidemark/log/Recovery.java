@@ -4,7 +4,9 @@ import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.UnreadableException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class Recovery {
   final List<String> spares = new ArrayList<>();
   final List<String> damage = new ArrayList<>();
   final NewestMark mark;
+  final ProvisionalCut cut;
+  final HeadlessFiles headless;
   Vote vote = Vote.NONE;
   long highestNumber;
 
@@ -36,22 +40,28 @@ final class Recovery {
   private final long neededAfter;
   private final boolean mayCut;
 
+  /** The segments that were begun after a provisional cut. */
+  private final List<String> sinceTheCut = new ArrayList<>();
+
   /** Ends a first look at damage, before anything is changed. */
   private static final class SuspectedDamage extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
   /**
-   * Cutting the log cannot be undone, so damage must show twice, on a disk that works otherwise.
+   * A cut makes the disk count as lost, so damage must show twice, on a disk that works otherwise.
    *
    * @throws UnreadableException if the disk does not. The folder is then as it was
    */
   static Recovery of(Disk disk, long neededAfter) {
+    Recovery recovery;
     try {
-      return new Recovery(disk, neededAfter, false);
+      recovery = new Recovery(disk, neededAfter, false);
     } catch (SuspectedDamage _) {
-      return new Recovery(disk, neededAfter, true);
+      recovery = new Recovery(disk, neededAfter, true);
     }
+    recovery.takeBackEarlierCut();
+    return recovery;
   }
 
   /** Whether every record is sound. It changes nothing. */
@@ -75,6 +85,11 @@ final class Recovery {
           .ifPresentOrElse(stored -> vote = stored, () -> noteLoss("the vote file is damaged"));
     }
     mark = new NewestMark(disk, names);
+    cut = new ProvisionalCut(disk, names);
+    if (vote.intact() || cut.isOlderThan(mark.number())) {
+      cut.end(); // A release that knows no such cuts has gone on from it.
+    }
+    headless = new HeadlessFiles(disk);
     highestNumber = mark.number();
     readHeaders(names);
     List<Segment> segments = chain.segments();
@@ -93,6 +108,24 @@ final class Recovery {
 
   LogPosition end() {
     return chain.segments().isEmpty() ? LogPosition.ORIGIN : chain.segments().getLast().end;
+  }
+
+  /** If the damage is still there, this start cuts the log anew. The vote does not go back. */
+  private void takeBackEarlierCut() {
+    if (cut.isPending()) {
+      sinceTheCut.forEach(disk::delete);
+      disk.syncFolder();
+      if (damage.isEmpty()) {
+        cut.end();
+      }
+    }
+  }
+
+  private void noteLoss(String what, @Nullable FailedRead cause) {
+    noteLoss(cause == null ? what : what + " (the disk cannot read it, which may pass)");
+    if (cause != null) {
+      cut.begin(highestNumber, cause);
+    }
   }
 
   /** Call it before cutting the damage away, after which no later start could tell. */
@@ -133,7 +166,7 @@ final class Recovery {
   }
 
   private void readHeaders(List<String> names) {
-    List<Long> unreadable = new ArrayList<>();
+    Map<Long, @Nullable FailedRead> bad = new LinkedHashMap<>();
     long newestPresent = 0;
     for (String name : names) {
       Matcher numbered = NUMBERED.matcher(name);
@@ -142,11 +175,17 @@ final class Recovery {
       }
       long number = Long.parseLong(numbered.group(1));
       highestNumber = Math.max(highestNumber, number);
-      if (name.endsWith(Segment.SUFFIX)) {
-        newestPresent = Math.max(newestPresent, number);
-        Segment.open(disk, number).ifPresentOrElse(chain::add, () -> unreadable.add(number));
-      } else {
+      if (!name.endsWith(Segment.SUFFIX)) {
         spares.add(name);
+      } else if (cut.isOlderThan(number)) {
+        sinceTheCut.add(name);
+      } else {
+        newestPresent = Math.max(newestPresent, number);
+        try {
+          Segment.open(disk, number).ifPresentOrElse(chain::add, () -> bad.put(number, null));
+        } catch (UnreadableException _) {
+          bad.put(number, again -> Segment.open(again, number));
+        }
       }
     }
     // Only now, so that a folder with a segment of an unknown version is left as it was.
@@ -154,19 +193,26 @@ final class Recovery {
       noteLoss(
           "log segment %s is missing".formatted(Segment.fileName(mark.number(), Segment.SUFFIX)));
     }
-    unreadable.forEach(this::passOver);
+    bad.forEach(this::passOver);
   }
 
   /** A segment whose header is damaged is no loss if the engine holds all that it can have had. */
-  private void passOver(long number) {
+  private void passOver(long number, @Nullable FailedRead cause) {
     String name = Segment.fileName(number, Segment.SUFFIX);
     Segment next =
         chain.segments().stream().filter(s -> s.number > number).findFirst().orElse(null);
     if (next == null || next.start.seqno() == 0 || next.start.seqno() > neededAfter) {
-      noteLoss("log segment %s has a damaged header".formatted(name));
-    } else if (!next.equals(chain.segments().getFirst())) {
-      // The file stays, so that later starts know of the hole too.
+      noteLoss("log segment %s has a damaged header".formatted(name), cause);
+      if (cause != null) {
+        cut.keep(name);
+        return;
+      }
+    } else if (cause != null || !next.equals(chain.segments().getFirst())) {
+      // The file stays, so that later starts know of the hole too, or can read it.
       chain.noteDamageThrough(next.start.id());
+      if (cause != null) {
+        headless.add(number, cause);
+      }
       return;
     } else if (!mayCut) {
       throw new SuspectedDamage();
@@ -188,12 +234,16 @@ final class Recovery {
           released = Math.max(released, header.released());
           cursor.advance(header);
         } else {
+          FailedRead cause = cursor.failedReadHere();
           RecordHeader skipped = skipFlushed(cursor, position);
           if (skipped == null) {
             break;
           }
           position = position.at(skipped.lastSeqno(), skipped.hash());
-          chain.noteDamageThrough(position.id());
+          segment.noteBadRecord(cause);
+          if (cause == null) {
+            chain.noteDamageThrough(position.id());
+          }
         }
       }
       segment.end = position;
@@ -202,12 +252,11 @@ final class Recovery {
           file.sync();
         }
       }
+      FailedRead cause = cursor.failedReadHere();
       boolean intact =
-          newest
-              ? !cursor.isUnreadableHere() && !cursor.wasSyncedHere()
-              : position.equals(expected);
+          newest ? cause == null && !cursor.wasSyncedHere() : position.equals(expected);
       if (!intact) {
-        noteLoss(cursor.describeDamage());
+        noteLoss(cursor.describeDamage(), cause);
       }
       return intact;
     }

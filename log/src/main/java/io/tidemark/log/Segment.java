@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of the log: a header that says where it starts, then records. Records are only ever
@@ -36,6 +37,15 @@ final class Segment {
   volatile long fileBytes;
   volatile boolean damaged;
 
+  /** The latest read of it that the disk refused, until that succeeds. */
+  volatile @Nullable FailedRead failedRead;
+
+  /** Whether that has gone on for long enough to suspect a bad sector. */
+  volatile boolean failing;
+
+  /** How often in a row the trimmer has repeated that read in vain. */
+  int failedLooks;
+
   /** Set before the file is deleted or reused, so that readers do not take that for damage. */
   volatile boolean retired;
 
@@ -48,12 +58,16 @@ final class Segment {
     index.put(start.seqno(), header().remaining());
   }
 
-  /** Reads a segment's header; empty if it is damaged. */
+  /**
+   * Reads a segment's header; empty if it is damaged.
+   *
+   * @throws io.tidemark.log.disk.UnreadableException if the disk refuses
+   */
   static Optional<Segment> open(Disk disk, long number) {
     try (Disk.File file = disk.open(fileName(number, SUFFIX))) {
       Optional<Segment> segment =
           HEADER
-              .read(file)
+              .readWhole(file)
               .map(
                   in ->
                       new Segment(
@@ -94,7 +108,15 @@ final class Segment {
 
   /** Likewise, however near the last one is, so that no read has to pass the damage before it. */
   void noteBoundaryAfterDamage(long seqno, int offset) {
-    damaged = true;
     index.put(seqno, offset);
+  }
+
+  /** Notes a record that is not intact: as this read failed, or else by its checksum. */
+  void noteBadRecord(@Nullable FailedRead read) {
+    if (read == null) {
+      damaged = true;
+    } else {
+      failedRead = read;
+    }
   }
 }

@@ -34,7 +34,9 @@ final class SegmentAppender implements AutoCloseable {
    * change of members, so that the next header holds a second copy of that.
    */
   boolean isSpent() {
-    return segment.damaged || segment.end.members().changedAt() > segment.start.seqno();
+    return segment.damaged
+        || segment.failing
+        || segment.end.members().changedAt() > segment.start.seqno();
   }
 
   /** Writes and syncs the records, then shows them to readers. */

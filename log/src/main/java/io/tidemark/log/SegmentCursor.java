@@ -94,13 +94,15 @@ final class SegmentCursor implements AutoCloseable {
     return search(later -> later.syncedOffset() > offset) != null;
   }
 
-  /** Whether the disk has lost some of the record at the cursor, which so is no torn write. */
-  boolean isUnreadableHere() {
+  /** Null unless the disk refused some of the record at the cursor, which so is no torn write. */
+  @Nullable FailedRead failedReadHere() {
     fill(offset);
     RecordHeader header = header();
     long end = (long) offset + RecordHeader.BYTES + (header == null ? 0 : header.payloadBytes());
     Long block = unreadableBlocks.ceiling((long) offset / BLOCK_BYTES);
-    return block != null && block * BLOCK_BYTES < end;
+    return block != null && block * BLOCK_BYTES < end
+        ? FailedRead.at(segment.fileName(), block * BLOCK_BYTES, BLOCK_BYTES)
+        : null;
   }
 
   private record Found(RecordHeader header, int offset) {}

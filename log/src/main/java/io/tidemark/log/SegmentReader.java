@@ -54,7 +54,6 @@ final class SegmentReader implements LogReader {
         return read.apply(segment);
       } catch (DamagedLogException | UncheckedIOException e) {
         if (!segment.retired) {
-          segment.damaged |= e instanceof DamagedLogException;
           throw e;
         }
       }
@@ -70,11 +69,11 @@ final class SegmentReader implements LogReader {
     long bytes = 0;
     try (var cursor = new SegmentCursor(disk, segment, seqno)) {
       while (cursor.seqno() < end.seqno()) {
-        RecordHeader header = nextHeader(cursor, end);
+        RecordHeader header = nextHeader(segment, cursor, end);
         if (header.lastSeqno() > seqno) {
           Entry entry = cursor.entry(header);
           if (entry == null) {
-            throw new DamagedLogException(cursor.describeDamage());
+            throw damage(segment, cursor);
           }
           bytes += RecordHeader.BYTES + entry.payload().length;
           if (bytes > maxBytes && !entries.isEmpty()) {
@@ -96,7 +95,7 @@ final class SegmentReader implements LogReader {
     }
     try (var cursor = new SegmentCursor(disk, segment, seqno - 1)) {
       while (true) {
-        RecordHeader header = nextHeader(cursor, end);
+        RecordHeader header = nextHeader(segment, cursor, end);
         if (header.lastSeqno() >= seqno) {
           return end.at(header.lastSeqno(), header.hash());
         }
@@ -105,12 +104,19 @@ final class SegmentReader implements LogReader {
     }
   }
 
-  private static RecordHeader nextHeader(SegmentCursor cursor, LogPosition end) {
+  private static RecordHeader nextHeader(Segment segment, SegmentCursor cursor, LogPosition end) {
     RecordHeader header = cursor.header();
     // The wrong term means a truncated entry, laid bare by the loss of the segment that cut it.
     if (header == null || header.term() != end.terms().termAt(header.lastSeqno())) {
-      throw new DamagedLogException(cursor.describeDamage());
+      throw damage(segment, cursor);
     }
     return header;
+  }
+
+  private static DamagedLogException damage(Segment segment, SegmentCursor cursor) {
+    if (!segment.retired) {
+      segment.noteBadRecord(cursor.failedReadHere());
+    }
+    return new DamagedLogException(cursor.describeDamage());
   }
 }

@@ -32,6 +32,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private final Queue<String> spares;
   private final Trimmer trimmer;
   private final NewestMark mark;
+  private final ProvisionalCut cut;
   private final ByteBuffer buffer;
 
   private final Queue<Change> submitted = new ConcurrentLinkedQueue<>();
@@ -50,7 +51,8 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     this.random = random;
     this.chain = recovered.chain;
     this.spares = new ConcurrentLinkedQueue<>(recovered.spares);
-    this.trimmer = new Trimmer(disk, options, chain, spares);
+    this.trimmer = new Trimmer(disk, options, recovered, spares);
+    this.cut = recovered.cut;
     this.mark = recovered.mark;
     this.nextNumber = recovered.highestNumber + 1;
     this.synced = new Synced(0, recovered.end(), recovered.vote, 0);
@@ -116,12 +118,16 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
       }
       last = save;
     }
+    if (last.vote().intact()) {
+      cut.end();
+    }
     VoteFile.write(disk, last.vote());
     synced = new Synced(last.ticket(), before.end(), last.vote(), before.appendedBytes());
   }
 
   /** Writes the appends at the head of the queue, as far as segment and buffer have room. */
   private void appendRun(Synced before) {
+    cut.end();
     SegmentAppender target =
         appender == null || appender.size() >= options.segmentBytes() || appender.isSpent()
             ? startSegment(before.end(), false)

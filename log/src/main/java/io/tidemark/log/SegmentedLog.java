@@ -17,10 +17,14 @@ public final class SegmentedLog implements AutoCloseable {
   private final SegmentReader reader;
   private final LogTail tail;
   private final List<String> damage;
+  private final ProvisionalCut cut;
+  private final HeadlessFiles headless;
 
   private SegmentedLog(Disk disk, LogOptions options, RandomGenerator random, long neededAfter) {
     var recovered = Recovery.of(disk, neededAfter);
     chain = recovered.chain;
+    cut = recovered.cut;
+    headless = recovered.headless;
     damage = List.copyOf(recovered.damage);
     writer = new SegmentWriter(disk, options, random, recovered);
     reader = new SegmentReader(disk, chain);
@@ -33,7 +37,8 @@ public final class SegmentedLog implements AutoCloseable {
 
   /**
    * Opens the log in a folder, which may be empty. A torn tail is dropped silently. At damage the
-   * log ends early, and {@link #damage()} says so.
+   * log ends early, and {@link #damage()} says so. What follows a sector that cannot be read comes
+   * back at a later opening, unless the log has taken an entry or an intact vote since.
    *
    * @param random used by the writer thread, for one number a segment
    * @param neededAfter the engine's position. It is committed; only entries after it are checked
@@ -147,6 +152,14 @@ public final class SegmentedLog implements AutoCloseable {
    */
   public List<String> damage() {
     return damage;
+  }
+
+  /**
+   * Whether the disk now reads something that was left out on opening, so that opening it again
+   * would bring entries back. One thread at a time may ask.
+   */
+  public boolean canReadMore() {
+    return cut.mayBeNeedless() || headless.anyIsReadable();
   }
 
   /** Whether the vote on disk is {@linkplain Vote#intact intact}. Any thread may ask. */

@@ -4,6 +4,7 @@ import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * Keeps the log within its disk budget, and keeps a few old files as spares: overwriting a file
@@ -17,20 +18,34 @@ final class Trimmer {
   /** Each start and each rollback closes a segment early, and each header holds all terms. */
   private static final int MAX_SHORT = 256;
 
+  /** A read is repeated once a second. After so many failures, the sector counts as bad. */
+  private static final int LOOKS = 10;
+
+  /** So many if the archive lacks the segment, since trimming that leaves a hole for good. */
+  private static final int LOOKS_UNARCHIVED = 300;
+
   private final Disk disk;
   private final LogOptions options;
   private final SegmentChain chain;
+  private final ProvisionalCut cut;
+  private final HeadlessFiles headless;
   private final Queue<String> spares;
 
-  Trimmer(Disk disk, LogOptions options, SegmentChain chain, Queue<String> spares) {
+  Trimmer(Disk disk, LogOptions options, Recovery recovered, Queue<String> spares) {
     this.disk = disk;
     this.options = options;
-    this.chain = chain;
+    this.chain = recovered.chain;
+    this.cut = recovered.cut;
+    this.headless = recovered.headless;
     this.spares = spares;
   }
 
   void trim(long flushed, long wantedAfter, long archived) {
+    if (cut.isPending()) {
+      return;
+    }
     List<Segment> segments = chain.segments();
+    segments.forEach(this::repeatFailedRead);
     List<Segment> closed = segments.subList(0, Math.max(0, segments.size() - 1));
     long bytes = segments.stream().mapToLong(segment -> segment.fileBytes).sum();
     // The log never takes more than it leaves free, or one stuck replica could fill every disk.
@@ -38,7 +53,7 @@ final class Trimmer {
     long tooMany = segments.size() - options.retentionBytes() / options.segmentBytes() - MAX_SHORT;
     long lastDamaged = 0;
     for (Segment segment : closed) {
-      lastDamaged = segment.damaged ? segment.number : lastDamaged;
+      lastDamaged = isLost(segment, archived) ? segment.number : lastDamaged;
     }
     for (Segment oldest : closed) {
       boolean expired = bytes > options.retentionBytes() || tooMany > 0;
@@ -47,6 +62,7 @@ final class Trimmer {
       if (!unwanted || oldest.end.seqno() > flushed) {
         break;
       }
+      headless.deleteBefore(oldest.number);
       chain.trim(oldest);
       bytes -= oldest.fileBytes;
       tooMany--;
@@ -54,7 +70,40 @@ final class Trimmer {
     disposeOfRetired();
   }
 
+  /** Failures count only while the disk works otherwise. */
+  private void repeatFailedRead(Segment segment) {
+    FailedRead read = segment.failedRead;
+    if (read == null || !diskAnswers()) {
+      return;
+    }
+    if (read.succeedsOn(disk)) {
+      segment.failedRead = null;
+      segment.failedLooks = 0;
+    } else {
+      segment.failedLooks = Math.min(segment.failedLooks + 1, LOOKS_UNARCHIVED);
+    }
+    segment.failing = segment.failedLooks >= LOOKS;
+  }
+
+  /** Whether either end of any segment can be read. */
+  private boolean diskAnswers() {
+    return chain.segments().stream()
+        .flatMap(
+            segment ->
+                Stream.of(0L, segment.fileBytes - 1)
+                    .map(offset -> FailedRead.at(segment.fileName(), offset, 1)))
+        .anyMatch(read -> read.succeedsOn(disk));
+  }
+
+  private static boolean isLost(Segment segment, long archived) {
+    return segment.damaged
+        || segment.failedLooks >= (segment.end.seqno() <= archived ? LOOKS : LOOKS_UNARCHIVED);
+  }
+
   void disposeOfRetired() {
+    if (cut.isPending()) {
+      return;
+    }
     for (Segment segment = chain.nextRetired(); segment != null; segment = chain.nextRetired()) {
       String spare = Segment.fileName(segment.number, SPARE_SUFFIX);
       boolean kept = isWorthReusing(segment) && tryRename(segment.fileName(), spare);
@@ -72,7 +121,8 @@ final class Trimmer {
   private boolean isWorthReusing(Segment segment) {
     return spares.size() < MAX_SPARES
         && segment.fileBytes >= options.segmentBytes()
-        && !segment.damaged;
+        && !segment.damaged
+        && segment.failedRead == null;
   }
 
   private boolean tryRename(String from, String to) {

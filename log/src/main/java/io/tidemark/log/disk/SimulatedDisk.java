@@ -25,6 +25,7 @@ public final class SimulatedDisk implements Disk {
   private final List<TreeMap<String, Content>> folderStates = new ArrayList<>();
 
   private boolean full;
+  private boolean outOfReach;
   private int changesUntilFailure = NEVER;
 
   public SimulatedDisk(RandomGenerator random) {
@@ -51,6 +52,11 @@ public final class SimulatedDisk implements Disk {
   /** Makes every read fail that covers this byte of a file. */
   public synchronized void makeUnreadable(String name, long offset) {
     ((Content) open(name)).unreadableAt = offset;
+  }
+
+  /** While it is, every read fails. */
+  public synchronized void setOutOfReach(boolean outOfReach) {
+    this.outOfReach = outOfReach;
   }
 
   /** Flips one random bit of one random file, if there is any. */
@@ -193,7 +199,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void read(long offset, ByteBuffer into) {
       synchronized (SimulatedDisk.this) {
-        if (offset <= unreadableAt && unreadableAt < offset + into.remaining()) {
+        if (outOfReach || (offset <= unreadableAt && unreadableAt < offset + into.remaining())) {
           throw new UnreadableException("a simulated file", new IOException("a bad sector"));
         }
         if (offset < size) {

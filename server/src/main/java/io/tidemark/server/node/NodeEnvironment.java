@@ -145,7 +145,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       if (read.afterSeqno() >= storage.engine().position().seqno()) {
         throw e;
       }
-      LOG.warn("{}. It will be trimmed", e.getMessage());
+      LOG.warn("{}. Unless that passes, it will be trimmed", e.getMessage());
     }
     return List.of();
   }

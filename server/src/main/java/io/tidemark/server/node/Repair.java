@@ -66,6 +66,10 @@ final class Repair implements Transfers.Installer {
     if (staged) {
       return Optional.of(Opening.AS_IT_IS);
     }
+    if (storage.log().canReadMore()) {
+      LOG.warn("A part of the log that was left out can be read again, and is taken back");
+      return Optional.of(Opening.AS_IT_IS);
+    }
     if (wantsRoom && mayGiveUpNow(replica)) {
       LOG.warn("This node deletes its state, to make room for a peer's");
       return Optional.of(Opening.TO_MAKE_ROOM);
@@ -75,11 +79,10 @@ final class Repair implements Transfers.Installer {
       return Optional.empty();
     }
     announce(hasPeers);
+    nextTryNanos = now + pauseNanos;
+    pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     if (!hasPeers) {
-      nextTryNanos = now + Long.MAX_VALUE;
-      return isWhole(storage.log().reader())
-          ? Optional.of(Opening.WITHOUT_STATE)
-          : Optional.empty();
+      return repairAlone();
     }
     // Nobody has supplied a copy, and an error of the disk may have passed.
     if (!storage.hasState()
@@ -87,12 +90,22 @@ final class Repair implements Transfers.Installer {
         && Files.exists(storage.folder().enginePath())) {
       return Optional.of(Opening.AS_IT_IS);
     }
-    nextTryNanos = now + pauseNanos;
-    pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     long flushed = Math.max(1, storage.engine().flushed().seqno());
     fetchedThrough = Math.max(flushed, storage.log().reader().base().seqno());
     String leader = Objects.requireNonNullElse(replica.standing().leader(), self);
     transfers.copyNeeded(leader, fetchedThrough, this);
+    return Optional.empty();
+  }
+
+  /** It is tried again and again, since an error in reading the log or the state may pass. */
+  private Optional<Opening> repairAlone() {
+    if (isWhole(storage.log().reader())) {
+      return Optional.of(Opening.WITHOUT_STATE);
+    }
+    if (storage.engine().forgetPassedError()) {
+      LOG.warn("The state can be read again, and needs no repair");
+      announced = false;
+    }
     return Optional.empty();
   }
 

@@ -3,7 +3,6 @@ package io.tidemark.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.Entry;
 import io.tidemark.log.LogOptions;
@@ -44,7 +43,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownIssue("a sector that cannot be read during a start cuts the log for good")
   void oneSectorThatCanBeReadAgainLaterCostsNothing() {
     var disk = new SimulatedDisk(new Random(1));
     fill(disk);

@@ -101,6 +101,14 @@ public final class RocksEngine implements Engine {
     return state.database().damage();
   }
 
+  /**
+   * If that damage was an error in reading, checks the file again, and forgets it if that is sound.
+   * It says whether it did.
+   */
+  public boolean forgetPassedError() {
+    return state.scrubber().forgetPassedError();
+  }
+
   /** Takes note of damage that was found in a checkpoint, whose files are the state's own. */
   public void noteDamage(EngineException found) {
     state.database().noteDamage(found);

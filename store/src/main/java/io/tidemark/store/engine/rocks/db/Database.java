@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ public final class Database implements AutoCloseable {
   private final Set<RecordReader> readings = ConcurrentHashMap.newKeySet();
   private final StampedLock gate = new StampedLock();
   private final RecordReader live;
-  private volatile @Nullable EngineException damage;
+  private final AtomicReference<@Nullable EngineException> damage = new AtomicReference<>();
   private volatile boolean compacts = true;
   private boolean closed;
 
@@ -123,7 +124,7 @@ public final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       EngineException failure = Failures.of(e, folder);
       if (failure.kind() == EngineException.Kind.DAMAGED) {
-        damage = failure;
+        noteDamage(failure);
       }
       throw failure;
     } finally {
@@ -133,7 +134,7 @@ public final class Database implements AutoCloseable {
 
   /** Damage that some call has met. */
   public Optional<EngineException> damage() {
-    return Optional.ofNullable(damage);
+    return Optional.ofNullable(damage.get());
   }
 
   public void run(Action action) {
@@ -263,7 +264,12 @@ public final class Database implements AutoCloseable {
 
   /** Takes note of damage that was found without a call. */
   public void noteDamage(EngineException found) {
-    damage = found;
+    damage.updateAndGet(known -> known == null || Failures.mayPass(known) ? found : known);
+  }
+
+  /** Says whether it did, which it does not if more has been found since. */
+  public boolean forgetDamage(EngineException passed) {
+    return damage.compareAndSet(passed, null);
   }
 
   /** Waits for calls in progress. RocksDB flushes as it closes, unless the disk has failed. */

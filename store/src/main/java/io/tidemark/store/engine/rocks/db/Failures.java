@@ -47,6 +47,11 @@ public final class Failures {
         : of(cause, file);
   }
 
+  /** Whether damage is a read that the disk refused. Unlike a bad checksum, that may pass. */
+  public static boolean mayPass(EngineException damage) {
+    return String.valueOf(damage.getMessage()).contains(EIO);
+  }
+
   private static EngineException.Kind kindOf(@Nullable Status status) {
     if (status == null) {
       return EngineException.Kind.FAILED;

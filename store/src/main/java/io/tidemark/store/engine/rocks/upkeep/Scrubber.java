@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.upkeep;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.Failures;
 import io.tidemark.store.engine.rocks.db.ManifestFile;
 import io.tidemark.store.engine.rocks.db.Workers;
 import java.nio.file.Files;
@@ -71,6 +72,25 @@ public final class Scrubber implements AutoCloseable {
         return;
       }
     }
+  }
+
+  /** Checks the file that could not be read, and says whether that has ended the damage. */
+  public boolean forgetPassedError() {
+    EngineException known = database.damage().filter(Failures::mayPass).orElse(null);
+    if (known == null) {
+      return false;
+    }
+    try {
+      ManifestFile.verify(database.folder());
+      for (Map.Entry<String, OptionalInt> file : database.files().entrySet()) {
+        if (String.valueOf(known.getMessage()).contains(file.getKey())) {
+          DataFiles.check(database.folder().resolve(file.getKey()), file.getValue(), _ -> {});
+        }
+      }
+    } catch (EngineException _) {
+      return false;
+    }
+    return database.forgetDamage(known);
   }
 
   /** Drain thread: begins a pass if one is due. */
