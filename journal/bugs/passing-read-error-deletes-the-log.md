@@ -27,7 +27,10 @@ and `PassingReadErrorIT.logsThatAreCutAtAStartComeBackWhole`, on one node and th
 **Its cost.** The entries come back, but the disk still counts as lost, so a lone node or a majority waits for `recover`. Given after the node has taken its log back, that loses nothing; given before, it loses the rest.
 Nothing is trimmed while a cut is provisional. If the cut log misses the state and the node crashed within a second of a flush, both still move to `damaged/`, whole, for an operator to put back.
 
+**Errors that come and go.** A model testing the first fix on real nodes had 70% of reads fail. The second look then cut at any other place, and a lone node lost Committed writes in 4 of 5 runs. Such a cut is now provisional too, and a read
+counts as a bad sector only if it fails 8 more times; otherwise the node exits, so no `recover` is needed. The ends of segments are read past the cache. Test: `PassingErrorTest.readsThatFailNowAndThenCostAStartNeitherEntriesNorItsVote`.
+
 **Weighed and dropped.** Taking the vote's "intact" back too would need no operator. But while the log is short, the witness and the peers' memory cannot show that the disk is also old, and that evidence is used up.
 Having a lone node exit would leave no way on from a sector that is really bad, and would not help a majority.
 
-Two relatives: [early trimming](passing-read-error-trims-the-log.md) and [a lone node's state](passing-read-error-leaves-a-state-damaged.md).
+Relatives: [data set aside](passing-read-error-sets-data-aside.md), [early trimming](passing-read-error-trims-the-log.md) and [a lone node's state](passing-read-error-leaves-a-state-damaged.md).

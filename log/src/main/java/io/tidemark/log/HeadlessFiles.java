@@ -3,12 +3,16 @@ package io.tidemark.log;
 import io.tidemark.log.disk.Disk;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Flushed segments whose headers a start could not read. They are in no chain, but stay until their
  * turn to be trimmed, since the archive may lack their entries.
  */
 final class HeadlessFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(HeadlessFiles.class);
+
   /** A sector that is really bad is slow to read, so it is left alone in the end. */
   private static final int MOST_LOOKS = 300;
 
@@ -21,6 +25,7 @@ final class HeadlessFiles {
   }
 
   void add(long number, FailedRead read) {
+    LOG.warn("Log segment {} cannot be read. The state has its entries, so it is left out", number);
     byNumber.put(number, read);
   }
 

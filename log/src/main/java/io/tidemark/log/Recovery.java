@@ -2,6 +2,8 @@ package io.tidemark.log;
 
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.UnreadableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +25,9 @@ final class Recovery {
 
   /** Bytes that are further apart do not share a sector, or a page of the cache. */
   private static final int FAR_BYTES = 64 << 10;
+
+  /** A bad sector fails every time. A path that comes and goes hardly does so this often. */
+  private static final int REPEATS = 8;
 
   final SegmentChain chain = new SegmentChain();
   final List<String> spares = new ArrayList<>();
@@ -51,7 +56,7 @@ final class Recovery {
   /**
    * A cut makes the disk count as lost, so damage must show twice, on a disk that works otherwise.
    *
-   * @throws UnreadableException if the disk does not. The folder is then as it was
+   * @throws UncheckedIOException if the disk does not. The folder is then as it was
    */
   static Recovery of(Disk disk, long neededAfter) {
     Recovery recovery;
@@ -81,8 +86,7 @@ final class Recovery {
     disk.syncFolder();
     List<String> names = disk.list();
     if (names.contains(VoteFile.NAME)) {
-      VoteFile.read(disk)
-          .ifPresentOrElse(stored -> vote = stored, () -> noteLoss("the vote file is damaged"));
+      readVote();
     }
     mark = new NewestMark(disk, names);
     cut = new ProvisionalCut(disk, names);
@@ -110,6 +114,16 @@ final class Recovery {
     return chain.segments().isEmpty() ? LogPosition.ORIGIN : chain.segments().getLast().end;
   }
 
+  private void readVote() {
+    try {
+      VoteFile.read(disk)
+          .ifPresentOrElse(stored -> vote = stored, () -> noteLoss("the vote file is damaged"));
+    } catch (UnreadableException _) {
+      requireLasting(VoteFile::read);
+      noteLoss("the vote file cannot be read");
+    }
+  }
+
   /** If the damage is still there, this start cuts the log anew. The vote does not go back. */
   private void takeBackEarlierCut() {
     if (cut.isPending()) {
@@ -122,15 +136,26 @@ final class Recovery {
   }
 
   private void noteLoss(String what, @Nullable FailedRead cause) {
-    noteLoss(cause == null ? what : what + " (the disk cannot read it, which may pass)");
-    if (cause != null) {
-      cut.begin(highestNumber, cause);
+    if (cause == null) {
+      noteLoss(what);
+      return;
+    }
+    requireLasting(cause);
+    noteLoss(what + " (the disk cannot read it, which may pass)");
+    cut.begin(highestNumber, cause);
+  }
+
+  private void requireLasting(FailedRead read) {
+    for (int i = 0; mayCut && i < REPEATS; i++) {
+      if (read.succeedsOn(disk)) {
+        throw new UncheckedIOException(new IOException("reads of " + disk + " fail now and then"));
+      }
     }
   }
 
   /** Call it before cutting the damage away, after which no later start could tell. */
   private void noteLoss(String what) {
-    requireWorkingDisk();
+    requireWorkingDisk(disk);
     if (!mayCut) {
       throw new SuspectedDamage();
     }
@@ -145,11 +170,11 @@ final class Recovery {
    * A bad sector is in one place. If several ends of segments fail, or the only one, the disk is
    * out of reach.
    */
-  private void requireWorkingDisk() {
+  static void requireWorkingDisk(Disk disk) {
     var failures = new ArrayList<UnreadableException>();
     int tries = 0;
     for (String name : disk.list().stream().filter(n -> n.endsWith(Segment.SUFFIX)).toList()) {
-      try (Disk.File file = disk.openToRead(name)) {
+      try (Disk.File file = disk.openUncached(name)) {
         for (long offset : file.size() > FAR_BYTES ? List.of(0L, file.size() - 1) : List.of(0L)) {
           tries++;
           try {
@@ -211,6 +236,7 @@ final class Recovery {
       // The file stays, so that later starts know of the hole too, or can read it.
       chain.noteDamageThrough(next.start.id());
       if (cause != null) {
+        requireWorkingDisk(disk);
         headless.add(number, cause);
       }
       return;

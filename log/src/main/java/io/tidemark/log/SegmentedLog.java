@@ -43,8 +43,8 @@ public final class SegmentedLog implements AutoCloseable {
    * @param random used by the writer thread, for one number a segment
    * @param neededAfter the engine's position. It is committed; only entries after it are checked
    * @throws UnknownFormatException if a later release wrote the folder
-   * @throws io.tidemark.log.disk.UnreadableException if the disk fails in many places. It may come
-   *     back
+   * @throws java.io.UncheckedIOException if the disk fails in many places, or now and then. It may
+   *     come back
    */
   public static SegmentedLog open(
       Disk disk, LogOptions options, RandomGenerator random, long neededAfter) {
@@ -54,6 +54,11 @@ public final class SegmentedLog implements AutoCloseable {
   /** Whether opening it for an empty engine would find no damage, and so cut nothing. */
   public static boolean isSound(Disk disk) {
     return Recovery.isSound(disk);
+  }
+
+  /** Throws {@link io.tidemark.log.disk.UnreadableException} if the disk is out of reach. */
+  public static void requireWorkingDisk(Disk disk) {
+    Recovery.requireWorkingDisk(disk);
   }
 
   /** Whatever may yet be truncated has to be in memory. */

@@ -36,10 +36,14 @@ final class VoteFile {
     disk.replace(NAME, FORMAT.wrap(body.flip()));
   }
 
-  /** Empty if the file is damaged. */
+  /**
+   * Empty if the file is damaged.
+   *
+   * @throws io.tidemark.log.disk.UnreadableException if the disk refuses
+   */
   static Optional<Vote> read(Disk disk) {
     try (Disk.File file = disk.open(NAME)) {
-      return FORMAT.read(file).map(VoteFile::decode);
+      return FORMAT.readWhole(file).map(VoteFile::decode);
     }
   }
 

@@ -87,6 +87,36 @@ class PassingErrorTest {
     assertThat(Entries.readAll(after.reader())).isEqualTo(held);
   }
 
+  @Property(tries = 300, seed = "1")
+  void readsThatFailNowAndThenCostAStartNeitherEntriesNorItsVote(@ForAll long seed) {
+    var node = new Node(TINY, 10, seed);
+    node.disk.failReads(0.2);
+    for (int start = 0; start < 10; start++) {
+      try {
+        node.open(0).writer().step();
+      } catch (UncheckedIOException | DamagedLogException _) {
+        // It is started again.
+      }
+    }
+    node.disk.failReads(0);
+
+    SegmentedLog after = node.open(0);
+    assertThat(Entries.readAll(after.reader())).isEqualTo(node.written);
+    assertThat(after.isIntact()).isTrue();
+  }
+
+  @Example
+  void severalFlushedSegmentsThatCannotBeReadEndTheStart() {
+    var node = new Node(ROOMY, 600, 1);
+    List<String> oldest = node.segments().subList(0, 2);
+    oldest.forEach(name -> node.disk.makeUnreadable(name, 0));
+
+    assertThatThrownBy(() -> node.open(node.last())).isInstanceOf(UncheckedIOException.class);
+
+    oldest.forEach(node::mend);
+    assertThat(Entries.readAll(node.open(node.last()).reader())).isEqualTo(node.written);
+  }
+
   @Example
   void anErrorThatPassesTrimsNothing() {
     var node = new Node(ROOMY, 600, 1);
@@ -104,12 +134,12 @@ class PassingErrorTest {
   @Example
   void norDoesADiskThatIsOutOfReachHoweverLong() {
     var node = new Node(ROOMY, 600, 1);
-    node.disk.setOutOfReach(true);
+    node.disk.failReads(1);
     assertThatThrownBy(() -> node.log.reader().read(0, 1)).isInstanceOf(DamagedLogException.class);
 
     node.maintain(AN_HOUR, Long.MAX_VALUE);
 
-    node.disk.setOutOfReach(false);
+    node.disk.failReads(0);
     node.maintain(1, Long.MAX_VALUE);
     assertThat(Entries.readAll(node.log.reader())).isEqualTo(node.written);
   }

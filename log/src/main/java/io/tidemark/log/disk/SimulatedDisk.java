@@ -25,7 +25,7 @@ public final class SimulatedDisk implements Disk {
   private final List<TreeMap<String, Content>> folderStates = new ArrayList<>();
 
   private boolean full;
-  private boolean outOfReach;
+  private double readFailures;
   private int changesUntilFailure = NEVER;
 
   public SimulatedDisk(RandomGenerator random) {
@@ -54,9 +54,9 @@ public final class SimulatedDisk implements Disk {
     ((Content) open(name)).unreadableAt = offset;
   }
 
-  /** While it is, every read fails. */
-  public synchronized void setOutOfReach(boolean outOfReach) {
-    this.outOfReach = outOfReach;
+  /** Makes every read fail with this chance. */
+  public synchronized void failReads(double chance) {
+    readFailures = chance;
   }
 
   /** Flips one random bit of one random file, if there is any. */
@@ -199,7 +199,8 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void read(long offset, ByteBuffer into) {
       synchronized (SimulatedDisk.this) {
-        if (outOfReach || (offset <= unreadableAt && unreadableAt < offset + into.remaining())) {
+        if ((readFailures > 0 && random.nextDouble() < readFailures)
+            || (offset <= unreadableAt && unreadableAt < offset + into.remaining())) {
           throw new UnreadableException("a simulated file", new IOException("a bad sector"));
         }
         if (offset < size) {

@@ -17,6 +17,9 @@ record Salvage(DataFolder folder, Witness witness, boolean hasPeers, Parts parts
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
   private static final String DELETED = "deleted";
 
+  /** A failed read looks like damage, so data is set aside only for what shows this often. */
+  private static final int LOOKS = 5;
+
   interface Parts {
     /** Opens the log, with the state or with an empty engine that stands in for it. */
     Storage open(boolean withState);
@@ -26,13 +29,23 @@ record Salvage(DataFolder folder, Witness witness, boolean hasPeers, Parts parts
   }
 
   Assembly assemble(Opening opening) throws IOException {
-    try {
-      return assembleOnTheLog(opening);
-    } catch (RuntimeException e) {
-      if (Mishap.of(e) != Mishap.LOG_DAMAGED) {
-        throw e;
+    String suspected = null;
+    for (int look = 1; ; look++) {
+      try {
+        return assembleOnTheLog(opening);
+      } catch (RuntimeException e) {
+        if (Mishap.of(e) != Mishap.LOG_DAMAGED) {
+          throw e;
+        }
+        SegmentedLog.requireWorkingDisk(folder.logDisk());
+        if (suspected != null && !suspected.equals(e.toString())) {
+          throw new IOException("the disk fails in one place after another", e);
+        }
+        if (look == LOOKS) {
+          return startEmpty(e);
+        }
+        suspected = e.toString();
       }
-      return startEmpty(e);
     }
   }
 

@@ -55,6 +55,38 @@ class SalvageTest {
     assertThat(lastOf(disk, 0)).isEqualTo(ENTRIES);
   }
 
+  @Test
+  void aReadThatFailsOnceAfterTheLogIsOpenSetsNothingAside(@TempDir Path path) {
+    var failing = new SimulatedDisk(new Random(1));
+    fill(failing);
+    var log = open(failing, 0);
+    failing.failReads(1);
+    var parts =
+        new Salvage.Parts() {
+          @Override
+          public Storage open(boolean withState) {
+            try {
+              throw new IllegalStateException("it has read " + log.reader().read(0, 1));
+            } finally {
+              failing.failReads(0);
+            }
+          }
+
+          @Override
+          public Assembly startOn(Storage storage) throws IOException {
+            throw new IOException("there is nothing to start");
+          }
+        };
+    try (var folder = DataFolder.open(path.resolve("data"), "c", "a")) {
+      fill(folder.logDisk());
+      var salvage = new Salvage(folder, Witness.open(path.resolve("w"), "c", "a"), true, parts);
+
+      assertThatThrownBy(() -> salvage.assemble(Opening.AS_IT_IS)).hasMessageContaining("has read");
+
+      assertThat(lastOf(folder.logDisk(), 0)).isEqualTo(ENTRIES);
+    }
+  }
+
   private record LogOnly(Disk disk) implements Salvage.Parts {
     @Override
     public Storage open(boolean withState) {

@@ -62,6 +62,25 @@ class PassingReadErrorIT {
   }
 
   @Test
+  void aNodeWhoseWholeVolumeIsOutOfReachSetsNothingAside() throws IOException {
+    try (var cluster = start(LocalCluster.options().small().voters(2));
+        var notes = Notes.in(cluster)) {
+      String node = cluster.file().names().getFirst();
+      notes.write(1);
+      cluster.process(node).stop();
+      diskOf(cluster, node).makeUnreadable("");
+
+      cluster.process(node).launch();
+      Await.until("an exit", Notes.PATIENCE, () -> !cluster.process(node).isAlive());
+
+      assertThat(notes.data(node, "damaged")).doesNotExist();
+      diskOf(cluster, node).mend();
+      cluster.start(List.of(node));
+      notes.assertHasTheFirst();
+    }
+  }
+
+  @Test
   void aLoneNodesStateIsSoundAgainWithoutARestart() throws IOException {
     try (var cluster = start(Notes.withShortLog().voters(1));
         var notes = Notes.in(cluster)) {
