@@ -1,6 +1,6 @@
 # `ledger import` still opened some debits as credits
 
-Kind: wrong answer. State: fixed.
+Kind: wrong answer. State: partly fixed.
 
 **Found by** a model that tried to break the fixes.
 
@@ -13,3 +13,9 @@ Kind: wrong answer. State: fixed.
 **Test.** `AccountSheetTest.aDebitIsRefusedHoweverItsHeadingAndMarkAreSpelled`, seen to fail without the fix.
 
 **Cost.** More clean files are refused, by the name of the column: a branch called `OD`, say. No list knows every bank's codes, so the command still names each column that it passes over.
+
+**That fix made a new miss.** A second such model showed at 0b9e599 that `Soll/Haben-Vorzeichen` = `1` now opened, as "Vorzeichen" had become a plain sign, whose 1 is a credit. It also found `DR_FLAG` = `Y`, `CR_FLAG` = `N`, `-1,00` and some more.
+All are refused now. `aFlagForTheSignIsKnownByItsAbbreviationToo` was seen to fail before.
+
+**What is left.** Each wider list has met a further code. `aDebitIsRefusedUnderABanksOwnCodeToo` is the known issue: a posting key of 40 is a debit, and the same cell could be a branch's number.
+Only refusing every column that the user has not named would end it. That was rejected: 0.1.0 promised to pass over other columns, and a script that names them all once is no safer when the export changes.

@@ -85,7 +85,10 @@ public final class Snapshot implements AutoCloseable {
     return scanInStretches(table, range, TxId.ZERO);
   }
 
-  /** The same, without the rows that were appended up to and with a Committed transaction. */
+  /**
+   * The same, without the rows that were appended up to and with a Committed transaction. The first
+   * scan still has all that were put under the layout {@code APPEND}, since those never retire.
+   */
   public Stream<Rows> scanInStretches(String table, KeyRange range, TxId after) {
     var first = ScanRequest.newBuilder().setSkipArchived(true).setAppendedThrough(0).build();
     var checked =

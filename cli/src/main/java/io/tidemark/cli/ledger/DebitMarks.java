@@ -12,11 +12,12 @@ final class DebitMarks {
   /** A debit under any heading. */
   private static final Pattern DEBIT =
       Pattern.compile(
-          "(?iu)\\(?((dr|db|dbit|d[eé]b[ie]t|soll|overdrawn|negative)(.?(bal(ance)?|saldo))?|od|o/d)\\.?\\)?");
+          "(?iu)\\(?((dr|db|dbit|(in )?d[eé]b[ie]t|soll|overdrawn|negative)(.?(bal(ance)?|saldo))?|od|o/d)\\.?\\)?");
 
   /** A debit under any heading but one of {@link #OTHER_MATTER}. */
   private static final Pattern MARK =
-      Pattern.compile("(?iu)\\(?([-−–](1(\\.0+)?)?|d|dt|dbt|deb|s|neg|minus)\\.?\\)?");
+      Pattern.compile(
+          "(?iu)\\(?([-−–](1([.,]0+)?)?|d|dt|dbt|deb|s|neg|minus|overdraft|d[eé]biteur)\\.?\\)?");
 
   /** Here a dash stands for an empty cell, and a letter for a code or a name. */
   private static final Pattern OTHER_MATTER =
@@ -32,7 +33,7 @@ final class DebitMarks {
   private static final Pattern SIGN =
       Pattern.compile(
           "cdt.?dbt|d[eé]b[ie]t|overdrawn|negative(?!.(rate|interest))|\\+\\P{L}*-|-\\P{L}*\\+"
-              + "|vorzeichen|(balance|bal|saldo|amount|amt)(sign|side)|(?<!\\p{L})(drcr|crdr)"
+              + "|vorzeichen|sign(ind|flag)|(balance|bal|saldo|amount|amt)(sign|side)|(?<!\\p{L})(drcr|crdr)"
               + "|(?<!\\p{L})(dr\\P{L}*cr|cr\\P{L}*dr|d\\P{L}?c|c\\P{L}?d|s\\P{L}?h|soll|sign|side)(?!\\p{L})");
 
   /** The parts of a heading in which such a word names no sign. */
@@ -65,16 +66,22 @@ final class DebitMarks {
 
   /** Here 1 is the opposite of -1. */
   private static final Pattern PLAIN_SIGN =
-      Pattern.compile("(?!.*(d[eé]b|neg))\\D*(sign|vorzeichen)\\D*");
+      Pattern.compile(
+          "(?!.*(d[eé]b|neg|soll|dr|(?<!\\p{L})s\\P{L}?h(?!\\p{L})))\\D*(sign|vorzeichen)\\D*");
 
   /** Here 0 is a no. */
   private static final Pattern PLAIN_QUESTION = Pattern.compile("(?!.*(cr[eé]dit|haben))\\D*");
 
   private static final Pattern ASKS_THE_OPPOSITE =
-      Pattern.compile("(is|in).?(credit|positive)|(credit|positive).?(flag|ind(icator)?)");
+      Pattern.compile(flagFor("cr|credit|pos|positive"));
+  private static final Pattern ASKS_BRIEFLY = Pattern.compile(flagFor("dr|db|od|neg"));
   private static final Pattern NO = Pattern.compile("(?i)false|no?|f|0(\\.0+)?");
 
   private DebitMarks() {}
+
+  private static String flagFor(String words) {
+    return "(is|in).?(" + words + ")(.?bal(ance)?)?|(" + words + ").?(flag|ind(icator)?)";
+  }
 
   /** Whether the cell is nothing but a word for a debit, which counts in free text too. */
   static boolean saysDebit(String cell) {
@@ -85,6 +92,9 @@ final class DebitMarks {
     String heading = WORD_START.matcher(written).replaceAll(" ").toLowerCase(Locale.ROOT);
     if (saysDebit(cell)
         || (MARK.matcher(cell).matches() && !OTHER_MATTER.matcher(heading).matches())
+        || (ASKS_BRIEFLY.matcher(heading).matches()
+            && !cell.isEmpty()
+            && !NO.matcher(cell).matches())
         || (ASKS_THE_OPPOSITE.matcher(heading).matches() && NO.matcher(cell).matches())) {
       return true;
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.known.KnownIssue;
 import io.tidemark.ledger.Open;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -291,6 +292,49 @@ class AccountSheetTest {
     for (String column : List.of("is_debit;0", "Sign;+1", "debits;250", "debits;0,00")) {
       assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
     }
+  }
+
+  @Test
+  void aFlagForTheSignIsKnownByItsAbbreviationToo() throws IOException {
+    List<String> opened = new ArrayList<>();
+    for (String column :
+        List.of(
+            "Soll/Haben-Vorzeichen;1",
+            "S/H Vorzeichen;1",
+            "DrCr Sign;1",
+            "DR_FLAG;Y",
+            "is_dr;true",
+            "OD_FLAG;Y",
+            "NEGFLAG;Y",
+            "CR_FLAG;N",
+            "is_credit_balance;false",
+            "SIGNIND;N",
+            "Balance Type;Overdraft",
+            "Factor;-1,00",
+            "Status;In debit",
+            "Type;Débiteur")) {
+      if (beside(column) instanceof Open.NewAccount) {
+        opened.add(column);
+      }
+    }
+    assertThat(opened).isEmpty();
+    for (String column :
+        List.of(
+            "DR_FLAG;N",
+            "is_dr;false",
+            "OD_FLAG;0",
+            "CR_FLAG;Y",
+            "Vorzeichen;1",
+            "active_flag;Y",
+            "product;Overdraft")) {
+      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
+    }
+  }
+
+  @Test
+  @KnownIssue("ledger import opens a debit as a credit if only a bank's own code marks it")
+  void aDebitIsRefusedUnderABanksOwnCodeToo() throws IOException {
+    assertThat(beside("BSCHL;40")).isNotInstanceOf(Open.NewAccount.class);
   }
 
   @Test
