@@ -45,7 +45,9 @@ def _answer(op: Op, outcomes: dict[TxId, Op], facts: Facts, model: Model, verdic
         verdict.expect(Promise.LOOK_UP, holds, f"it misses {first}", op, *outcomes.values())
     elif op.reply.get("error") in ("TOO_OLD", "REQUEST_EXPIRED"):
         named = op.id_in_reply("txid") or op.id_in_reply("oldest_available")
-        holds = _ran_long(outcomes, model) or (named not in outcomes and _may_be_long(op, facts))
+        holds = _may_be_its_own(named, op, model) and (
+            _ran_long(outcomes, model) or (named not in outcomes and _may_be_long(op, facts))
+        )
         verdict.require(Promise.LOOK_UP, holds, "its ID has not expired, nor was it long", op)
     elif op.ok and txid not in outcomes:
         verdict.require(Promise.LOOK_UP, op.kind == "cancel", "it is not Committed", op)
@@ -56,6 +58,12 @@ def _answer(op: Op, outcomes: dict[TxId, Op], facts: Facts, model: Model, verdic
         else:  # The reply to a call that was read again may have been lost.
             holds = _ran_long(outcomes, model) or (not write and _may_be_long(op, facts))
         verdict.expect(Promise.LOOK_UP, holds, "no attempt of the request ended so", op)
+
+
+def _may_be_its_own(named: TxId | None, op: Op, model: Model) -> bool:
+    """The refusal names the ID that the request ran as, which is no other request's."""
+    write = model.writes.get(named) if named else None
+    return named is not None and (not write or request_id(write) == request_id(op.ask))
 
 
 def _ran_long(outcomes: dict[TxId, Op], model: Model) -> bool:

@@ -446,11 +446,20 @@ class CheckerTest(unittest.TestCase):
         self.assert_breaks(Promise.LOOK_UP)
 
     def test_only_a_long_result_may_be_too_old_to_look_up_or_cancel(self) -> None:
-        too_old = ("lookup", {"error": "TOO_OLD"}, 410)
-        expired = ("cancel", {"error": "REQUEST_EXPIRED", "outcome": "refused"}, 422)
+        too_old = ("lookup", {"error": "TOO_OLD", "oldest_available": "3.51"}, 410)
+        expired = (
+            "cancel",
+            {"error": "REQUEST_EXPIRED", "outcome": "refused", "txid": "3.51"},
+            422,
+        )
         for kind, reply, http in (too_old, expired):
             self.assertEqual(set(), self.broken_by_asking(1100, kind, reply, http))
             self.assertEqual({Promise.LOOK_UP}, self.broken_by_asking(10, kind, reply, http))
+
+    def test_a_long_result_is_too_old_under_no_id_or_anothers(self) -> None:
+        for named in ({}, {"oldest_available": "3.50"}):
+            reply = {"error": "TOO_OLD"} | named
+            self.assertEqual({Promise.LOOK_UP}, self.broken_by_asking(1100, "lookup", reply, 410))
 
     def test_a_short_result_is_called_too_old_after_an_unanswered_attempt(self) -> None:
         self.broken_by_asking(10, "lookup", {"error": "TOO_OLD", "oldest_available": "3.51"}, 410)
