@@ -55,6 +55,11 @@ abstract class Operation<T> {
   /** An attempt was sent, and its reply will never be read. */
   void abandoned() {}
 
+  /** What the failure of an attempt means for the operation. */
+  TidemarkException meaning(TidemarkException error) {
+    return error;
+  }
+
   /** An attempt failed. */
   void failed(TidemarkException error) {
     lastError = error;

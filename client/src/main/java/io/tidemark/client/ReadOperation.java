@@ -66,7 +66,7 @@ final class ReadOperation<T> extends Operation<T> {
     if (isCurrent()) {
       TidemarkException owed = ownWrites.notice();
       if (owed != null) {
-        notice = owed;
+        notice = ownWrites.isNoticeEarly() ? null : owed;
         throw owed;
       }
       ownWrites.requireSettledBefore(
@@ -79,10 +79,24 @@ final class ReadOperation<T> extends Operation<T> {
   }
 
   @Override
+  TidemarkException meaning(TidemarkException error) {
+    if (!namesALoss(error)) {
+      return error;
+    }
+    error.version().ifPresent(ownWrites::invalid);
+    return ownWrites.isNoticeEarly()
+        ? TidemarkException.unavailable("the status of an earlier write of yours is not known yet")
+        : error;
+  }
+
+  private boolean namesALoss(TidemarkException error) {
+    return isCurrent() && error.code() == ErrorCode.ROLLED_BACK && error.version().isPresent();
+  }
+
+  @Override
   TidemarkException verdict(TidemarkException error) {
     TxId id = error.version().orElse(null);
-    if (isCurrent() && error.code() == ErrorCode.ROLLED_BACK && id != null) {
-      ownWrites.invalid(id);
+    if (namesALoss(error)) {
       notice = ownWrites.notice();
     } else if (isOfAnotherHistory(error) && ownWrites.newestCommitted().equals(id)) {
       notice = error;

@@ -257,9 +257,10 @@ final class Scheduler implements Link.Owner {
   }
 
   /** Takes the failure of one attempt, and the node that is to blame for it, if one is. */
-  private void failed(@Nullable Link link, Operation<?> operation, TidemarkException error) {
+  private void failed(@Nullable Link link, Operation<?> operation, TidemarkException failure) {
+    TidemarkException error = operation.meaning(failure);
     operation.failed(error);
-    if (link != null && error.code() == ErrorCode.UNAVAILABLE) {
+    if (link != null && failure.code() == ErrorCode.UNAVAILABLE) {
       balancer.shun(link);
     }
     // Only the node that holds a pin need keep its version, and that node may be back in a moment.

@@ -69,6 +69,30 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
+  void theNoticeNamesTheFirstLostWriteThoughANodeNamesALaterOne() throws Exception {
+    for (String id : List.of("1.4", "1.5", "1.6")) {
+      var submitted = client.submitAsync(put());
+      n3.answer(n3.take(), id, TxStatus.PENDING);
+      submitted.get();
+    }
+    n1.close();
+    n2.close();
+    var read = client.getAsync("t", KEY, View.CURRENT);
+    n3.refuse(n3.take(), TidemarkException.about(ErrorCode.ROLLED_BACK, new TxId(1, 6), "undone"));
+    n3.push(
+        ServerMessage.newBuilder()
+            .addFinals(FakeNode.status("1.4", TxStatus.COMMITTED))
+            .addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
+    n3.reply(n3.take(), absent());
+
+    assertThat(failure(read)).isEqualTo(ErrorCode.ROLLED_BACK);
+    assertThat(read.exceptionNow()).hasMessageContaining("your write 1.5 is Invalid");
+    var next = client.getAsync("t", KEY, View.CURRENT);
+    n3.reply(n3.take(), absent());
+    assertThat(next.get().value()).isEmpty();
+  }
+
+  @Test
   void aTransactionDoesNotSwallowTheNoticeOfAnInvalidWrite() throws Exception {
     var submitted = client.submitAsync(put());
     n3.answer(n3.take(), "1.5", TxStatus.PENDING);

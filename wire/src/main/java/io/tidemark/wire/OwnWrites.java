@@ -97,6 +97,16 @@ public final class OwnWrites {
                 .formatted(loss.first, loss.first.term()));
   }
 
+  /** Whether the {@link #notice} must wait, as an earlier write of its term may be lost too. */
+  public boolean isNoticeEarly() {
+    if (untoldByTerm.isEmpty()) {
+      return false;
+    }
+    Loss loss = untoldByTerm.firstEntry().getValue();
+    return loss.cause == null
+        && !unsettled.subSet(startOf(loss.first.term()), loss.first).isEmpty();
+  }
+
   /**
    * Throws, with {@code UNAVAILABLE}, if a version may lack a write of an earlier term whose status
    * is not known yet.
