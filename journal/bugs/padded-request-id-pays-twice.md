@@ -9,7 +9,7 @@ Kind: wrong answer. State: fixed.
 **Cause.** HTTP/1.1 strips the blanks around a header's value before the node sees it. Every other way to name an ID keeps them.
 
 **Fix.** A text ID that starts or ends with a blank or a tab is `BAD_REQUEST`, for a write, a look-up and a cancel, on every interface. The check comes after the search for an earlier
-attempt, so a padded ID that ran under 0.1.0 still gets its outcome. An ID that is not text is let through: no header can carry it, and one random binary ID in 64 has such a byte at an end.
+attempt, so a padded ID that ran under 0.1.0 still gets its outcome. An ID that is not text is let through: [no header may carry it](latin-1-request-id-pays-twice.md), and one random binary ID in 64 has such a byte at an end.
 
 **Test.** `ResendsTest.anIdThatAHeaderWouldShortenIsNeitherRunNorCalledAbsentOrCancelled`, seen to fail.
 

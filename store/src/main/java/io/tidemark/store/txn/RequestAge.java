@@ -81,7 +81,7 @@ record RequestAge(Duration retention) {
 
   /**
    * HTTP/1.1 strips the blanks around a header, so such a request may have run under the shorter
-   * ID. An ID that is not text cannot have been a header.
+   * ID. An ID that is not text is refused as a header.
    */
   private static void requireUnpadded(Bytes id) {
     if ((isBlank(id.byteAt(0)) || isBlank(id.byteAt(id.length() - 1)))

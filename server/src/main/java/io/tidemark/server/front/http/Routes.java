@@ -39,6 +39,7 @@ import io.tidemark.wire.v1.TxRequest;
 import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.WriteRequest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -137,9 +138,20 @@ final class Routes {
     if (requestIds.isEmpty()) {
       RequestIdHeader.refuseLookalikes(headers, "spell it Idempotency-Key");
     }
+    ByteString requestId = ByteString.copyFrom(headers.get("idempotency-key", ""), ISO_8859_1);
+    if (!requestId.isValidUtf8()) {
+      throw TidemarkException.badRequest(
+          ("send the Idempotency-Key as UTF-8 or ASCII, since other interfaces would take its text"
+                  + " for another ID. If this is a resend, first look at /v1/request/%s")
+              .formatted(
+                  HexFormat.of()
+                      .withPrefix("%")
+                      .withUpperCase()
+                      .formatHex(requestId.toByteArray())));
+    }
     return WriteRequest.newBuilder()
         .setWait(target.choice("wait", WAITS, Wait.WAIT_COMMITTED))
-        .setRequestId(ByteString.copyFrom(headers.get("idempotency-key", ""), ISO_8859_1))
+        .setRequestId(requestId)
         .setFirstAttemptMs(firstAttemptMs());
   }
 

@@ -58,6 +58,19 @@ class RoutesTest {
   }
 
   @Test
+  void aRequestIdInAHeaderIsUtf8AsInAUrl() {
+    var target = "/v1/kv/t/k";
+    var latin1 = RequestHeaders.of(HttpMethod.PUT, "/", "idempotency-key", "Müller");
+    assertThatThrownBy(() -> Routes.parse(new Target(target), latin1, ByteString.EMPTY))
+        .isInstanceOf(TidemarkException.class)
+        .hasMessageContainingAll("UTF-8", "/v1/request/%4D%FC%6C%6C%65%72");
+
+    var utf8 = RequestHeaders.of(HttpMethod.PUT, "/", "idempotency-key", "MÃ¼ller");
+    var put = (Request) Routes.parse(new Target(target), utf8, ByteString.EMPTY);
+    assertThat(put.getWrite().getRequestId().toStringUtf8()).isEqualTo("Müller");
+  }
+
+  @Test
   void aFeedCanAskForAppendsOnly() {
     var headers = RequestHeaders.of(HttpMethod.GET, "/");
     var feed = Routes.parse(new Target("/v1/feed?appends_only=true"), headers, ByteString.EMPTY);
