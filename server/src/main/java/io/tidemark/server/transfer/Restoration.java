@@ -16,6 +16,7 @@ import io.tidemark.log.TermHistory.Gap;
 import io.tidemark.log.Vote;
 import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Pem;
 import io.tidemark.store.data.BatchWriter;
@@ -33,6 +34,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Fills a node of a new cluster with an earlier state. The others copy from it at their first roll
@@ -98,6 +100,7 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
    */
   public static Restoration run(
       NodeConfig config, long term, Map<Bytes, Bytes> revoked, Loader loader) throws IOException {
+    requireUnrevokedMembers(config, revoked::containsKey);
     try (var data = DataFolder.openToRestore(config.data(), config.lineage(), config.name())) {
       Folders.deleteTree(data.enginePath());
       Folders.deleteTree(data.logPath());
@@ -108,6 +111,10 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
       LogPosition start;
       try (var engine = RocksEngine.open(data.enginePath(), options)) {
         TermHistory terms = loader.load(engine);
+        try (View state = engine.view()) {
+          requireUnrevokedMembers(
+              config, key -> state.get(Space.of(Table.REVOKED).key(key)) != null);
+        }
         restored = engine.position();
         retired = retiredIn(engine);
         start = resume(engine, terms, term, revoked);
@@ -115,6 +122,19 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
       startLog(data, start);
       data.finishRestore();
       return new Restoration(restored, start.id(), retired);
+    }
+  }
+
+  /** The others would refuse such a founder, and wait for it for ever. */
+  private static void requireUnrevokedMembers(NodeConfig config, Predicate<Bytes> isRevoked)
+      throws IOException {
+    for (NodeConfig.Member member : config.members()) {
+      if (isRevoked.test(Bytes.utf8(Revocations.NAME_PREFIX + member.name()))) {
+        throw new IOException(
+            member.name()
+                + " was revoked by name, which is for good. Run 'tidemark init' again, and give its"
+                + " region another name");
+      }
     }
   }
 

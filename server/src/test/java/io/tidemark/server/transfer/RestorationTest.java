@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.peer.TestNetwork;
 import io.tidemark.store.data.BatchWriter;
@@ -107,6 +108,23 @@ class RestorationTest {
     var in = new ByteArrayInputStream(lacking);
     assertThat(Restoration.run(in, network.certified("n1"), Map.of(), true).retired())
         .isEqualTo(retired);
+  }
+
+  @Test
+  void aClusterWithAMemberWhoseNameIsRevokedIsNotRestored() throws IOException {
+    Bytes key = Bytes.utf8("name/n2");
+    var in = new ByteArrayInputStream(backup);
+    assertThatThrownBy(() -> Restoration.run(in, network.certified("n1"), Map.of(key, key), false))
+        .hasMessageContaining("n2 was revoked by name");
+
+    var writer = new BatchWriter();
+    writer.begin(7, 1, 0);
+    writer.write(Space.of(Table.REVOKED).key(key), key.array());
+    writer.endTransaction();
+    var engine = new MemoryEngine();
+    engine.apply(List.of(writer.seal()));
+    assertThatThrownBy(() -> restore(backupOf(engine), "n1"))
+        .hasMessageContaining("n2 was revoked by name");
   }
 
   @Test
