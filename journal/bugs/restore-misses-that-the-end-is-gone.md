@@ -10,8 +10,12 @@ Kind: loss. State: fixed.
 
 **Fix.** A restore to the end, or to a time beyond the last chunk, refuses if the receipt goes further. It names the ID that can be reached.
 
-**What it cannot see.** Chunks that no second node had read, as in a cluster of one, or whose receipt is gone too. Nothing in the archive then differs from one whose cluster stopped earlier. The restore prints the ID that it reached.
+**What that left,** as a model testing the fix at 0b9e599 found. A restore to a time fell to the incarnation before one whose whole log was missing, and brought back a write that had been given up. A cluster of one has no receipt, and stopped short beside a later copy of the state. By reading, a damaged receipt counted as none.
+
+**Second fix.** A copy of the state is proof as a receipt is. An incarnation with proof and no log stops a restore to any time since it was restored. A damaged receipt stops a restore to the end, which names the ID to give, and `sync` replaces it.
+
+**What it cannot see.** Chunks after the newest copy that no second node had read, as in a cluster of one, or whose receipt is gone too. Nothing in the archive then differs from one whose cluster stopped earlier. The restore prints the ID that it reached.
 
 **Test.** `MissingEndTest`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** After damage to the receipt alone, the operator must give the ID.

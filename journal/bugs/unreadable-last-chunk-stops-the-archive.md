@@ -1,4 +1,4 @@
-# After a restart, a bad sector under the last chunk stopped the archive
+# A bad sector under the last chunk stopped the archive after a restart, and every restore
 
 Kind: promise. State: fixed.
 
@@ -10,8 +10,10 @@ Kind: promise. State: fixed.
 
 **Fix.** If the chunk ends at the node's own bookmark, the node has already compared it with its log, and takes that ID for the end. A disk that was set back has an earlier bookmark, and still waits.
 
+**Restores too.** A model testing the fixes at 0b9e599 showed that such a chunk also stopped the restore of a backup, or to an earlier ID, since each looks for the archive's highest term. That now goes by an earlier chunk, the receipt or a copy of the state, and fails only if there is none. A restore that needs the chunk names the last ID before it.
+
 **What stays.** A chunk that no node had read before they all restarted. Nothing can show that it holds no lost commits, and `status` names it.
 
-**Test.** `MissingEndTest.aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt`, seen to fail without the fix. The lone node now writes the chunk again, and `sync` passes.
+**Test.** `MissingEndTest.aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt` and `anUnreadableLastChunkStopsOnlyTheRestoresThatNeedIt`, seen to fail without the fix. The lone node now writes the chunk again, and `sync` passes.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One cluster's objects, encrypted, as one of its incarnations sees them. Thread-safe.
@@ -87,9 +89,31 @@ public record Archive(
   public long highestTerm() throws IOException {
     long highest = 0;
     for (long each : incarnations()) {
-      highest = Math.max(highest, in(each).lastChunk().map(c -> c.end().term()).orElse(0L));
+      highest = Math.max(highest, in(each).lastTerm());
     }
     return highest;
+  }
+
+  /** Any ID shows when the incarnation was restored, as its later terms differ only by a few. */
+  private long lastTerm() throws IOException {
+    long vouched = onceReached().term();
+    try {
+      return Math.max(vouched, lastReadableChunk().map(chunk -> chunk.end().term()).orElse(0L));
+    } catch (DamagedObjectException e) {
+      if (vouched == 0) {
+        throw e;
+      }
+      return vouched;
+    }
+  }
+
+  /** How far the receipt and the copies of the state show that the log once went. */
+  TxId onceReached() throws IOException {
+    return Stream.concat(
+            Receipt.read(this).map(Receipt::end).stream(),
+            StateCopy.list(this).stream().map(StateCopy.Listed::position))
+        .max(Comparator.comparingLong(TxId::seqno))
+        .orElse(TxId.ZERO);
   }
 
   String folder(String kind) {
@@ -174,6 +198,16 @@ public record Archive(
 
   /** The last chunk that is whole. The name of a damaged one proves nothing. */
   Optional<LogChunk> lastChunk() throws IOException {
+    return lastChunk(0);
+  }
+
+  /** The same, but it passes over a few on bad sectors if one before them is whole. */
+  Optional<LogChunk> lastReadableChunk() throws IOException {
+    return lastChunk(FEW);
+  }
+
+  private Optional<LogChunk> lastChunk(int mostUnreadable) throws IOException {
+    List<DamagedObjectException> unreadable = new ArrayList<>();
     for (Optional<Span> span = lastSpan();
         span.isPresent();
         span = lastSpanBefore(span.get().last())) {
@@ -181,10 +215,13 @@ public record Archive(
         return Optional.of(get(span.get()));
       } catch (DamagedObjectException e) {
         // A share that is failing gives the same error, and must not make the archive seem shorter.
-        if (e.isUnreadable()) {
-          throw e;
+        if (e.isUnreadable() && unreadable.add(e) && unreadable.size() > mostUnreadable) {
+          break;
         }
       }
+    }
+    if (!unreadable.isEmpty()) {
+      throw unreadable.getFirst();
     }
     return Optional.empty();
   }

@@ -55,13 +55,13 @@ public final class ArchiveRestore {
 
   private static IOException whyItLacks(TxId id, Archive part) throws IOException {
     String none = "the archive has no Committed transaction ";
-    LogChunk last = part.lastChunk().orElse(null);
+    LogChunk last = part.lastReadableChunk().orElse(null);
     if (last == null) {
       return new IOException(
           none + id + "; it has nothing of cluster " + part.cluster() + " that this key opens");
     }
     if (id.seqno() > last.end().seqno()) {
-      TxId vouched = Receipt.read(part).map(Receipt::end).orElse(TxId.ZERO);
+      TxId vouched = part.onceReached();
       if (id.seqno() <= vouched.seqno()) {
         return lostEnd(vouched, "To do without them, restore to " + last.end());
       }
@@ -95,7 +95,7 @@ public final class ArchiveRestore {
         throw e;
       }
       return Optional.of(
-          part.lastChunk()
+          part.lastReadableChunk()
               .filter(last -> last.terms().termAt(id.seqno()) == id.term())
               .orElseThrow(() -> e));
     }
@@ -109,17 +109,17 @@ public final class ArchiveRestore {
         continue;
       }
       // Read first, as the cluster may still be writing.
-      TxId vouched = Receipt.read(part).map(Receipt::end).orElse(TxId.ZERO);
+      TxId vouched = part.onceReached();
       Optional<Archive.Span> last = part.lastSpan();
-      if (last.isEmpty() && vouched.seqno() > 0 && millis == Long.MAX_VALUE) {
-        throw lostEnd(vouched, "Give an earlier incarnation's ID to restore to");
+      if (last.isEmpty() && vouched.term() <= millis) {
+        requireEnd(part, TxId.ZERO, vouched, "Give an earlier incarnation's ID to restore to");
       }
       if (last.isPresent()) {
         LogChunk chunk = lastChunk(part, last.get(), millis);
         // The number is the time of init, perhaps long before. The mark's term is the restore's.
         if (chunk.terms().incarnation().term() <= millis) {
-          if (chunk.end().seqno() < vouched.seqno() && chunk.millis() <= millis) {
-            throw lostEnd(vouched, "To do without them, restore to " + chunk.end());
+          if (chunk.millis() <= millis) {
+            requireEnd(part, chunk.end(), vouched, "To do without them, restore to " + chunk.end());
           }
           var log = new ArchivedLog(archive, _ -> {});
           return new ArchiveRestore(archive, log, chunk.terms(), chunk.end().seqno(), millis);
@@ -127,6 +127,19 @@ public final class ArchiveRestore {
       }
     }
     throw new IOException("the archive has nothing of cluster " + archive.cluster() + " by then");
+  }
+
+  /** Chunks that are missing at the end leave no hole. */
+  private static void requireEnd(Archive part, TxId end, TxId vouched, String advice)
+      throws IOException {
+    if (end.seqno() < vouched.seqno()) {
+      throw lostEnd(vouched, advice);
+    }
+    if (Receipt.isDamaged(part)) {
+      throw new IOException(
+          "the archive's note of how far its log reached is damaged, so its last chunks may be missing. "
+              + advice);
+    }
   }
 
   private static IOException lostEnd(TxId vouched, String advice) {
@@ -141,7 +154,7 @@ public final class ArchiveRestore {
     try {
       return part.get(last);
     } catch (DamagedObjectException e) {
-      LogChunk whole = part.lastChunk().orElseThrow(() -> e);
+      LogChunk whole = part.lastReadableChunk().orElseThrow(() -> e);
       if (whole.millis() <= millis) {
         throw new IOException(e.getMessage() + ". The last ID before it is " + whole.end(), e);
       }

@@ -21,10 +21,32 @@ record Receipt(int format, long after, TxId end, long hash, long millis) {
   /** Empty also if it is damaged, since the chunks themselves can be read in its place. */
   static Optional<Receipt> read(Archive archive) throws IOException {
     try {
+      return readIfPresent(archive);
+    } catch (DamagedObjectException _) {
+      return Optional.empty();
+    }
+  }
+
+  static boolean isDamaged(Archive archive) throws IOException {
+    try {
+      var _ = readIfPresent(archive);
+      return false;
+    } catch (DamagedObjectException _) {
+      return true;
+    }
+  }
+
+  /** One for a run of no chunks. It shows how far the log reached, and spares nobody a reading. */
+  static Receipt emptyAt(TxId end) {
+    return new Receipt(FORMAT, end.seqno(), end, 0, 0);
+  }
+
+  private static Optional<Receipt> readIfPresent(Archive archive) throws IOException {
+    try {
       Receipt receipt = Json.read(Bytes.wrap(archive.get(name(archive))), Receipt.class);
       Archive.requireFormat(receipt.format(), FORMAT);
       return Optional.of(receipt);
-    } catch (NoSuchFileException | DamagedObjectException _) {
+    } catch (NoSuchFileException _) {
       return Optional.empty();
     }
   }

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +115,86 @@ class MissingEndTest {
 
     assertThat(archive.end(last)).isEqualTo(last);
     assertThatThrownBy(() -> archive.end(early)).hasMessageContaining("cannot be read");
+  }
+
+  @Test
+  void aCopyOfTheStateShowsWhereTheLogReachedIfThereIsNoReceipt() throws IOException {
+    ArchivedCluster cluster = founded();
+    cluster.commit();
+    cluster.settle();
+    TxId kept = cluster.committed.position();
+    cluster.millis += Duration.ofDays(2).toMillis();
+    cluster.commit();
+    cluster.settle();
+    TxId copied = StateCopy.list(archive).getLast().position();
+    store.names("/checked/").forEach(store.objects::remove);
+    assertThat(restored(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(copied);
+
+    store.objects.remove(store.names("/log/").getLast());
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContainingAll("once reached " + copied, "restore to " + kept);
+  }
+
+  @Test
+  void aDamagedReceiptDoesNotPassForNone() throws IOException {
+    ArchivedCluster cluster = founded();
+    cluster.commit();
+    cluster.settle();
+    TxId kept = cluster.committed.position();
+    cluster.commit();
+    cluster.settle();
+    store.names("/checked/").forEach(store::damage);
+    store.objects.remove(store.names("/log/").getLast());
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContainingAll("may be missing", "restore to " + kept);
+    assertThat(restored(ArchiveRestore.to(archive, kept))).isEqualTo(kept);
+  }
+
+  @Test
+  void aTimeDoesNotFallToTheIncarnationBeforeOneWhoseLogIsGone() throws IOException {
+    ArchivedCluster old = founded();
+    old.commit();
+    old.settle();
+    var engine = new MemoryEngine();
+    TermHistory terms =
+        ArchiveRestore.to(archive, Long.MAX_VALUE)
+            .into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+    long restoredAt = old.millis + 60_000;
+    LogPosition start = Restoration.resume(engine, terms, restoredAt, Map.of());
+    var next = new ArchivedCluster(archive.in(old.millis), engine, start, null, random, scratch);
+    next.millis = restoredAt;
+    next.commit();
+    next.settle();
+
+    store.names(next.archive.folder("log")).forEach(store.objects::remove);
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, next.millis))
+        .hasMessageContaining("once reached " + next.committed.position());
+    assertThat(restored(ArchiveRestore.to(archive, restoredAt - 1)))
+        .isEqualTo(old.committed.position());
+  }
+
+  @Test
+  void anUnreadableLastChunkStopsOnlyTheRestoresThatNeedIt() throws IOException {
+    ArchivedCluster cluster = founded();
+    cluster.commit();
+    cluster.settle();
+    TxId early = cluster.committed.position();
+    cluster.commit();
+    cluster.settle();
+    store.unreadable.add(store.names("/log/").getLast());
+
+    assertThat(archive.highestTerm()).isEqualTo(cluster.term);
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContainingAll("cannot be read", "before it is " + early);
+
+    store.unreadable.addAll(store.names("/log/"));
+    assertThat(archive.highestTerm()).isEqualTo(cluster.term);
+    store.unreadable.addAll(store.names("/checked/"));
+    store.names("/state/").forEach(store.objects::remove);
+    assertThatThrownBy(archive::highestTerm).hasMessageContaining("cannot be read");
   }
 
   private ArchivedCluster founded() {

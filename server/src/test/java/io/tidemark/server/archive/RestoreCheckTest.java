@@ -38,7 +38,7 @@ class RestoreCheckTest {
     random.setSeed(seed);
     ArchivedCluster cluster = withACopyAndChunks(seed % 2 == 0, seed % 3 == 0 ? 0 : 25);
     Node asked = cluster.nodes.get(1);
-    for (String kind : List.of("/log/", "/pieces/", "/state/")) {
+    for (String kind : List.of("/log/", "/pieces/", "/state/", "/checked/")) {
       for (String name : store.names(kind)) {
         switch (random.nextInt(12)) {
           case 0, 1 -> store.damage(name);
