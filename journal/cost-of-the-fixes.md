@@ -26,6 +26,8 @@ In the third set the median excess was no better than 0.1.0's: 37, 21 and 19 ms 
 
 The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-payment-pays-again.md). Not timed: a Pending reply over HTTPS or unary gRPC now waits for one local sync, and each commit of an embedded store makes two more small synced writes.
 
+One key of an embedded store that eight threads contend for takes [a half to a quarter](bugs/embedded-update-never-returns.md) as many updates a second, and [a fifth](bugs/embedded-rows-without-versions.md) if they scan it.
+
 ## Availability
 
 - A node waits, where it used to go on, if its folder is a copy, if its newest log file is missing, or if it is a lone voter whose other nodes are silent.

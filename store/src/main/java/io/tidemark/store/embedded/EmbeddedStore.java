@@ -276,7 +276,7 @@ public final class EmbeddedStore implements AutoCloseable {
   private Outcome.Applied run(Request request, LocalWriter current) {
     Prepared<LocalWriter.Reply> prepared;
     try (Snapshot snapshot = head()) {
-      prepared = preparer.prepare(snapshot, request, new LocalWriter.Reply());
+      prepared = preparer.prepareEmbedded(snapshot, request, new LocalWriter.Reply());
     }
     return switch (current.sequence(prepared)) {
       case Outcome.Applied applied -> applied;

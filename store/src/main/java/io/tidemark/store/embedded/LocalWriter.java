@@ -8,30 +8,29 @@ import io.tidemark.store.txn.Prepared;
 import io.tidemark.store.txn.Rerun;
 import io.tidemark.store.txn.Sequencer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets any thread be the store's writer, one at a time, for one term. Callers also take the place
- * of executors: whoever is handed a rerun runs it, outside the lock.
+ * of executors: the caller of a rerun's first call runs it, outside the lock. So no thread works
+ * for others once it has its own outcome, and none holds two reruns.
  */
 final class LocalWriter {
   private static final Duration LAPSE_POLL = Duration.ofMillis(50);
 
-  /** Where one attempt's outcome arrives. */
+  /** Where one attempt's outcome arrives, and before it the reruns that the attempt leads. */
   static final class Reply {
-    private final CountDownLatch arrived = new CountDownLatch(1);
-    private @Nullable Outcome outcome;
+    private final Semaphore arrived = new Semaphore(0);
+    private volatile @Nullable Rerun<Reply> rerun;
+    private volatile @Nullable Outcome outcome;
   }
 
   private final long term;
   private final Object lock;
   private final Sequencer<Reply> sequencer;
-  private final List<Rerun<Reply>> reruns = new ArrayList<>();
 
   LocalWriter(Store store, long term, Object lock) {
     this.term = term;
@@ -46,8 +45,15 @@ final class LocalWriter {
   Outcome sequence(Prepared<Reply> prepared) {
     Reply reply = prepared.token();
     step(sequencer -> sequencer.submit(prepared));
-    while (!Uninterruptibles.awaitUninterruptibly(reply.arrived, LAPSE_POLL)) {
-      step(_ -> {});
+    while (reply.outcome == null) {
+      Rerun<Reply> rerun = reply.rerun;
+      if (rerun != null) {
+        reply.rerun = null;
+        rerun.run();
+        step(sequencer -> sequencer.resume(rerun));
+      } else if (!Uninterruptibles.tryAcquireUninterruptibly(reply.arrived, LAPSE_POLL)) {
+        step(_ -> {});
+      }
     }
     return Objects.requireNonNull(reply.outcome);
   }
@@ -58,39 +64,29 @@ final class LocalWriter {
   }
 
   private void step(Consumer<Sequencer<Reply>> action) {
-    List<Rerun<Reply>> mine = new ArrayList<>(locked(action));
-    while (!mine.isEmpty()) {
-      Rerun<Reply> rerun = mine.removeFirst();
-      rerun.run();
-      mine.addAll(locked(sequencer -> sequencer.resume(rerun)));
-    }
-  }
-
-  private List<Rerun<Reply>> locked(Consumer<Sequencer<Reply>> action) {
     synchronized (lock) {
       action.accept(sequencer);
       do {
         sequencer.flush(System.nanoTime());
       } while (sequencer.hasWork());
-      List<Rerun<Reply>> sent = List.copyOf(reruns);
-      reruns.clear();
-      return sent;
     }
   }
 
-  private final class Delivery implements Sequencer.Output<Reply> {
+  private static final class Delivery implements Sequencer.Output<Reply> {
     @Override
     public void append(Batch batch) {}
 
     @Override
     public void outcome(Reply reply, Outcome outcome) {
       reply.outcome = outcome;
-      reply.arrived.countDown();
+      reply.arrived.release();
     }
 
     @Override
     public void rerun(Rerun<Reply> rerun) {
-      reruns.add(rerun);
+      Reply first = rerun.firstToken();
+      first.rerun = rerun;
+      first.arrived.release();
     }
 
     @Override

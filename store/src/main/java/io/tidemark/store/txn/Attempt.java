@@ -57,6 +57,9 @@ final class Attempt<T> {
   /** Whether it runs on a follower, as a head start. */
   boolean isEarly;
 
+  /** Whether its caller is a thread of this process. */
+  boolean isEmbedded;
+
   /** The heap that it is charged with while it waits. */
   long chargedBytes;
 

@@ -447,6 +447,12 @@ final class Draft implements StoredTransaction {
   }
 
   private List<Row> leave(List<Row> rows) {
+    if (hasForecast && attempt.isEmbedded && request.operation() instanceof Operation.Inline) {
+      // The body may keep a row, and ask for its version when it is too late to run again.
+      for (Row row : rows) {
+        var _ = row.version();
+      }
+    }
     insideOperation = false;
     return rows;
   }

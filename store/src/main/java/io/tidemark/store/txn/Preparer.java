@@ -95,7 +95,18 @@ public final class Preparer {
 
   /** The same, for a caller that watches the run from another thread. */
   public <T> Prepared<T> prepare(Snapshot snapshot, Request request, T token, ReadTimer reads) {
-    Attempt<T> attempt = new Attempt<>(this, request, token, wallMillis());
+    return begin(new Attempt<>(this, request, token, wallMillis()), snapshot, reads);
+  }
+
+  /** The same, for a caller in this process, whose own thread is there to run the request again. */
+  public <T> Prepared<T> prepareEmbedded(Snapshot snapshot, Request request, T token) {
+    var attempt = new Attempt<>(this, request, token, wallMillis());
+    attempt.isEmbedded = true;
+    return begin(attempt, snapshot, newReadTimer());
+  }
+
+  private <T> Prepared<T> begin(Attempt<T> attempt, Snapshot snapshot, ReadTimer reads) {
+    Request request = attempt.request;
     return request.operation() instanceof Operation.Shipped(Bytes run)
         ? adopt(attempt, snapshot, Shipment.decode(run.array(), code, request.caller()))
         : run(attempt, snapshot, reads, Forecast.NONE);
@@ -189,6 +200,10 @@ public final class Preparer {
     return options.wallClock().millis();
   }
 
+  long runningNanos() {
+    return options.nanoClock().getAsLong();
+  }
+
   Duration wallClockDoubt() {
     return options.wallClockDoubt().get();
   }
@@ -211,8 +226,8 @@ public final class Preparer {
 
   /** Throws only {@link VersionNotYetKnown}, and only if there is a forecast. */
   <T> Prepared<T> runAgain(Attempt<T> attempt, Snapshot snapshot, Forecast forecast) {
-    try (BusyReruns.Run busy = busyReruns.tryBegin(attempt.request)) {
-      if (busy == null) {
+    try (BusyReruns.Run busy = attempt.isEmbedded ? null : busyReruns.tryBegin(attempt.request)) {
+      if (busy == null && !attempt.isEmbedded) {
         var blocked =
             TidemarkException.overloaded(
                 RunFailures.nameOf(attempt.request)

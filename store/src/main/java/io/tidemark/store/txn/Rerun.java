@@ -29,9 +29,18 @@ public final class Rerun<T> {
   private final List<Prepared<T>> runs = new ArrayList<>();
   private final BitSet forecastToWrite = new BitSet();
 
+  /** By the clock that times procedures, which leaves out a pause of the process. */
+  private final long sentNanos;
+
   Rerun(Store store, Reservation<T> reservation) {
     this.store = store;
     this.reservation = reservation;
+    this.sentNanos = reservation.calls.getFirst().preparer.runningNanos();
+  }
+
+  /** The token of the call that runs first. */
+  public T firstToken() {
+    return calls().getFirst().token;
   }
 
   /** Runs user code and may wait for the disk. Never throws. */
@@ -53,9 +62,9 @@ public final class Rerun<T> {
     }
   }
 
-  boolean isOverdue(long nowNanos) {
-    long limitNanos = calls().getFirst().preparer.timeLimit().toNanos();
-    return nowNanos - reservation.sentNanos > limitNanos + GRACE_NANOS;
+  boolean isOverdue() {
+    Preparer preparer = calls().getFirst().preparer;
+    return preparer.runningNanos() - sentNanos > preparer.timeLimit().toNanos() + GRACE_NANOS;
   }
 
   List<Attempt<T>> calls() {

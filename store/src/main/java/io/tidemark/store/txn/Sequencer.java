@@ -170,7 +170,7 @@ public final class Sequencer<T> {
    */
   public void flush(long nowNanos) {
     reservations.lapse(nowNanos);
-    giveUpOnOverdueReruns(nowNanos);
+    giveUpOnOverdueReruns();
     submitWoken();
     wokenKeys = 0;
     seal();
@@ -211,8 +211,8 @@ public final class Sequencer<T> {
   }
 
   /** All its calls may be sent again. The one that is to blame then overruns in a first run. */
-  private void giveUpOnOverdueReruns(long nowNanos) {
-    while (!away.isEmpty() && away.getFirst().isOverdue(nowNanos)) {
+  private void giveUpOnOverdueReruns() {
+    while (!away.isEmpty() && away.getFirst().isOverdue()) {
       away.removeFirst().calls().forEach(call -> output.outcome(call.token, notReturned()));
     }
   }

@@ -63,6 +63,16 @@ class StuckRerunsTest {
   }
 
   @Test
+  void aPauseOfTheProcessIsNotTakenForOne() {
+    Reply reply = loseARace(1).getFirst();
+    // The clock that times procedures has stood still.
+    leader.sequencer.flush(leader.nanos + Duration.ofSeconds(7).toNanos());
+    leader.finishReruns();
+
+    assertThat(reply.outcome).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
   void itTakesOnlyAQuarterOfTheThreads() {
     // Each rerun stays on the stack while the sequencer goes on with the next.
     inRerun =
