@@ -11,6 +11,7 @@ import io.tidemark.cli.operate.Register.State;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.cli.user.Text;
 import io.tidemark.server.archive.ArchiveKey;
+import io.tidemark.server.config.Address;
 import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
@@ -135,6 +136,7 @@ public final class CertCommand {
       own.addServiceNames(serviceNames.given());
       List<String> hosts =
           new ArrayList<>(Credential.read(Path.of(files.cert()), Path.of(files.key())).hosts());
+      hosts.add(Address.of(cluster.node(name).url()).host());
       hosts.addAll(own.serviceNames());
       Duration validity = terms.validityOr(own.validityFor(name));
       write(own.authority().issue(old.principal(), old.generation(), hosts, validity), files);
