@@ -30,6 +30,8 @@ Nothing is trimmed while a cut is provisional. If the cut log misses the state a
 **Errors that come and go.** A model testing the first fix on real nodes had 70% of reads fail. The second look then cut at any other place, and a lone node lost Committed writes in 4 of 5 runs. Such a cut is now provisional too, and a read
 counts as a bad sector only if it fails 8 more times; otherwise the node exits, so no `recover` is needed. The ends of segments are read past the cache. Test: `PassingErrorTest.readsThatFailNowAndThenCostAStartNeitherEntriesNorItsVote`.
 
+A vote file that alone fails those 8 reads is written anew, as one with a bad checksum is. No entry is cut for it, but the disk counts as lost.
+
 **Weighed and dropped.** Taking the vote's "intact" back too would need no operator. But while the log is short, the witness and the peers' memory cannot show that the disk is also old, and that evidence is used up.
 Having a lone node exit would leave no way on from a sector that is really bad, and would not help a majority.
 

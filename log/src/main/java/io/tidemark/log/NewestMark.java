@@ -40,10 +40,9 @@ final class NewestMark {
 
   /** Call it once the segment's own name is durable, and before it takes an entry. */
   void moveTo(long segment) {
-    if (named == 0) {
+    if (named != segment
+        && (named == 0 || !disk.renameIfPresent(PREFIX + named, PREFIX + segment))) {
       disk.create(PREFIX + segment).close();
-    } else if (named != segment) {
-      disk.rename(PREFIX + named, PREFIX + segment);
     }
     named = segment;
     if (durable != segment) {

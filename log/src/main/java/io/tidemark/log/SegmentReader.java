@@ -53,9 +53,15 @@ final class SegmentReader implements LogReader {
       try {
         return read.apply(segment);
       } catch (DamagedLogException | UncheckedIOException e) {
-        if (!segment.retired) {
+        if (segment.retired) {
+          continue;
+        }
+        if (!Disk.isMissingFile(e)) {
           throw e;
         }
+        // It may come back, as a volume does.
+        segment.noteBadRecord(FailedRead.at(segment.fileName(), 0, 1));
+        throw new DamagedLogException("log segment %s is missing".formatted(segment.fileName()));
       }
     }
   }

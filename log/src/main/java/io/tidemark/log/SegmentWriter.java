@@ -155,7 +155,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   /** A segment gets its name only once its header is durable, so a bad header is always damage. */
   private SegmentAppender startSegment(LogPosition start, boolean reset) {
     var segment = new Segment(nextNumber, random.nextLong(), reset, start);
-    String spare = spares.peek();
+    String spare = nextSpare();
     String draft = spare != null ? spare : Segment.fileName(nextNumber, Trimmer.SPARE_SUFFIX);
     try (Disk.File file = spare != null ? disk.open(draft) : disk.create(draft)) {
       file.write(0, segment.header());
@@ -169,6 +169,16 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     chain.add(segment);
     appender = new SegmentAppender(segment, disk.openUncached(segment.fileName()), buffer);
     return appender;
+  }
+
+  /** Somebody who needs room may have deleted one. */
+  private @Nullable String nextSpare() {
+    String spare = spares.peek();
+    while (spare != null && !disk.list().contains(spare)) {
+      spares.remove(spare);
+      spare = spares.peek();
+    }
+    return spare;
   }
 
   @Override

@@ -127,8 +127,7 @@ final class Trimmer {
 
   private boolean tryRename(String from, String to) {
     try {
-      disk.rename(from, to);
-      return true;
+      return disk.renameIfPresent(from, to);
     } catch (DiskFullException e) {
       return false;
     }

@@ -1,6 +1,8 @@
 package io.tidemark.log.disk;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -11,7 +13,7 @@ import java.util.List;
  * changes bytes that were not being written.
  *
  * <p>An operation that needs space and finds none throws {@link DiskFullException} and may be tried
- * again. Every other failure is an {@link java.io.UncheckedIOException}.
+ * again. Every other failure is an {@link UncheckedIOException}.
  */
 public interface Disk {
   /** The names of all files, sorted. */
@@ -38,6 +40,23 @@ public interface Disk {
 
   /** Renames atomically, replacing any file called {@code to}. */
   void rename(String from, String to);
+
+  /** The same, unless {@code from} is gone. It says whether it did. */
+  default boolean renameIfPresent(String from, String to) {
+    try {
+      rename(from, to);
+      return true;
+    } catch (UncheckedIOException e) {
+      if (!isMissingFile(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  static boolean isMissingFile(RuntimeException failure) {
+    return failure.getCause() instanceof NoSuchFileException;
+  }
 
   void delete(String name);
 

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -150,7 +151,7 @@ public final class FileDisk implements Disk {
         reason.contains("No space left")
             || reason.contains("quota exceeded")
             || (Files.isDirectory(folder) && freeBytes() < NEARLY_FULL_BYTES);
-    return full
+    return full && !(cause instanceof NoSuchFileException)
         ? new DiskFullException(path.toString())
         : new UncheckedIOException("cannot " + action + " " + path, cause);
   }

@@ -1,0 +1,56 @@
+package io.tidemark.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.log.disk.SimulatedDisk;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file that the engine does not need is deleted under a running log. */
+class MissingFileTest {
+  private static final LogOptions SHORT = new LogOptions(1000, 0, 3000);
+
+  private final Random random = new Random(1);
+  private final SimulatedDisk disk = new SimulatedDisk(random);
+  private final SegmentedLog log = SegmentedLog.open(disk, SHORT, random, 0);
+  private final List<Entry> written = Entries.fill(log, 1, 60, random);
+  private final long flushed = written.getLast().lastSeqno();
+
+  @Test
+  void aReadFindsDamageWhichIsThenTrimmed() {
+    disk.delete(disk.list().get(1));
+
+    assertThatThrownBy(() -> Entries.readAll(log.reader())).isInstanceOf(DamagedLogException.class);
+
+    for (int second = 0; second < 60; second++) {
+      log.writer().maintain(flushed, 0);
+    }
+    assertThat(Entries.readAll(log.reader())).endsWith(written.getLast());
+  }
+
+  @Test
+  void trimmingPassesOverIt() {
+    disk.delete(disk.list().getFirst());
+
+    log.writer().maintain(flushed, flushed);
+
+    assertThat(Entries.readAll(log.reader())).endsWith(written.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".spare", "newest-"})
+  void writingGoesOnWithout(String part) {
+    log.writer().maintain(flushed, flushed);
+    List<String> victims = disk.list().stream().filter(name -> name.contains(part)).toList();
+    assertThat(victims).isNotEmpty().allSatisfy(disk::delete);
+
+    List<Entry> added = Entries.fill(log, 1, 20, random);
+
+    assertThat(Entries.readAll(log.reader())).containsAll(added);
+    assertThat(disk.list()).anyMatch(name -> name.startsWith("newest-"));
+  }
+}
