@@ -80,10 +80,15 @@ final class MemberFiles {
     }
   }
 
-  /** Issues the certificate of a generation that the cluster has committed, unless it has one. */
+  /**
+   * Issues the certificate of a generation that the cluster has committed, unless it has a good
+   * one. A recovered cluster can give out a generation again, whose certificate is revoked by now.
+   */
   void certify(Member member, int generation) throws IOException {
     Path cert = folder.tls(member.name()).cert();
-    if (!Files.exists(cert) || Identity.read(cert).generation() != generation) {
+    if (!Files.exists(cert)
+        || Identity.read(cert).generation() != generation
+        || ClusterFolder.revokedIn(folder.root()).contains(Identity.read(cert).serial())) {
       folder.certify(new NodeId(member.name(), generation), member.url().getHost());
     }
   }

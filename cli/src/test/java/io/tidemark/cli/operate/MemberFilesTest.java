@@ -79,6 +79,25 @@ class MemberFilesTest {
         .hasMessageContaining("revoked by name");
   }
 
+  @Test
+  void aGenerationThatARecoveryGivesOutAgainGetsNoRevokedCertificate() throws IOException {
+    String dir = folder.toString();
+    assertThat(new CommandLine(new InitCommand()).execute("--dir", dir, "a=a.invalid,b.invalid"))
+        .isZero();
+    Inventory cluster = Inventory.read(folder);
+    ClusterFolder own = ClusterFolder.open(folder);
+    var files = new MemberFiles(cluster, folder);
+    Member successor = Hosts.member("a-2", "a", "c.invalid");
+    files.certify(successor, 1);
+    String first = own.serial("a-2");
+    files.certify(successor, 1);
+    assertThat(own.serial("a-2")).isEqualTo(first);
+
+    new Register(cluster, own).note(own.tls("a-2").cert(), Register.State.REVOKED);
+    files.certify(successor, 1);
+    assertThat(own.serial("a-2")).isNotEqualTo(first);
+  }
+
   private Path file(String node) {
     return folder.resolve(node).resolve("node.toml");
   }
