@@ -36,6 +36,11 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
   private static final int WAITING_BYTES = 1 + Long.BYTES;
   private static final int CHECK_BYTES = 2;
 
+  /** Starts a cursor that holds, before a row's place, how many of its parts have been listed. */
+  private static final byte WITHIN = (byte) 0xFD;
+
+  private static final int WITHIN_BYTES = 1 + Long.BYTES;
+
   /**
    * Some of the records.
    *
@@ -45,13 +50,44 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
 
   /** The page at the cursor, or else at the first record from that time, or else the first. */
   Page<T> page(@Nullable Bytes cursor, @Nullable Long sinceMs) {
-    Bytes from = owner;
-    if (cursor != null) {
-      from = resume(cursor, row -> true);
-    } else if (sinceMs != null && sinceMs > 0) {
-      from = firstKeySince(sinceMs);
+    Bytes from = start(cursor, sinceMs);
+    return pageOf(scan(from, Queries.PAGE_ROWS + 1), from, cursor);
+  }
+
+  /** The same, but a record that is too large for a result is split, and fills several pages. */
+  Page<T> pageInParts(
+      @Nullable Bytes cursor, @Nullable Long sinceMs, Function<T, List<T>> splitter) {
+    long listed = 0;
+    Bytes place = cursor;
+    if (cursor != null && cursor.length() > WITHIN_BYTES && cursor.byteAt(0) == WITHIN) {
+      listed = cursor.slice(1, WITHIN_BYTES).asLong();
+      place = cursor.slice(WITHIN_BYTES, cursor.length());
     }
+    Bytes from = start(place, sinceMs);
     List<Row> rows = scan(from, Queries.PAGE_ROWS + 1);
+    if (rows.isEmpty() || !Queries.fitting(rows.subList(0, 1), decoder).isEmpty()) {
+      return pageOf(rows, from, place);
+    }
+    Row row = rows.get(0);
+    List<T> parts = splitter.apply(decoder.apply(row));
+    int first = row.key().equals(from) ? (int) Math.max(0, Math.min(listed, parts.size())) : 0;
+    List<T> records = Queries.fitting(parts.subList(first, parts.size()), part -> part);
+    int end = first + records.size();
+    if (end == parts.size()) {
+      return new Page<>(records, cursorAt(after(row)), rows.size() > 1);
+    }
+    Bytes within = Bytes.wrap(new byte[] {WITHIN}).concat(Bytes.ofLong(end));
+    return new Page<>(records, within.concat(cursorAt(row.key())), true);
+  }
+
+  private Bytes start(@Nullable Bytes cursor, @Nullable Long sinceMs) {
+    if (cursor != null) {
+      return resume(cursor, row -> true);
+    }
+    return sinceMs != null && sinceMs > 0 ? firstKeySince(sinceMs) : owner;
+  }
+
+  private Page<T> pageOf(List<Row> rows, Bytes from, @Nullable Bytes cursor) {
     List<T> records = Queries.page(rows, decoder);
     Bytes next =
         !records.isEmpty()

@@ -53,10 +53,26 @@ public record NettingShare(
       List<Netting.Leg> legs,
       @Nullable String message) {
     for (int from = 0; from == 0 || from < legs.size(); from += ROW_LEGS) {
-      List<Netting.Leg> some = legs.subList(from, Math.min(from + ROW_LEGS, legs.size()));
-      Bytes value = encode(tx, party, currency, some, from == 0 ? message : null);
+      Bytes value = encode(tx, party, currency, rowOf(legs, from), from == 0 ? message : null);
       tx.append(Tables.NETTINGS, Keys.bank(party), value);
     }
+  }
+
+  /**
+   * Release 0.1.0 kept all of a party's legs in one row. This splits it as {@link #append} does.
+   */
+  List<NettingShare> parts() {
+    List<NettingShare> parts = new ArrayList<>();
+    for (int from = 0; from == 0 || from < legs.size(); from += ROW_LEGS) {
+      parts.add(
+          new NettingShare(
+              origin, party, currency, rowOf(legs, from), from == 0 ? message : null, txid));
+    }
+    return parts;
+  }
+
+  private static List<Netting.Leg> rowOf(List<Netting.Leg> legs, int from) {
+    return legs.subList(from, Math.min(from + ROW_LEGS, legs.size()));
   }
 
   private static Bytes encode(

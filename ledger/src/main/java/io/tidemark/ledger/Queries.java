@@ -216,7 +216,8 @@ public final class Queries {
     Function<Row, NettingShare> decoder =
         row -> NettingShare.decode(row.key(), row.value(), row.version());
     var page =
-        new Listing<>(tx, Tables.NETTINGS, prefix, decoder).page(query.cursor(), query.sinceMs());
+        new Listing<>(tx, Tables.NETTINGS, prefix, decoder)
+            .pageInParts(query.cursor(), query.sinceMs(), NettingShare::parts);
     return new Nettings(page.records(), page.next(), page.more());
   }
 
@@ -254,11 +255,11 @@ public final class Queries {
     return new EndedHolds(page.records(), page.next(), page.more());
   }
 
-  /** As many of the rows as fit in one result. */
-  static <T> List<T> page(List<Row> rows, Function<Row, T> decoder) {
+  /** As many of the rows as fit in one result, which may be none. */
+  static <R, T> List<T> fitting(List<R> rows, Function<R, T> decoder) {
     List<T> page = new ArrayList<>();
     int bytes = 0;
-    for (Row row : rows) {
+    for (R row : rows) {
       T item = decoder.apply(row);
       bytes += Json.write(item).length() + 1;
       if (page.size() == PAGE_ROWS || bytes > PAGE_BYTES) {
@@ -266,6 +267,12 @@ public final class Queries {
       }
       page.add(item);
     }
+    return page;
+  }
+
+  /** The same, but refuses a first row that does not fit. */
+  static <T> List<T> page(List<Row> rows, Function<Row, T> decoder) {
+    List<T> page = fitting(rows, decoder);
     if (page.isEmpty() && !rows.isEmpty()) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
+import io.tidemark.api.Limits;
 import io.tidemark.ledger.Netting.Leg;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -132,6 +133,36 @@ class ListingTest extends LedgerFixture {
       page.nettings().forEach(share -> listed.addAll(share.legs()));
     }
     assertThat(listed).isEqualTo(legs);
+  }
+
+  @Test
+  void norDoesOneThatTheFirstReleaseKeptInOneRow() {
+    List<Leg> legs = new ArrayList<>();
+    List<Bytes> keys = new ArrayList<>();
+    for (int count : List.of(1, 9000, 3000, 100)) {
+      Encoder row = new Encoder().name("EUR").number(count);
+      for (int i = 0; i < count; i++) {
+        legs.add(new Leg("b/1", legs.size() + 1));
+        row = row.name("1").number(legs.size());
+      }
+      keys.add(Origin.firstKeyAt(Keys.bank("b"), keys.size()).concat(Bytes.utf8("/id")));
+      store.rows(Tables.NETTINGS).put(keys.getLast(), row.finish("wages"));
+    }
+    var later = List.of(new Leg("b/1", 1), new Leg("b/1", -1));
+    store.call(B, Ledger.NET, new Netting("EUR", later, null));
+    legs.addAll(later);
+
+    List<NettingShare> listed = new ArrayList<>();
+    var page = new Queries.Nettings(List.of(), Bytes.EMPTY, true);
+    while (page.more()) {
+      var query = new Queries.OfParty("b", null, page.next());
+      page = (Queries.Nettings) store.call(B, Ledger.NETTINGS, query);
+      assertThat(Json.write(page).length()).isLessThan(Limits.RESULT_BYTES);
+      listed.addAll(page.nettings());
+    }
+    assertThat(listed.stream().flatMap(share -> share.legs().stream()).toList()).isEqualTo(legs);
+    assertThat(listed).filteredOn(share -> share.message() != null).hasSize(keys.size());
+    keys.forEach(store.rows(Tables.NETTINGS)::remove);
   }
 
   private Queries.Payments follow(Bytes cursor) {
