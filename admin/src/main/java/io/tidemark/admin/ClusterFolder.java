@@ -192,9 +192,18 @@ public final class ClusterFolder {
 
   /** Notes the key of a revocation that the cluster has committed, which a backup may lack. */
   public void noteRevoked(String key) throws IOException {
-    Path file = revokedKeys(root);
-    Files.createDirectories(file.resolveSibling(""));
-    Files.write(file, List.of(key), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    noteRevoked(root, List.of(key));
+  }
+
+  /** Notes those of the keys that a cluster's folder lacks. It needs no authority's key. */
+  public static void noteRevoked(Path folder, List<String> keys) throws IOException {
+    Path file = revokedKeys(folder);
+    var missing = new LinkedHashSet<>(keys);
+    linesOf(file).forEach(missing::remove);
+    if (!missing.isEmpty()) {
+      Files.createDirectories(file.resolveSibling(""));
+      Files.write(file, missing, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
   }
 
   /** Every node would refuse a certificate for a name that was revoked from this folder. */

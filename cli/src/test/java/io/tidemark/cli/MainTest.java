@@ -3,10 +3,13 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.server.front.operation.Revocations;
+import io.tidemark.server.identity.Identity;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,20 @@ class MainTest {
     assertThat(run("cert", "rotate", "--dir", dir, "a-2")).isEqualTo(2);
     assertThat(run("init", "--dir", next, "--from", dir, "a=c.invalid,d.invalid")).isEqualTo(2);
     assertThat(run("init", "--dir", next, "--from", dir, "b=c.invalid,d.invalid")).isZero();
+  }
+
+  @Test
+  @KnownIssue("A folder knows no name that 0.1.0 revoked until status or backup has run from it")
+  void norDoesOneThatTheFirstReleaseRevoked(@TempDir Path folder) throws IOException {
+    String dir = folder.toString();
+    assertThat(run("init", "--dir", dir, "a=a.invalid")).isZero();
+    assertThat(run("cert", "issue", "--dir", dir, "north")).isZero();
+    // All that its 'cert revoke' left in the folder, for a name as for a serial number.
+    Path cert = folder.resolve("certs/north.pem");
+    Path revoked = Files.createDirectory(folder.resolve("certs/revoked"));
+    Files.copy(cert, revoked.resolve(Identity.read(cert).serial() + ".pem"));
+
+    assertThat(run("cert", "rotate", "--dir", dir, "north")).isEqualTo(2);
   }
 
   private int run(String... words) {

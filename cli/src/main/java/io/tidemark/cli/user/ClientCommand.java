@@ -2,14 +2,19 @@ package io.tidemark.cli.user;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -98,6 +103,36 @@ public abstract class ClientCommand implements Callable<Integer> {
     Optional<String> mismatch = FolderKey.of(connection).mismatch(users);
     if (mismatch.isPresent()) {
       throw new IOException(mismatch.get());
+    }
+  }
+
+  /**
+   * Copies the cluster's revocations to the administrator's folder, where a restore looks for them.
+   * The folder has no record of those made over HTTPS, or of the names that release 0.1.0 revoked.
+   * A failure is no failure of the verb.
+   */
+  protected final void copyRevocations() {
+    if (connection.direct != null || connection.identity != null || connection.node != null) {
+      return;
+    }
+    try {
+      Path folder = connection.folder.path();
+      List<String> keys =
+          client().scan(Table.REVOKED.name(), KeyRange.ALL, View.COMMITTED).stream()
+              .map(row -> row.key().asUtf8())
+              .toList();
+      // A later incarnation has revoked this folder's own nodes.
+      if (!ClusterFolder.revokedIn(folder).containsAll(keys)
+          && client().admin().status().getIncarnation()
+              == connection.folder.cluster().incarnation()) {
+        ClusterFolder.noteRevoked(folder, keys);
+      }
+    } catch (IOException | TidemarkException e) {
+      if (!json) {
+        remark(
+            "tidemark: warning: the revocations were not copied to the cluster's folder: "
+                + e.getMessage());
+      }
     }
   }
 

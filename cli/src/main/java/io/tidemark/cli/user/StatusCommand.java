@@ -28,6 +28,7 @@ public final class StatusCommand extends ClientCommand {
     print(status, status::text);
     if (status.writable() && connection.direct == null) {
       spendPermits();
+      copyRevocations();
     }
     return status.writable() ? Exit.OK : Exit.UNHEALTHY;
   }
