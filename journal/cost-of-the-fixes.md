@@ -43,6 +43,7 @@ One key of an embedded store that eight threads contend for takes [a half to a q
 - Data that is set back on purpose needs `recover`.
 - One node that finds the archive ahead stops all writes, so to give those commits up every node needs the new `url`. A leader that awaits its archive holds up all writes for 4 s, or for as long as no other node may go on.
 - A new archive is begun only once a majority has reached it.
+- A plain table of 0.1.0 whose name the ledger took can only be read, by admins and auditors, as `sys.plain.NAME`.
 - A feed that is too old gets `UNAVAILABLE` from the Java client while a member is down.
 - A follower that needs entries from a bad sector of its leader's log gets a checkpoint 10 s later, or up to 5 minutes later while the archive lacks that segment. A lone node's archive waits as long.
 - A node with several log files that cannot be read does not start until they can, or its folder is emptied.

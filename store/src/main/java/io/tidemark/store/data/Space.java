@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Make one per table and keep it.
  */
 public final class Space {
+  /**
+   * Before a name, this names the rows that it has as a plain table. Release 0.1.0 may have left
+   * some under a name that is built in by now, with another layout.
+   */
+  public static final String PLAIN_PREFIX = "sys.plain.";
+
   private final byte[] prefix;
 
   public Space(Family family, String name) {
@@ -24,7 +30,10 @@ public final class Space {
   }
 
   public static Space of(Table table) {
-    return new Space(Family.of(table.layout()), table.name());
+    String name = table.name();
+    return name.startsWith(PLAIN_PREFIX)
+        ? new Space(Family.LARGE, name.substring(PLAIN_PREFIX.length()))
+        : new Space(Family.of(table.layout()), name);
   }
 
   /** The space that a stored key belongs to. */

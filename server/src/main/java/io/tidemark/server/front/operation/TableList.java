@@ -17,6 +17,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.DeclaredTable;
 import io.tidemark.wire.v1.TablesReply;
 import io.tidemark.wire.v1.TablesRequest;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -75,14 +76,16 @@ final class TableList {
     snapshot
         .scan(Declaration.TABLE, KeyRange.ALL, Integer.MAX_VALUE)
         .forEach(row -> declared.add(row.key().asUtf8()));
+    NavigableSet<String> known = new TreeSet<>(declared);
+    known.addAll(hidden());
     TablesReply.Builder reply = TablesReply.newBuilder().setAsOf(Wire.version(snapshot.version()));
     String name = after;
     while (reply.getTablesCount() < PAGE_TABLES) {
-      String nextDeclared = declared.higher(name);
+      String nextKnown = known.higher(name);
       String nextPlain = storedAfter(name);
       name =
-          nextPlain == null || (nextDeclared != null && nextDeclared.compareTo(nextPlain) < 0)
-              ? nextDeclared
+          nextPlain == null || (nextKnown != null && nextKnown.compareTo(nextPlain) < 0)
+              ? nextKnown
               : nextPlain;
       if (name == null) {
         return reply.build();
@@ -96,6 +99,16 @@ final class TableList {
       }
     }
     return reply.setNext(name).build();
+  }
+
+  /** The names of any plain tables that lie behind built-in ones. */
+  private List<String> hidden() {
+    return sources.catalog().at(snapshot).tables().stream()
+        .filter(table -> table.layout() != Table.Layout.LARGE)
+        .filter(table -> Declaration.of(table.name(), snapshot) == null)
+        .map(table -> Space.PLAIN_PREFIX + table.name())
+        .filter(Names::isValid)
+        .toList();
   }
 
   /** The next name that has rows in the layout of plain tables. */

@@ -1,0 +1,97 @@
+package io.tidemark.system.release;
+
+import static io.tidemark.system.release.Freezer.ADMIN;
+import static io.tidemark.system.release.Freezer.NODE;
+import static io.tidemark.system.release.Freezer.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.system.operate.Shell;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Starts from a backup that release 0.1.0 wrote. It has {@code north/k} in each of seven plain
+ * tables whose names the ledger has taken since, and the name {@code east} is revoked in it.
+ */
+class LeftoversIT {
+  private static final Path BACKUP =
+      Path.of("src/test/resources/leftovers-0.1.0.backup").toAbsolutePath();
+  private static final List<String> TAKEN =
+      List.of("l.credit", "l.cycle", "l.cycle-last", "l.fu", "l.he", "l.hl", "l.po-closed");
+  private static final Bytes KEY = Bytes.utf8("north/k");
+
+  @TempDir Path folder;
+
+  @Test
+  void aPlainTableWhoseNameTheLedgerTookIsListedAndReadUnderAnother() throws IOException {
+    var shell = new Shell(folder);
+    try (LocalCluster cluster = restored();
+        TidemarkClient admin = Freezer.connect(cluster, ADMIN);
+        TidemarkClient north = Freezer.connect(cluster, NORTH)) {
+      for (String table : TAKEN) {
+        assertThat(admin.scan("sys.plain." + table, KeyRange.ALL, View.LINEARIZABLE))
+            .map(row -> row.key().asUtf8() + "=" + row.value().asUtf8())
+            .containsExactly("north/k=mine");
+        assertThat(admin.get("sys.plain." + table, KEY, View.LINEARIZABLE).value()).isPresent();
+        assertThat(admin.get(table, KEY, View.LINEARIZABLE).value()).isEmpty();
+      }
+      assertThat(shell.ok("tidemark table list --dir ."))
+          .contains(TAKEN.stream().map(table -> "sys.plain." + table).toList())
+          .doesNotContain("sys.plain.l.av");
+      shell.ok("tidemark export --dir . exported");
+
+      assertThatThrownBy(() -> north.get("sys.plain.l.acc", KEY, View.LINEARIZABLE))
+          .hasMessageContaining("may not");
+      assertThat(shell.run("tidemark put --dir . sys.plain.l.acc north/k v").output())
+          .contains("FORBIDDEN");
+      assertThat(shell.run("tidemark table drop --dir . sys.plain.l.credit").output())
+          .contains("built in");
+    }
+  }
+
+  @Test
+  void theFolderLearnsOfARevokedNameFromAStatusAndFromABackup() throws IOException {
+    var shell = new Shell(folder);
+    try (LocalCluster cluster = restored();
+        TidemarkClient admin = Freezer.connect(cluster, ADMIN)) {
+      assertThat(admin.scan("sys.revoked", KeyRange.ALL, View.LINEARIZABLE)).hasSize(1);
+      for (String command : List.of("status", "backup later.backup")) {
+        Files.deleteIfExists(folder.resolve("certs/revoked/keys"));
+        shell.ok("tidemark " + command + " --dir .");
+
+        assertThat(ClusterFolder.revokedIn(folder)).containsExactly("name/east");
+        assertThat(shell.run("tidemark cert issue --dir . east").output())
+            .contains("revoked by name");
+      }
+    }
+  }
+
+  private LocalCluster restored() throws IOException {
+    LocalCluster cluster = Freezer.options(folder).start();
+    try {
+      cluster.powerOff(NODE);
+      LocalCluster.delete(Path.of(cluster.file().node(NODE).data()));
+      FoundingPermit.beside(cluster.folder().configFile(NODE)).issue(); // As if init had just run.
+      LocalCluster.delete(cluster.process(NODE).logbooks());
+      new Shell(folder).ok("tidemark restore '%s' %s/node.toml".formatted(BACKUP, NODE));
+      cluster.start(List.of(NODE));
+      cluster.nodes().awaitHealthy(List.of(NODE));
+      return cluster;
+    } catch (IOException | RuntimeException | AssertionError e) {
+      cluster.close();
+      throw e;
+    }
+  }
+}
