@@ -10,6 +10,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.Role;
+import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Bound;
@@ -20,6 +21,7 @@ import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.RequestRow;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
@@ -290,6 +292,32 @@ class ResendsTest {
     send("INV 2", 1);
     send("\0\0\0 ", 1);
     assertThat(paid()).isEqualTo(3);
+  }
+
+  @Test
+  void aPaddedRequestOfTheFirstReleaseIsFoundWithItsBlanks(@TempDir Path folder) {
+    assertIsFound("INV-1   ", "INV-1   ", folder);
+  }
+
+  @Test
+  @KnownIssue("A request that ran under 0.1.0 with a padded ID runs again if it is resent trimmed")
+  void andWithoutThem(@TempDir Path folder) {
+    assertIsFound("INV-1   ", "INV-1", folder);
+  }
+
+  private static void assertIsFound(String firstId, String resentId, Path folder) {
+    var paid = new TxId(1, 1);
+    try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
+      Bytes key = Bytes.wrap(RequestKeys.frozen(ANN.name(), Bytes.utf8(firstId)));
+      engine.load(List.of(new Row(key, RequestRow.FORGOTTEN.value(), paid)));
+      engine.finishLoad(paid);
+    }
+    Request resend = request(resentId, new Operation.Inline(_ -> {}));
+    try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
+      var refusal = catchThrowableOfType(TidemarkException.class, () -> store.execute(resend));
+      assertThat(refusal).isNotNull();
+      assertThat(refusal.version()).contains(paid);
+    }
   }
 
   @Test
