@@ -41,8 +41,11 @@ final class ClassPath {
       checksums.put(
           file, jar.stream().mapToLong(ZipEntry::getCrc).reduce(0, (sum, crc) -> 31 * sum + crc));
       for (String url : Splitter.on(' ').omitEmptyStrings().split(addedBy(jar.getManifest()))) {
+        if (url.contains("%") || url.contains(":")) {
+          throw new IOException(url + " is more than a path");
+        }
         // Libraries often name jars that are not there, and the loader passes over those.
-        File added = new File(file.toURI().resolve(url));
+        File added = file.toPath().resolveSibling(url).toFile();
         if (added.exists()) {
           add(added);
         }

@@ -20,19 +20,22 @@ class ClassPathTest {
   @Test
   void aJarThatOnlyAManifestNamesCountsToo() throws IOException {
     jar("app.jar", "absent.jar middle.jar", "main");
-    jar("middle.jar", "app.jar the%20domain.jar", "glue");
-    jar("the domain.jar", "", "by city");
+    jar("middle.jar", "app.jar domain.jar", "glue");
+    jar("domain.jar", "", "by city");
     Optional<String> before = fingerprint();
     assertThat(fingerprint()).isPresent().isEqualTo(before);
 
-    jar("the domain.jar", "", "by country");
+    jar("domain.jar", "", "by country");
     assertThat(fingerprint()).isPresent().isNotEqualTo(before);
   }
 
   @Test
-  void aFolderThatAManifestNamesCanHoldAnything() throws IOException {
+  void aFolderOrAUrlThatAManifestNamesCanHoldAnything() throws IOException {
     jar("app.jar", "classes/", "main");
     Files.createDirectory(folder.resolve("classes"));
+    assertThat(fingerprint()).isEmpty();
+
+    jar("app.jar", "the%20domain.jar", "main");
     assertThat(fingerprint()).isEmpty();
   }
 
