@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ final class Link {
   private final Sockets sockets;
   private final NodeTls tls;
   private final Doorman doorman;
+  private final Consumer<NodeId> onAnswer;
   private final Map<Lane, List<Stream>> streams = new EnumMap<>(Lane.class);
   private final Map<Lane, AtomicInteger> turns = new EnumMap<>(Lane.class);
   private final List<Stream> all = new ArrayList<>();
@@ -90,7 +92,8 @@ final class Link {
       NodeConfig.Member peer,
       Sockets sockets,
       NodeTls tls,
-      Doorman doorman) {
+      Doorman doorman,
+      Consumer<NodeId> onAnswer) {
     this.peer = peer.name();
     address = peer.peer();
     dials = self.name().compareTo(peer.name()) < 0;
@@ -98,6 +101,7 @@ final class Link {
     this.sockets = sockets;
     this.tls = tls;
     this.doorman = doorman;
+    this.onAnswer = onAnswer;
     for (Lane lane : Lane.values()) {
       turns.put(lane, new AtomicInteger());
       streams.put(
@@ -309,6 +313,7 @@ final class Link {
   }
 
   private void requirePeer(NodeId answering, long process) throws ProtocolException {
+    onAnswer.accept(answering);
     if (!answering.name().equals(peer)) {
       throw new ProtocolException("node " + answering.name() + " answers there");
     }

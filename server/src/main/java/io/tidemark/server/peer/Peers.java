@@ -146,12 +146,14 @@ public final class Peers implements AutoCloseable {
     return !connections(peer, lane).isEmpty();
   }
 
-  /** The nodes in good standing that were turned away, because the configuration lacked them. */
+  /**
+   * The machines in good standing that called or answered, though the configuration lacked them.
+   */
   public Set<NodeId> unlistedCallers() {
     return Set.copyOf(unlistedCallers);
   }
 
-  /** Counts these as turned away, in place of those so far. */
+  /** Counts these as such, in place of those so far. */
   public void setUnlistedCallers(Set<NodeId> callers) {
     unlistedCallers.clear();
     unlistedCallers.addAll(callers);
@@ -203,7 +205,7 @@ public final class Peers implements AutoCloseable {
       left.remove(peer.name());
       links
           .computeIfAbsent(
-              peer.name(), name -> new Link(config.self(), peer, sockets, tls, doorman))
+              peer.name(), name -> new Link(config.self(), peer, sockets, tls, doorman, this::meet))
           .moveTo(peer.peer());
     }
     left.forEach(name -> Objects.requireNonNull(links.remove(name)).close());
@@ -243,12 +245,23 @@ public final class Peers implements AutoCloseable {
                 sockets.setUpLoop());
   }
 
+  /**
+   * Remembers a machine that has proved its name, unless it or a later one of that name is listed.
+   */
+  private void meet(NodeId peer) {
+    boolean listed =
+        configured.stream()
+            .anyMatch(
+                node -> node.name().equals(peer.name()) && node.generation() >= peer.generation());
+    if (!listed && unlistedCallers.size() < Membership.MAX_MEMBERS) {
+      unlistedCallers.add(peer);
+    }
+  }
+
   private void requireMember(NodeId peer, long process) throws ProtocolException {
+    meet(peer);
     Link link = links.get(peer.name());
     if (link == null) {
-      if (unlistedCallers.size() < Membership.MAX_MEMBERS) {
-        unlistedCallers.add(peer);
-      }
       throw new ProtocolException(
           "the configuration of %s does not list %s".formatted(config.name(), peer.name()));
     }

@@ -12,6 +12,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.log.NodeId;
 import io.tidemark.server.config.Address;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.Peer.Greeting;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who gets past the handshake of node "a". */
 class AdmissionTest {
@@ -61,6 +64,29 @@ class AdmissionTest {
 
     assertThat(a.unlistedCallers()).containsExactly(new NodeId("d", 0));
     assertThat(a.knownMachines()).map(NodeId::name).containsExactlyInAnyOrder("a", "b", "c", "d");
+  }
+
+  @Test
+  void soIsALaterMachineOfANameThatItLists() throws IOException {
+    var later = new NodeId("b", 2);
+
+    assertThat(isWelcomed(issueNode(network.authority, later), CONTROL)).isTrue();
+
+    assertThat(a.unlistedCallers()).containsExactly(later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "d"})
+  void andOneThatAnswersAtAListedAddress(String name) throws IOException {
+    var answering = new NodeId(name, 2);
+    network.addresses.put(name, network.addresses.remove("b"));
+    network.addresses.put("a", network.freeAddress()); // So its own calls go astray.
+    NodeConfig config = network.certified(name);
+    issueNode(network.authority, answering).write(config.tls().cert(), config.tls().key());
+
+    network.start(config).openConsensus(_ -> {});
+
+    await("it is remembered", () -> a.unlistedCallers().contains(answering));
   }
 
   private boolean isWelcomed(Credential credential, Greeting greeting) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.log.NodeId;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.CertificateAuthority;
@@ -45,8 +46,15 @@ public final class TestNetwork implements AutoCloseable {
   }
 
   static Credential issueNode(CertificateAuthority authority, String name) {
+    return issueNode(authority, new NodeId(name, 0));
+  }
+
+  static Credential issueNode(CertificateAuthority authority, NodeId node) {
     return authority.issue(
-        new Principal(name, Role.NODE), List.of("localhost"), Duration.ofDays(1));
+        new Principal(node.name(), Role.NODE),
+        node.generation(),
+        List.of("localhost"),
+        Duration.ofDays(1));
   }
 
   /** A socket that is bound and does not listen keeps others off the port, but not a listener. */

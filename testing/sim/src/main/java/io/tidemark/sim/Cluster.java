@@ -9,6 +9,7 @@ import io.tidemark.log.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,7 +27,9 @@ final class Cluster {
   enum Files {
     STALE,
     CURRENT,
-    EITHER
+    EITHER,
+    /** The first machine of every name, whether or not it has left. */
+    FORMER
   }
 
   private static final List<String> NOTES_COUNTED =
@@ -85,6 +88,10 @@ final class Cluster {
    * date.
    */
   List<NodeId> configured() {
+    if (files == Files.FORMER) {
+      var names = new HashSet<String>();
+      return machines.stream().map(Machine::id).filter(id -> names.add(id.name())).toList();
+    }
     List<NodeId> now = members().stream().map(Machine::id).sorted().toList();
     boolean sameNames = now.stream().map(NodeId::name).toList().equals(profile.names());
     return files == Files.STALE || (files == Files.EITHER && !sameNames && world.chance(0.5))

@@ -86,6 +86,27 @@ class OutvotedFoundersTest {
   }
 
   @Test
+  void evenIfTheirConfigurationStillListsTheFormerMembers() {
+    addAndRemoveTheNewcomers();
+    TxId id = growAndGoBack();
+    founders.getFirst().turnAway(newcomers());
+
+    startFoundersAlone(Cluster.Files.FORMER);
+
+    assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  void whoHoldUpNobodyByThemselves() {
+    addAndRemoveTheNewcomers();
+    founders.forEach(Machine::powerOff);
+
+    startFoundersAlone(Cluster.Files.FORMER);
+
+    s.commit(s.leader());
+  }
+
+  @Test
   void theMachinesThatHaveLeftHoldUpNobodyThoughTheyCall() {
     addAndRemoveTheNewcomers();
     founders.forEach(Machine::powerOff);
@@ -227,6 +248,7 @@ class OutvotedFoundersTest {
       assertThat(s.limitedBy(founder)).contains("roll call from east-8", "east-9");
     }
     s.healAndSettle();
+    assertThat(s.cluster.members()).hasSize(5);
     for (Machine member : s.cluster.members()) {
       assertThat(s.status(member, id).answer()).isEqualTo(TxStatus.COMMITTED);
     }
