@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader's log has every commit, so no member of a sound cluster has seen an ID in the archive
  * that it lacks, however far behind that member is. And its lease rests on acknowledgements, so it
  * has a majority's views before it takes the first write.
+ *
+ * <p>What it finds becomes an {@link ArchiveWarning}. That holds until its author, or a majority,
+ * has looked and found nothing ahead, as after a change of the archive's address.
  */
 final class ArchiveViews {
   private final Settings settings;
   private final ReplicatedLog log;
   private final Host host;
   private final Followers followers;
+  private final ArchiveWarning warning;
   private final long electedAt;
 
   private @Nullable String obstacle;
@@ -24,20 +28,33 @@ final class ArchiveViews {
   private boolean aloneInWaiting;
   private long awaitsSince;
 
-  ArchiveViews(Settings settings, ReplicatedLog log, Host host, Followers followers, long now) {
+  ArchiveViews(
+      Settings settings,
+      ReplicatedLog log,
+      Host host,
+      Followers followers,
+      ArchiveWarning warning,
+      long now) {
     this.settings = settings;
     this.log = log;
     this.host = host;
     this.followers = followers;
+    this.warning = warning;
     electedAt = now;
     awaitsSince = now;
   }
 
-  /** Takes in the acknowledgements received. */
-  void update(long now) {
+  /**
+   * Takes in the acknowledgements received.
+   *
+   * @param leased without a lease, what it lacks may be a successor's, and is no news for others
+   */
+  void update(boolean leased, long now) {
     ArchiveView own = host.archive();
     String witness = showsALoss(own) ? settings.self().name() : null;
     boolean checked = own.state() == State.CHECKED;
+    int checkedVoters = checked ? 1 : 0;
+    boolean retracted = checked && settings.self().name().equals(warning.author());
     boolean allHeard = true;
     int willing = own.state() == State.AWAITED ? 0 : 1;
     for (Progress follower : followers.all()) {
@@ -47,9 +64,21 @@ final class ArchiveViews {
       } else if (showsALoss(view)) {
         witness = follower.name();
       } else if (!follower.awaitsArchive()) {
-        checked |= view.state() == State.CHECKED;
         willing += follower.isVoter() ? 1 : 0;
+        if (view.state() == State.CHECKED) {
+          checked = true;
+          checkedVoters += follower.isVoter() ? 1 : 0;
+          retracted |= follower.name().equals(warning.author());
+        }
       }
+    }
+    if (witness == null) {
+      if (retracted || checkedVoters >= followers.quorum()) {
+        warning.drop();
+      }
+      witness = warning.author();
+    } else if (leased) {
+      warning.hear(witness);
     }
     // Going on unchecked is a risk that takes a majority's restarts, and that none in reach
     // refutes.
@@ -62,10 +91,8 @@ final class ArchiveViews {
     }
     ahead = witness != null;
     aloneInWaiting = !ahead && cleared && now - awaitsSince >= settings.timing().archiveWait();
-    if (ahead) {
-      obstacle =
-          "an operator: the archive is ahead of this cluster, says %s; restore from it"
-              .formatted(witness);
+    if (witness != null) {
+      obstacle = ArchiveWarning.adviceOf(witness);
     } else if (cleared && own.state() != State.AWAITED) {
       obstacle = null;
     } else {

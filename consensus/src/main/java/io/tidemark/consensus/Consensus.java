@@ -99,9 +99,9 @@ public final class Consensus {
     return roles.current() instanceof Leader leader && leader.canPropose(clock.getAsLong());
   }
 
-  /** Whether this node leads, and it or a follower has found archived commits that it lacks. */
-  public boolean leadsBehindArchive() {
-    return roles.current() instanceof Leader leader && leader.isBehindArchive();
+  /** Whether a leader is known to lack commits that some member has found in the archive. */
+  public boolean isBehindArchive() {
+    return roles.isBehindArchive();
   }
 
   /**

@@ -28,6 +28,7 @@ final class Follower implements Role {
   private final ReplicatedLog log;
   private final Roster roster;
   private final Health health;
+  private final ArchiveWarning warning;
   private final Host host;
   private final Transitions next;
   private final String leader;
@@ -57,6 +58,7 @@ final class Follower implements Role {
       ReplicatedLog log,
       Roster roster,
       Health health,
+      ArchiveWarning warning,
       Host host,
       Transitions next,
       String leader,
@@ -67,6 +69,7 @@ final class Follower implements Role {
     this.log = log;
     this.roster = roster;
     this.health = health;
+    this.warning = warning;
     this.host = host;
     this.next = next;
     this.leader = leader;
@@ -110,6 +113,7 @@ final class Follower implements Role {
     state.promise(now);
     ackDue = true;
     rank = heartbeat.rank();
+    warning.hear(heartbeat.aheadSays());
     leaderCommitted = Math.max(leaderCommitted, heartbeat.committed());
     log.hearOfCommit(heartbeat.committed(), heartbeat.anchor(), aligned);
     if (!aligned) {
@@ -126,6 +130,9 @@ final class Follower implements Role {
       Grant grant = heartbeat.grant();
       if (grant != null && grant.boot() == state.origin().boot()) {
         accept(grant, now);
+        if (heartbeat.aheadSays() == null) {
+          warning.drop(); // The leader has had this boot's acknowledgement, and knows better.
+        }
       }
     }
   }
@@ -216,6 +223,7 @@ final class Follower implements Role {
             health.stalled(),
             health.stopping(),
             host.archive(),
+            warning.author(),
             gaps));
   }
 
@@ -239,6 +247,10 @@ final class Follower implements Role {
     if (!aligned) {
       return "the point where its log forks from the leader's. If this lasts, it holds commits"
           + " that a recovery gave up, and needs an empty data folder";
+    }
+    String author = warning.author();
+    if (author != null) {
+      return ArchiveWarning.adviceOf(author);
     }
     if (checkpoint.needed()) {
       return "a checkpoint, because the leader has trimmed the entries that it lacks";

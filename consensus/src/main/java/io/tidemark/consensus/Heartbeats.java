@@ -16,6 +16,7 @@ final class Heartbeats {
   private final HardState state;
   private final ReplicatedLog log;
   private final Roster roster;
+  private final ArchiveWarning warning;
   private final Host host;
   private final Followers followers;
   private final long firstSeqno;
@@ -33,6 +34,7 @@ final class Heartbeats {
       HardState state,
       ReplicatedLog log,
       Roster roster,
+      ArchiveWarning warning,
       Host host,
       Followers followers,
       long now) {
@@ -40,6 +42,7 @@ final class Heartbeats {
     this.state = state;
     this.log = log;
     this.roster = roster;
+    this.warning = warning;
     this.host = host;
     this.followers = followers;
     firstSeqno = log.last().seqno() + 1;
@@ -133,6 +136,7 @@ final class Heartbeats {
                   follower.isVoter()
                       && Math.abs(follower.contact().roundTrip(now) - commitTrip)
                           < timing.ackSlack()),
+              warning.author(),
               sightings);
       host.send(follower.name(), heartbeat);
     }

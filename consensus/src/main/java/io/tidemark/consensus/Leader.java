@@ -23,6 +23,7 @@ final class Leader implements Role {
   private final Followers followers;
   private final Heartbeats heartbeats;
   private final Replicator replicator;
+  private final ArchiveWarning warning;
   private final ArchiveViews archive;
   private final LeaderTransfer transfer;
   private final Reconfiguration reconfiguration;
@@ -36,6 +37,7 @@ final class Leader implements Role {
       ReplicatedLog log,
       Roster roster,
       Health health,
+      ArchiveWarning warning,
       DiskReads reads,
       Host host,
       Transitions next,
@@ -46,14 +48,15 @@ final class Leader implements Role {
     this.state = state;
     this.log = log;
     this.roster = roster;
+    this.warning = warning;
     this.host = host;
     this.next = next;
     term = state.term();
     firstSeqno = log.last().seqno() + 1;
     followers = new Followers(settings, term, log, roster, now);
-    heartbeats = new Heartbeats(settings, state, log, roster, host, followers, now);
+    heartbeats = new Heartbeats(settings, state, log, roster, warning, host, followers, now);
     replicator = new Replicator(settings, state, log, reads, host, followers);
-    archive = new ArchiveViews(settings, log, host, followers, now);
+    archive = new ArchiveViews(settings, log, host, followers, warning, now);
     transfer =
         new LeaderTransfer(
             settings, state, log, roster, health, host, followers, archive, pinned, now);
@@ -85,6 +88,7 @@ final class Leader implements Role {
     }
     long anchorTerm = follower.anchorTerm();
     if (follower.accept(ack, now)) {
+      warning.hear(ack.aheadSays());
       if (follower.anchorTerm() != anchorTerm) {
         heartbeats.hurry();
       }
@@ -115,7 +119,7 @@ final class Leader implements Role {
       roster.standAside(2 * timing.aside(), now);
       return stepDown("a majority answers, but its entries do not commit", now);
     }
-    archive.update(now);
+    archive.update(now < leaseUntilNanos(), now);
     String successor = transfer.advance(now);
     if (successor != null) {
       return stepDown("it has handed over to " + successor, now);

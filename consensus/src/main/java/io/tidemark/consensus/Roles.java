@@ -53,6 +53,7 @@ final class Roles implements Transitions {
   private final LongSupplier clock;
   private final Ballots ballots;
   private final CopySource copySource;
+  private final ArchiveWarning warning = new ArchiveWarning();
   private Role current;
   private long lastFollowedTerm;
 
@@ -86,6 +87,10 @@ final class Roles implements Transitions {
     return current;
   }
 
+  boolean isBehindArchive() {
+    return current instanceof Leader leader ? leader.isBehindArchive() : warning.author() != null;
+  }
+
   @Override
   public Role unattached(long standAt) {
     return new Unattached(settings, state, log, roster, this, standAt);
@@ -108,7 +113,8 @@ final class Roles implements Transitions {
   @Override
   public Role leader(boolean pinned, long now) {
     election = null;
-    return new Leader(settings, state, log, roster, health, reads, host, this, pinned, now);
+    return new Leader(
+        settings, state, log, roster, health, warning, reads, host, this, pinned, now);
   }
 
   private Role unattachedAfter(long nanos) {
@@ -247,7 +253,8 @@ final class Roles implements Transitions {
     election = null;
     host.note("follows " + leader.member() + " in term " + term);
     var follower =
-        new Follower(settings, state, log, roster, health, host, this, leader.member(), now);
+        new Follower(
+            settings, state, log, roster, health, warning, host, this, leader.member(), now);
     current = follower;
     return follower;
   }

@@ -72,7 +72,8 @@ class FollowerTest {
 
   private static Heartbeat heartbeat(long term, long committed) {
     var anchor = new Anchor(term - 1, new TxId(1, 5));
-    return new Heartbeat(new Origin("b", 1), term, 0, committed, anchor, 0, 0, null, List.of());
+    return new Heartbeat(
+        new Origin("b", 1), term, 0, committed, anchor, 0, 0, null, null, List.of());
   }
 
   private static final class Deaf implements Host {

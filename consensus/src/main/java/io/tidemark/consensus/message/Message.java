@@ -75,6 +75,7 @@ public sealed interface Message {
    * @param base the leader can only send entries after this sequence number
    * @param rank the follower's place in the order of succession, from 0
    * @param grant absent until the leader has heard from the follower
+   * @param aheadSays the member that has found the archive ahead of the cluster, if any has
    */
   record Heartbeat(
       Origin from,
@@ -85,6 +86,7 @@ public sealed interface Message {
       long base,
       int rank,
       @Nullable Grant grant,
+      @Nullable String aheadSays,
       List<Sighting> sightings)
       implements Control, Gossip {}
 
@@ -116,6 +118,7 @@ public sealed interface Message {
    * @param applied how much of its log its store shows
    * @param stalled whether its disk has stopped taking writes
    * @param stopping whether it is about to stop, and so must not be handed the lead
+   * @param aheadSays what a {@link Heartbeat} has told it, perhaps of an earlier leader
    * @param gaps what it lacks, oldest first, if it holds back entries that came early
    */
   record Ack(
@@ -131,6 +134,7 @@ public sealed interface Message {
       boolean stalled,
       boolean stopping,
       ArchiveView archive,
+      @Nullable String aheadSays,
       List<Gap> gaps)
       implements Control {}
 

@@ -1,5 +1,6 @@
 package io.tidemark.server.peer;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.TxId;
@@ -167,7 +168,8 @@ public final class MessageCodec {
             .setCommitted(m.committed())
             .setAnchor(encode(m.anchor()))
             .setBase(m.base())
-            .setRank(m.rank());
+            .setRank(m.rank())
+            .setAheadSays(Strings.nullToEmpty(m.aheadSays()));
     Grant g = m.grant();
     return g == null
         ? out
@@ -202,6 +204,7 @@ public final class MessageCodec {
                 g.getHash(),
                 g.getDecisive())
             : null,
+        Strings.emptyToNull(m.getAheadSays()),
         sightings);
   }
 
@@ -218,6 +221,7 @@ public final class MessageCodec {
             .setApplied(m.applied())
             .setStalled(m.stalled())
             .setStopping(m.stopping())
+            .setAheadSays(Strings.nullToEmpty(m.aheadSays()))
             .setArchiveEnd(encode(m.archive().end()))
             .setArchiveState(Peer.ArchiveState.valueOf(m.archive().state().name()));
     return out.addAllGaps(encodeGaps(m.gaps()));
@@ -249,6 +253,7 @@ public final class MessageCodec {
         m.getStopping(),
         new ArchiveView(
             decode(m.getArchiveEnd()), ArchiveView.State.valueOf(m.getArchiveState().name())),
+        Strings.emptyToNull(m.getAheadSays()),
         decodeGaps(m.getGapsList()));
   }
 

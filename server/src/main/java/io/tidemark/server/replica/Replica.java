@@ -249,7 +249,7 @@ public final class Replica {
     // A leader's window speaks for the cluster only if it holds the whole log.
     boolean partial = consensus.isLeader() && !applied.equals(log.last());
     boolean mayServe =
-        environment.mayServe(log.terms(), applier.committed()) && !consensus.leadsBehindArchive();
+        environment.mayServe(log.terms(), applier.committed()) && !consensus.isBehindArchive();
     boolean knowsTime = environment.knowsTime();
     return new Standing(
         consensus.term(),

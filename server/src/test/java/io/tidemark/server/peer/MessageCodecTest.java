@@ -50,9 +50,18 @@ class MessageCodecTest {
   private static final List<Message> SAMPLES =
       List.of(
           new Append(FROM, 5, 30, ENTRIES),
-          new Heartbeat(FROM, 5, -100, 30, ANCHOR, 6, 2, null, List.of()),
+          new Heartbeat(FROM, 5, -100, 30, ANCHOR, 6, 2, null, null, List.of()),
           new Heartbeat(
-              FROM, 5, 100, 30, ANCHOR, 6, 2, new Grant(-1, 7, -8, 9, 10, -11, true), SEEN),
+              FROM,
+              5,
+              100,
+              30,
+              ANCHOR,
+              6,
+              2,
+              new Grant(-1, 7, -8, 9, 10, -11, true),
+              "west-1",
+              SEEN),
           new Ack(
               FROM,
               5,
@@ -66,6 +75,7 @@ class MessageCodecTest {
               true,
               true,
               new ArchiveView(new TxId(4, 37), ArchiveView.State.AWAITED),
+              "west-1",
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),
           new LaterTerm(FROM, 6),

@@ -8,6 +8,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.ArchiveView.State;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +72,88 @@ class ArchiveAheadTest {
   }
 
   @Test
+  void theWordOutlastsItsAuthorAndAHandOver() {
+    onlyTheThirdFindsItAheadAndStops();
+
+    leader.running().reception().retire();
+    s.await("a hand-over", () -> unaware.name().equals(leader.running().standing().leader()));
+    s.run(ofSeconds(2));
+
+    assertThat(commitsThrough(unaware)).isFalse();
+  }
+
+  @Test
+  void andARestartOfEachOtherNodeInTurn() {
+    onlyTheThirdFindsItAheadAndStops();
+
+    List.of(leader, unaware).forEach(this::restart);
+
+    assertThat(commitsThrough(unaware)).isFalse();
+  }
+
+  @Test
+  @KnownIssue("nodes that cannot reach the archive forget that it is ahead if all stop at once")
+  void andARestartOfAllAtOnce() {
+    onlyTheThirdFindsItAheadAndStops();
+
+    List.of(leader, unaware).forEach(Machine::kill);
+    List.of(leader, unaware).forEach(Machine::start);
+    s.run(ofSeconds(10));
+
+    assertThat(commitsThrough(unaware)).isFalse();
+  }
+
+  @Test
+  void aFollowerThatWasToldServesNothing() {
+    onlyTheThirdFindsItAheadAndStops();
+
+    assertThat(unaware.running().standing().serving()).isFalse();
+    assertThat(s.limitedBy(unaware)).contains("the archive is ahead", third.name());
+  }
+
+  @Test
+  void aNewArchiveEndsItThoughItsAuthorIsGone() {
+    onlyTheThirdFindsItAheadAndStops();
+
+    for (Machine machine : List.of(unaware, leader)) {
+      machine.setArchive(ArchiveView.NONE);
+      restart(machine);
+    }
+
+    assertThat(commitsThrough(unaware)).isTrue();
+    assertThat(commitsThrough(leader)).isTrue();
+  }
+
+  @Test
+  void andSoDoesItsAuthorForGood() {
+    onlyTheThirdFindsItAheadAndStops();
+    third.setArchive(ArchiveView.NONE);
+    third.start();
+    s.run(ofSeconds(5));
+    assertThat(commitsThrough(unaware)).isTrue();
+
+    third.kill();
+    restart(leader);
+
+    assertThat(commitsThrough(unaware)).isTrue();
+  }
+
+  @Test
+  void aDeposedLeaderThatLacksItsSuccessorsCommitsStopsNothing() {
+    s.cluster.machines().forEach(machine -> machine.setArchive(UNCHECKED));
+    s.isolate(leader);
+    s.await("its lease ends", () -> !leader.running().standing().hasLease(leader.clock()));
+    leader.setArchive(AHEAD);
+    s.run(ofSeconds(10));
+    leader.setArchive(UNCHECKED);
+
+    s.cluster.heal(s.cluster.machines());
+    s.run(ofSeconds(5));
+
+    assertThat(commitsThrough(unaware)).isTrue();
+  }
+
+  @Test
   void aFollowerThatOnlyLagsBehindTheArchiveStopsNothing() {
     s.cluster.setTap((_, to, message) -> !(to.equals(third) && message instanceof Message.Bulk));
     third.setArchive(new ArchiveView(s.commit(leader), State.CHECKED));
@@ -114,6 +197,20 @@ class ArchiveAheadTest {
     third.setArchive(UNCHECKED);
     s.run(ofSeconds(20));
     assertThat(commitsThrough(unaware)).isTrue();
+  }
+
+  private void onlyTheThirdFindsItAheadAndStops() {
+    s.allBut(third).forEach(machine -> machine.setArchive(UNCHECKED));
+    third.setArchive(AHEAD);
+    s.run(ofSeconds(1));
+    third.kill();
+    s.run(ofSeconds(1));
+  }
+
+  private void restart(Machine machine) {
+    machine.kill();
+    machine.start();
+    s.run(ofSeconds(10));
   }
 
   private boolean commitsThrough(Machine machine) {

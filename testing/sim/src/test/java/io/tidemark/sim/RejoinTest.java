@@ -309,6 +309,7 @@ class RejoinTest {
             g.hashSeqno(),
             g.hash() + 1,
             g.decisive()),
+        beat.aheadSays(),
         beat.sightings());
   }
 
