@@ -10,8 +10,8 @@ so the restored cluster waited for ever for a founder that the others refused.
 **Cause.** [Only a client's certificate](revoked-name-gets-a-certificate.md) was checked against the folder's revocations.
 
 **Fix.** `member add`, `replace`, `cert rotate` and `init --from` refuse such a name before they change anything. For `init`, give its region another name.
-A name that was revoked from another copy of the folder is not known to them.
+The folder does not know of a name that was revoked over HTTPS or from another copy, as a model that tried to break this fix showed. So the leader too refuses to add or replace a name that is in `sys.revoked`.
 
-**Test.** `MainTest.norDoesANodeOfThatName` and `MemberFilesTest.aNodeIsNotTakenForAClientOfTheSameName`. Both fail without the check.
+**Test.** `MainTest.norDoesANodeOfThatName` and `MemberFilesTest.aNodeIsNotTakenForAClientOfTheSameName`. Both fail without the check, and `MembersIT.aNameThatOnlyTheClusterKnowsToBeRevokedIsGivenToNoNode` without the leader's.
 
 **Cost.** None.

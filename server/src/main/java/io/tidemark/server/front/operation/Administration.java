@@ -59,6 +59,18 @@ final class Administration {
         .thenApply(leader -> done(leader + " leads now"));
   }
 
+  /** The members would refuse a new machine of a revoked name. It reads the store. */
+  void requireUnrevokedName(ChangeMemberRequest request) {
+    if (request.getKind() == ChangeMemberRequest.Kind.ADD
+        || request.getKind() == ChangeMemberRequest.Kind.REPLACE) {
+      revocations.refresh(replica.standing().committed());
+      if (revocations.keys().contains(Revocations.NAME_PREFIX + request.getName())) {
+        throw TidemarkException.badRequest(
+            request.getName() + " was revoked by name, which is for good; use another name");
+      }
+    }
+  }
+
   CompletableFuture<AdminReply> changeMember(Caller caller, ChangeMemberRequest request) {
     String name = Names.require("node", request.getName());
     MemberChange.Kind kind =

@@ -196,7 +196,14 @@ public final class Operations {
       }
       case CHANGE_MEMBER -> {
         requireAdmin(caller);
-        yield Tasks.run(Tasks.now(), caller.account().readers(), () -> stillAdmitted(caller))
+        yield Tasks.run(
+                Tasks.now(),
+                caller.account().readers(),
+                () -> {
+                  Caller admitted = stillAdmitted(caller);
+                  administration.requireUnrevokedName(request.getChangeMember());
+                  return admitted;
+                })
             .thenCompose(admin -> administration.changeMember(admin, request.getChangeMember()))
             .thenApply(reply::setAdmin);
       }

@@ -38,6 +38,23 @@ class MembersIT {
   }
 
   @Test
+  void aNameThatOnlyTheClusterKnowsToBeRevokedIsGivenToNoNode() throws IOException {
+    var shell = new Shell(folder);
+    int port = Ports.find(6);
+    shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
+    shell.ok("cp -a c elsewhere");
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/a-1/node.toml"));
+    shell.ok("tidemark cert issue --dir elsewhere b-1");
+    shell.eventually("tidemark cert revoke --dir elsewhere --name b-1", "revoked at");
+
+    Shell.Result added = shell.run("tidemark member add --dir c b-1 b=127.0.0.1:" + (port + 3));
+
+    assertThat(added.output()).contains("b-1 was revoked by name");
+    assertThat(added.exitCode()).isNotZero();
+    assertThat(Inventory.read(folder.resolve("c")).names()).containsExactly("a-1");
+  }
+
+  @Test
   void oneNodeBecomesThreeAndThenLeavesThoughItLeads() throws IOException {
     var shell = new Shell(folder);
     int port = Ports.find(9);
