@@ -1,6 +1,6 @@
 # Nodes that know the archive to be ahead elected one that did not, and it committed
 
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** a model that tried to break [the fix for a leader behind its archive](leader-commits-behind-its-archive.md), on real nodes at 8de3a2a.
 
@@ -17,7 +17,7 @@ A follower that only lags cannot stop a cluster: the leader judges the ID, and h
 
 **Not chosen.** Withholding votes. A follower learns that it is not merely behind only once a leader has committed its first entry, and a minority's refusal would stop nothing.
 
-**What is left.** If every node that knows is down or cut off, a majority that was restarted without the archive commits, as documented. To wait instead would let an archive's outage stop a cluster.
+**What is left.** If every node that knows, or [has been told](hand-over-forgets-that-the-archive-is-ahead.md), is down or cut off, a majority that was restarted without the archive commits. `ArchiveAheadTest.andARestartOfAllAtOnce` shows it. To wait instead would let an archive's outage stop a cluster.
 
 **Test.** `ArchiveAheadTest.norDoesItCommitWithTheOthersVotes`, which failed before, its neighbours, and `ClusterStatusTest.anyNodeThatFindsTheArchiveAheadMakesWritesImpossible`.
 On three real nodes, the elected node commits a write at 13a4228 and none now. A restore and a new `url` each let the cluster go on.

@@ -104,6 +104,19 @@ class ArchiveAheadTest {
   }
 
   @Test
+  @KnownIssue("a majority that takes empty mount points for a new archive overrules an absent node")
+  void andAHandOverAmongNodesThatHaveFoundAnEmptyArchiveAllAlong() {
+    third.setArchive(AHEAD);
+    s.run(ofSeconds(1));
+    third.kill();
+
+    leader.running().reception().retire();
+    s.run(ofSeconds(10));
+
+    assertThat(commitsThrough(unaware)).isFalse();
+  }
+
+  @Test
   void aFollowerThatWasToldServesNothing() {
     onlyTheThirdFindsItAheadAndStops();
 
