@@ -87,5 +87,6 @@ independent testers are given.
 | [What the fixes cost](cost-of-the-fixes.md) | Speed, availability and formats, for all of them together |
 | [Changed checks, reviewed](review-of-changed-checks.md) | Whether each changed test is as strict as it was |
 | [Changed checks, a third review](review-of-changed-checks-third.md) | The same for the later fixes, and which new tests could fail by chance |
-| [Changed checks, a fourth review](review-of-changed-checks-fourth.md) | The same for the last fixes, and where the outside check and the manual differ |
+| [Changed checks, a fourth review](review-of-changed-checks-fourth.md) | The same for further fixes, and where the outside check and the manual differ |
+| [Changed checks, a fifth review](review-of-changed-checks-fifth.md) | The same for the fixes after those |
 | [The figures of release 0.1.0](figures-of-the-first-release.md) | The runs that it published |

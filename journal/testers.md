@@ -25,6 +25,8 @@ Each has its page under [bugs](bugs/README.md).
 | eca52f2 | 4 | 3 | 8 |
 | 8de3a2a, aimed at the fixes | 2 | 3 | 3 |
 | 13a4228 | 3 | 3 | 5 |
+| 0b9e599 | 6 | 3 | 7 |
+| 0b9e599, aimed at the fixes | 5 | 3 | 4 |
 
 ## Leads that nobody has tried
 
@@ -33,6 +35,12 @@ Each has its page under [bugs](bugs/README.md).
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
 - After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after. A later tester did not see it again.
 - By reading: A stopping node that gets the lead may exit before another is warm.
+- By reading, in the log: An unreadable `pins`, `callers`, `revoked` or `pending-N` counts as absent. A damaged newest segment stalls a follower's catch-up until the next write. Pins keep the log beyond `log_disk`.
+- By reading, of members: An interrupted `member add` leaves a member that `member remove` denies. A name that was only just added can still be revoked.
+- By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404. `tidemark feed` prints an ID's odd bytes as `\xNN`, which `tidemark request` takes literally. `ledger.close` may overflow after swings near 2^63.
+- Seen once, in the embedded store: a run of unthrottled rollbacks did not finish in 100 s.
+- Seen once: with the archive down, a node that returned after `recover` waited for it, so the loss of one other node stopped writes.
+- The simulator's links have no handshake, so it cannot show a caller that is missed there. Its `mayServe` ignores the term of the archive's end.
 - After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
 - Seen once each: a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
@@ -48,8 +56,11 @@ Each has its page under [bugs](bugs/README.md).
 
 ## What no tester has exercised
 
-No tester has run high rates on seven nodes, real reboots and snapshots, a service user, drift of under 20%, or an archive in a bucket since f571b86.
+No tester has run real reboots and snapshots, a service user, drift of under 20%, or seven nodes at more than 8,000 a second.
 Data many times larger than memory, and growth over hours, were not run again either.
 
-The recorded check at eca52f2 ran nine times on three nodes and five times on seven, and broke no promise of safety. It covered changes of members, outages, notices for pools, and a rollback of 70,326 versions.
-It had no upgrade, restore, `recover` or archive. Another tester upgraded a loaded cluster of 0.1.0 there, with a kill on the way, and all rows and 6,761 statuses matched.
+At 0b9e599 the recorded check ran nine times on three nodes and three times on seven, over 966,000 transactions, and caught all of 31 planted faults. It broke [one promise](bugs/notice-names-a-later-write.md).
+It has no upgrade, restore, `recover`, archive, growth, revoked node, auditor, drift of monotonic clocks or embedded store, and its deepest rollback was of 1,702 versions. One at eca52f2 had 70,326.
+Two of its rules are looser than for 0.1.0: a long listing of holds may run again, and under a sped-up clock it allows more slack.
+
+Another tester upgraded a loaded cluster of 0.1.0 there, with two kills on the way. All 21,278 rows, 34,898 statuses and 3,860 resends matched, and that release's backup, client, example and commands worked. Folders of f571b86 and 13a4228 opened whole.

@@ -1,6 +1,6 @@
 # A bad sector under the last chunk stopped the archive after a restart, and every restore
 
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed.
 
 **Found by** a model testing the operator's tools, as a lead that it had not run.
 
@@ -12,7 +12,7 @@ Kind: promise. State: fixed.
 
 **Restores too.** A model testing the fixes at 0b9e599 showed that such a chunk also stopped the restore of a backup, or to an earlier ID, since each looks for the archive's highest term. That now goes by an earlier chunk, the receipt or a copy of the state, and fails only if there is none. A restore that needs the chunk names the last ID before it.
 
-**What stays.** A chunk that no node had read before they all restarted. Nothing can show that it holds no lost commits, and `status` names it.
+**What stays.** A chunk that no node had read before they all restarted. Nothing can show that it holds no lost commits, and `status` names it. `MissingEndTest.orByOneWhoseLogHasItsEntries` is the known issue.
 
 **Test.** `MissingEndTest.aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt` and `anUnreadableLastChunkStopsOnlyTheRestoresThatNeedIt`, seen to fail without the fix. The lone node now writes the chunk again, and `sync` passes.
 

@@ -1,9 +1,11 @@
 package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.transfer.Restoration;
@@ -174,6 +176,20 @@ class MissingEndTest {
         .hasMessageContaining("once reached " + next.committed.position());
     assertThat(restored(ArchiveRestore.to(archive, restoredAt - 1)))
         .isEqualTo(old.committed.position());
+  }
+
+  @Test
+  @KnownIssue("an unreadable last chunk that no node had read stops the archive")
+  void orByOneWhoseLogHasItsEntries() throws IOException {
+    ArchivedCluster cluster = founded();
+    cluster.commit();
+    cluster.settle();
+    TxId lastRead = cluster.committed.position();
+    cluster.commit();
+    cluster.settle();
+    store.unreadable.add(store.names("/log/").getLast());
+
+    assertThatCode(() -> archive.end(lastRead)).doesNotThrowAnyException();
   }
 
   @Test

@@ -1,0 +1,14 @@
+# Fifth review of the changed checks
+
+Models that had not written the changes read them, from 3093f77 on. No seed changed. Faults were planted in the outside check only; the Java tests were read, not run.
+
+| Check | Verdict and why |
+| --- | --- |
+| `ArchiveAheadTest`, `AdmissionTest`, `RecordScansTest`, `AccountSheetTest` | Stricter |
+| `ClockDriftTest`, `RollTest`, the archive's other tests | As strict |
+| The simulator | As strict, with the same random draws |
+| `OutvotedFoundersTest` | As strict in effect. A loop over the members did not assert their number, and now does |
+| `BackupTest` | As strict: an exact count, less the one row that `compare` now leaves out |
+| `ForgottenPaymentsTest` | As strict. The old assertion stays, as a known issue |
+| `writes.py`, at 637e386 | Sound. It drops only a false alarm |
+| `requests.py` | It was weaker than before f42d47e: a `TOO_OLD` passed if it named no ID, or another request's. f2412bd blames both. One that names an unknown ID still passes after an unanswered attempt, whose result may have been long |
