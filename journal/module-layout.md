@@ -25,6 +25,7 @@ is a published name, and must go on bringing the embedded store with its engine.
 | Only Linux's native libraries of RocksDB and Netty, and no Byte Buddy | 68 |
 | Byte Buddy back, less its second copy of each class; the S3 SDK and Tink added | 83 |
 | Armeria less its web pages and post-quantum tables | 79 |
+| The trimmed libraries [stored, for gzip to pack](bugs/release-outgrew-its-size-limit.md) | 73 |
 
 Leaving out Byte Buddy was a wrong guess. No source imports it and nodes serve only protobuf, but Armeria
 builds a JSON marshaller regardless, so no node could start. The tests that run from a class path did not notice.

@@ -27,6 +27,7 @@ Each has its page under [bugs](bugs/README.md).
 | 13a4228 | 3 | 3 | 5 |
 | 0b9e599 | 6 | 3 | 7 |
 | 0b9e599, aimed at the fixes | 5 | 3 | 4 |
+| 55806fe and e81c006, aimed at the fixes | 4 | 4, all embedded | 2 |
 
 ## Leads that nobody has tried
 
