@@ -1,9 +1,11 @@
 package io.tidemark.store.embedded;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,8 +15,16 @@ import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import org.jspecify.annotations.Nullable;
 
-/** The jars of a class path, with those that their manifests add to it. */
+/**
+ * The jars of a class path, with those that their manifests add to it. They are found as the JDK's
+ * loader finds them: it follows the links on the class path, but takes a manifest's entries as
+ * URLs.
+ */
 final class ClassPath {
+  private static final Splitter URLS =
+      Splitter.on(CharMatcher.anyOf(" \t\n\r\f")).omitEmptyStrings();
+  private static final CharMatcher URL_SYNTAX = CharMatcher.anyOf("%:#?");
+
   private final Map<File, Long> checksums = new LinkedHashMap<>();
 
   private ClassPath() {}
@@ -24,7 +34,7 @@ final class ClassPath {
     var jars = new ClassPath();
     try {
       for (String entry : Splitter.on(File.pathSeparator).split(classPath)) {
-        jars.add(new File(entry));
+        jars.add(new File(entry).getCanonicalFile());
       }
     } catch (IOException | IllegalArgumentException noJar) {
       return Optional.empty();
@@ -32,20 +42,20 @@ final class ClassPath {
     return Optional.of(jars.checksums.values().toString());
   }
 
-  private void add(File entry) throws IOException {
-    File file = entry.getCanonicalFile();
+  private void add(File file) throws IOException {
     if (checksums.containsKey(file)) {
       return;
     }
     try (var jar = new JarFile(file)) {
       checksums.put(
           file, jar.stream().mapToLong(ZipEntry::getCrc).reduce(0, (sum, crc) -> 31 * sum + crc));
-      for (String url : Splitter.on(' ').omitEmptyStrings().split(addedBy(jar.getManifest()))) {
-        if (url.contains("%") || url.contains(":")) {
+      for (String url : URLS.split(addedBy(jar.getManifest()))) {
+        if (URL_SYNTAX.matchesAnyOf(url)) {
           throw new IOException(url + " is more than a path");
         }
+        Path path = file.toPath().resolveSibling(url);
+        File added = (url.startsWith("/") ? path : path.normalize()).toFile();
         // Libraries often name jars that are not there, and the loader passes over those.
-        File added = file.toPath().resolveSibling(url).toFile();
         if (added.exists()) {
           add(added);
         }

@@ -39,6 +39,53 @@ class ClassPathTest {
     assertThat(fingerprint()).isEmpty();
   }
 
+  @Test
+  void aTabPartsEntriesToo() throws IOException {
+    jar("app.jar", "absent.jar\tdomain.jar", "main");
+
+    assertThatAChangeShows("domain.jar");
+  }
+
+  @Test
+  void aLinkThatAManifestNamesFindsItsJarsBesideTheLink() throws IOException {
+    Files.createDirectory(folder.resolve("real"));
+    jar("app.jar", "middle.jar", "main");
+    jar("real/middle.jar", "domain.jar", "glue");
+    Files.createSymbolicLink(folder.resolve("middle.jar"), Path.of("real/middle.jar"));
+
+    assertThatAChangeShows("domain.jar");
+  }
+
+  @Test
+  void aLinkOnTheClassPathFindsThemBesideItsTarget() throws IOException {
+    Files.createDirectory(folder.resolve("real"));
+    jar("real/app.jar", "domain.jar", "main");
+    Files.createSymbolicLink(folder.resolve("app.jar"), Path.of("real/app.jar"));
+
+    assertThatAChangeShows("real/domain.jar");
+  }
+
+  @Test
+  void twoDotsUndoTheNameBeforeThem() throws IOException {
+    jar("app.jar", "absent/../domain.jar", "main");
+
+    assertThatAChangeShows("domain.jar");
+  }
+
+  @Test
+  void anEntryWithAFragmentIsAUrl() throws IOException {
+    jar("app.jar", "domain.jar#runtime", "main");
+
+    assertThat(fingerprint()).isEmpty();
+  }
+
+  private void assertThatAChangeShows(String name) throws IOException {
+    jar(name, "", "by city");
+    Optional<String> before = fingerprint();
+    jar(name, "", "by country");
+    assertThat(fingerprint()).isPresent().isNotEqualTo(before);
+  }
+
   private Optional<String> fingerprint() {
     return ClassPath.fingerprint(folder.resolve("app.jar").toString());
   }
