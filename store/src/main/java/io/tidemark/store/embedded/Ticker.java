@@ -3,9 +3,13 @@ package io.tidemark.store.embedded;
 import io.tidemark.store.txn.RunningClock;
 import java.util.concurrent.locks.LockSupport;
 
-/** Keeps a {@link RunningClock} going, on a thread of its own, until it is closed. */
+/**
+ * Keeps a {@link RunningClock} going, on a thread of its own. Calls can outlast its closing, so the
+ * time then goes on, pauses included.
+ */
 final class Ticker implements AutoCloseable {
   private final RunningClock clock = new RunningClock(System::nanoTime);
+  private volatile long offsetNanos;
   private volatile boolean closed;
 
   Ticker() {
@@ -13,7 +17,7 @@ final class Ticker implements AutoCloseable {
   }
 
   long nowNanos() {
-    return clock.nowNanos();
+    return closed ? System.nanoTime() + offsetNanos : clock.nowNanos();
   }
 
   private void run() {
@@ -25,6 +29,7 @@ final class Ticker implements AutoCloseable {
 
   @Override
   public void close() {
+    offsetNanos = nowNanos() - System.nanoTime();
     closed = true;
   }
 }
