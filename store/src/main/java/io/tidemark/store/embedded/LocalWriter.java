@@ -8,6 +8,7 @@ import io.tidemark.store.txn.Prepared;
 import io.tidemark.store.txn.Rerun;
 import io.tidemark.store.txn.Sequencer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -15,22 +16,39 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets any thread be the store's writer, one at a time, for one term. Callers also take the place
- * of executors: the caller of a rerun's first call runs it, outside the lock. So no thread works
+ * of executors: the caller of one of a rerun's calls runs it, outside the lock. So no thread works
  * for others once it has its own outcome, and none holds two reruns.
+ *
+ * <p>Other work can keep virtual threads from their carriers. So a platform thread leaves neither
+ * its rerun nor the watch for lapses to a virtual one.
  */
 final class LocalWriter {
   private static final Duration LAPSE_POLL = Duration.ofMillis(50);
 
-  /** Where one attempt's outcome arrives, and before it the reruns that the attempt leads. */
+  /** The poll of those for whom a {@link Lookout} keeps watch. */
+  private static final Duration SLEEP = Duration.ofMinutes(1);
+
+  /** Where one attempt's outcome arrives, and before it the reruns that its caller is to run. */
   static final class Reply {
+    private final boolean isVirtual = Thread.currentThread().isVirtual();
     private final Semaphore arrived = new Semaphore(0);
     private volatile @Nullable Rerun<Reply> rerun;
     private volatile @Nullable Outcome outcome;
+    private volatile Duration poll = LAPSE_POLL;
+
+    private void wake() {
+      poll = LAPSE_POLL;
+      arrived.release();
+    }
   }
 
   private final long term;
   private final Object lock;
   private final Sequencer<Reply> sequencer;
+
+  // Both are guarded by the lock.
+  private final Lookout<Reply> platformLookout = new Lookout<>(Reply::wake);
+  private final Lookout<Reply> virtualLookout = new Lookout<>(Reply::wake);
 
   LocalWriter(Store store, long term, Object lock) {
     this.term = term;
@@ -51,8 +69,8 @@ final class LocalWriter {
         reply.rerun = null;
         rerun.run();
         step(sequencer -> sequencer.resume(rerun));
-      } else if (!Uninterruptibles.tryAcquireUninterruptibly(reply.arrived, LAPSE_POLL)) {
-        step(_ -> {});
+      } else if (!Uninterruptibles.tryAcquireUninterruptibly(reply.arrived, reply.poll)) {
+        step(_ -> sleepIfWatched(reply));
       }
     }
     return Objects.requireNonNull(reply.outcome);
@@ -61,6 +79,21 @@ final class LocalWriter {
   /** Refuses what is in flight. The caller holds the lock. */
   void close() {
     sequencer.close();
+  }
+
+  private void sleepIfWatched(Reply reply) {
+    if (reply.outcome == null && reply.rerun == null && lookoutOf(reply).maySleep(reply)) {
+      reply.poll = SLEEP;
+    }
+  }
+
+  private void endWait(Reply reply) {
+    reply.wake();
+    lookoutOf(reply).remove(reply);
+  }
+
+  private Lookout<Reply> lookoutOf(Reply reply) {
+    return reply.isVirtual ? virtualLookout : platformLookout;
   }
 
   private void step(Consumer<Sequencer<Reply>> action) {
@@ -72,21 +105,23 @@ final class LocalWriter {
     }
   }
 
-  private static final class Delivery implements Sequencer.Output<Reply> {
+  private final class Delivery implements Sequencer.Output<Reply> {
     @Override
     public void append(Batch batch) {}
 
     @Override
     public void outcome(Reply reply, Outcome outcome) {
       reply.outcome = outcome;
-      reply.arrived.release();
+      endWait(reply);
     }
 
     @Override
     public void rerun(Rerun<Reply> rerun) {
-      Reply first = rerun.firstToken();
-      first.rerun = rerun;
-      first.arrived.release();
+      List<Reply> row = rerun.tokens();
+      Reply runner =
+          row.stream().filter(each -> !each.isVirtual).findFirst().orElse(row.getFirst());
+      runner.rerun = rerun;
+      endWait(runner);
     }
 
     @Override

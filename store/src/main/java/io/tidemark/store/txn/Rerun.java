@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.store.Snapshot;
@@ -24,27 +25,47 @@ public final class Rerun<T> {
   /** A run that notices its own time limit has this long to say so. */
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long UNTIMED = Long.MIN_VALUE;
+
   final Reservation<T> reservation;
   private final Store store;
   private final List<Prepared<T>> runs = new ArrayList<>();
   private final BitSet forecastToWrite = new BitSet();
 
-  /** By the clock that times procedures, which leaves out a pause of the process. */
-  private final long sentNanos;
+  /**
+   * When its time began, by the clock that times procedures, which leaves out a pause of the
+   * process. A node's is timed from its sending. An embedded one is timed only while it runs: its
+   * thread is at hand, and at worst lacks a carrier.
+   */
+  private volatile long sinceNanos = UNTIMED;
 
   Rerun(Store store, Reservation<T> reservation) {
     this.store = store;
     this.reservation = reservation;
-    this.sentNanos = reservation.calls.getFirst().preparer.runningNanos();
+    Attempt<T> first = reservation.calls.getFirst();
+    if (!first.isEmbedded) {
+      sinceNanos = first.preparer.runningNanos();
+    }
   }
 
-  /** The token of the call that runs first. */
-  public T firstToken() {
-    return calls().getFirst().token;
+  /** The tokens of its calls, in the order in which they run. */
+  public List<T> tokens() {
+    return Lists.transform(calls(), call -> call.token);
   }
 
   /** Runs user code and may wait for the disk. Never throws. */
   public void run() {
+    Attempt<T> first = calls().getFirst();
+    if (first.isEmbedded) {
+      sinceNanos = first.preparer.runningNanos();
+      runCalls();
+      sinceNanos = UNTIMED;
+    } else {
+      runCalls();
+    }
+  }
+
+  private void runCalls() {
     try (Snapshot snapshot = store.snapshot()) {
       Forecast forecast = new Forecast();
       long nanos = 0;
@@ -64,7 +85,9 @@ public final class Rerun<T> {
 
   boolean isOverdue() {
     Preparer preparer = calls().getFirst().preparer;
-    return preparer.runningNanos() - sentNanos > preparer.timeLimit().toNanos() + GRACE_NANOS;
+    long nowNanos = preparer.runningNanos();
+    long since = sinceNanos;
+    return since != UNTIMED && nowNanos - since > preparer.timeLimit().toNanos() + GRACE_NANOS;
   }
 
   List<Attempt<T>> calls() {

@@ -16,6 +16,7 @@ import io.tidemark.store.window.Window;
 import io.tidemark.store.window.WindowView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -212,8 +213,12 @@ public final class Sequencer<T> {
 
   /** All its calls may be sent again. The one that is to blame then overruns in a first run. */
   private void giveUpOnOverdueReruns() {
-    while (!away.isEmpty() && away.getFirst().isOverdue()) {
-      away.removeFirst().calls().forEach(call -> output.outcome(call.token, notReturned()));
+    for (Iterator<Rerun<T>> each = away.iterator(); each.hasNext(); ) {
+      Rerun<T> rerun = each.next();
+      if (rerun.isOverdue()) {
+        each.remove();
+        rerun.calls().forEach(call -> output.outcome(call.token, notReturned()));
+      }
     }
   }
 

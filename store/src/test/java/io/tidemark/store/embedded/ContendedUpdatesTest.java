@@ -15,9 +15,14 @@ import io.tidemark.store.txn.TransactionOptions;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -29,12 +34,18 @@ class ContendedUpdatesTest {
   private static final Bytes HOT = Bytes.utf8("hot");
 
   private final AtomicLong nanos = new AtomicLong();
+  private final BlockingQueue<Thread> clockReaders = new LinkedBlockingQueue<>();
   private final List<Loser> losers = new ArrayList<>();
   private final EmbeddedStore store =
       EmbeddedStore.start(
           new MemoryEngine(),
           OwnCode.of(List.of()),
-          TransactionOptions.DEFAULT.withClocks(InstantSource.system(), nanos::get));
+          TransactionOptions.DEFAULT.withClocks(InstantSource.system(), this::readClock));
+
+  private long readClock() {
+    clockReaders.add(Thread.currentThread());
+    return nanos.get();
+  }
 
   @AfterEach
   void close() {
@@ -75,19 +86,55 @@ class ContendedUpdatesTest {
     }
   }
 
-  /** Calls that have all lost on the key. The first is in its rerun, and the others wait for it. */
+  @Test
+  void onlyOneOfManyWaitersKeepsWaking() throws Exception {
+    List<Loser> line = line(HOT, 40);
+
+    // Each look at a rerun that is away reads the clock.
+    clockReaders.clear();
+    Thread last = null;
+    for (int reads = 0, inARow = 0; inARow < 60; reads++) {
+      assertThat(reads).as("reads by several threads").isLessThan(2_000);
+      Thread reader = clockReaders.poll(2, MINUTES);
+      assertThat(reader).isNotNull();
+      inARow = reader.equals(last) ? inARow + 1 : 1;
+      last = reader;
+    }
+
+    line.forEach(loser -> loser.mayEndRerun.countDown());
+    for (Loser loser : line) {
+      var _ = loser.finish();
+    }
+    assertThat(store.get(ROWS, HOT)).isEqualTo(Bytes.ofLong(41));
+  }
+
+  @Test
+  void aPlatformThreadsCallNeedsNoCarrier() throws Exception {
+    List<Loser> line =
+        line(HOT, List.of(Thread.ofVirtual(), Thread.ofVirtual(), Thread.ofPlatform().daemon()));
+    line.forEach(loser -> loser.mayEndRerun.countDown());
+    var _ = line.getLast().finish();
+
+    assertThat(line.getLast().runners).containsExactly(line.getLast().thread);
+  }
+
   private List<Loser> line(Bytes key, int calls) {
+    return line(key, Collections.nCopies(calls, Thread.ofPlatform().daemon()));
+  }
+
+  /** Calls that have all lost on the key. The first is in its rerun, and the others wait for it. */
+  private List<Loser> line(Bytes key, List<? extends Thread.Builder> callers) {
     store.put(ROWS, key, Bytes.ofLong(0));
     List<Loser> line = new ArrayList<>();
-    for (int i = 0; i < calls; i++) {
-      line.add(new Loser(key));
+    for (Thread.Builder caller : callers) {
+      line.add(new Loser(key, caller));
       await(line.getLast().hasRead);
     }
     losers.addAll(line);
     store.put(ROWS, key, Bytes.ofLong(1));
     line.getFirst().mayEndFirstRun.countDown();
     await(line.getFirst().isInRerunOrDone);
-    for (Loser next : line.subList(1, calls)) {
+    for (Loser next : line.subList(1, line.size())) {
       next.mayEndFirstRun.countDown();
       await(next.hasEndedFirstRun);
       while (next.thread.isAlive() && next.thread.getState() != Thread.State.TIMED_WAITING) {
@@ -108,13 +155,14 @@ class ContendedUpdatesTest {
     final CountDownLatch hasEndedFirstRun = new CountDownLatch(1);
     final CountDownLatch isInRerunOrDone = new CountDownLatch(1);
     final CountDownLatch mayEndRerun = new CountDownLatch(1);
+    final Set<Thread> runners = ConcurrentHashMap.newKeySet();
     final Thread thread;
     private final Bytes key;
     private final CompletableFuture<Row> result = new CompletableFuture<>();
 
-    Loser(Bytes key) {
+    Loser(Bytes key, Thread.Builder caller) {
       this.key = key;
-      thread = Thread.ofPlatform().daemon().start(this::call);
+      thread = caller.start(this::call);
     }
 
     private void call() {
@@ -128,6 +176,7 @@ class ContendedUpdatesTest {
 
     @Override
     public Row apply(Transaction tx) {
+      runners.add(Thread.currentThread());
       Row row = tx.scan(ROWS, new KeyRange(key, key.successor()), 1).getFirst();
       tx.put(ROWS, key, Bytes.ofLong(row.value().asLong() + 1));
       if (hasRead.getCount() > 0) {

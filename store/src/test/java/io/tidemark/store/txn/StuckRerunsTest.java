@@ -7,6 +7,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.txn.Leader.Reply;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
@@ -40,8 +41,23 @@ class StuckRerunsTest {
   }
 
   private List<Reply> loseARace(int calls) {
-    List<Prepared<Reply>> runs =
-        Stream.generate(() -> leader.prepare(Leader.call("work", ""))).limit(calls).toList();
+    return loseARace(
+        Stream.generate(() -> leader.prepare(Leader.call("work", ""))).limit(calls).toList());
+  }
+
+  private Prepared<Reply> prepareEmbedded() {
+    Request request = Request.of(Leader.ADMIN, Leader.call("work", ""));
+    try (Snapshot snapshot = leader.store.snapshot()) {
+      return leader.preparer.prepareEmbedded(snapshot, request, new Reply(request));
+    }
+  }
+
+  private void passTheLimit() {
+    leader.nanos += Duration.ofSeconds(7).toNanos();
+    leader.sequencer.flush(leader.nanos);
+  }
+
+  private List<Reply> loseARace(List<Prepared<Reply>> runs) {
     leader.execute(new Operation.Inline(tx -> tx.put(ROWS, HOT, HOT)));
     leader.sequencer.submitAll(runs);
     leader.sequencer.flush(leader.nanos);
@@ -70,6 +86,32 @@ class StuckRerunsTest {
     leader.finishReruns();
 
     assertThat(reply.outcome).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void anEmbeddedCallerThatWaitsForACarrierIsNotTakenForOne() {
+    Reply reply = loseARace(List.of(prepareEmbedded())).getFirst();
+    Rerun<Reply> rerun = leader.reruns.removeFirst();
+    passTheLimit();
+    inRerun = () -> leader.sequencer.flush(leader.nanos);
+    rerun.run();
+    passTheLimit();
+    leader.sequencer.resume(rerun);
+    leader.sequencer.flush(leader.nanos);
+
+    assertThat(reply.outcome).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void anEmbeddedOneIsRefusedThoughAnOlderRerunHasNotBegun() {
+    List<Reply> replies = loseARace(List.of(prepareEmbedded(), prepareEmbedded()));
+    leader.nanos += Duration.ofMillis(260).toNanos();
+    leader.sequencer.flush(leader.nanos);
+    inRerun = this::passTheLimit;
+    leader.reruns.get(1).run();
+
+    assertThat(replies.getFirst().outcome).isNull();
+    assertThat(replies.getLast().outcome).isInstanceOf(Outcome.Refused.class);
   }
 
   @Test
