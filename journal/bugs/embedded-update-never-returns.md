@@ -8,7 +8,7 @@ Kind: crash or hang. State: fixed.
 
 **Cause.** A rerun went to the thread whose flush had sent it. Handing one back flushes, so that thread got the next too, and never looked at its own outcome.
 
-**Fix.** A rerun goes to the caller of its first call, which is waiting for it anyway. So no thread works for others once it has its outcome, and none holds two reruns.
+**Fix.** A rerun goes to the caller of its first call, which is waiting for it anyway. So no thread works for others once it has its outcome, and none holds two reruns. A later fix [prefers a platform thread](embedded-rerun-lacks-a-carrier.md) of the row.
 
 That runs more reruns side by side, which led the fixer to a second fault: with four under way for over 250 ms, on any keys, a fifth got `OVERLOADED`. That limit guards a node's pool of threads. The embedded store has none, and is now exempt.
 
