@@ -305,13 +305,32 @@ class ResendsTest {
     assertIsFound("INV-1   ", "INV-1", folder);
   }
 
-  private static void assertIsFound(String firstId, String resentId, Path folder) {
+  /**
+   * To 0.1.0 these were two IDs. The store and the request are those of the test above, so no rule
+   * can pass both.
+   */
+  @Test
+  void aNewIdRunsThoughTheFirstReleaseRanOneThatDiffersByBlanks(@TempDir Path folder) {
+    var _ = paidUnderTheFirstRelease("INV-1   ", folder);
+    Request request = request("INV-1", new Operation.Inline(_ -> {}));
+    try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
+      assertThat(store.execute(request).duplicate()).isFalse();
+      assertThat(store.execute(request).duplicate()).isTrue();
+    }
+  }
+
+  private static TxId paidUnderTheFirstRelease(String id, Path folder) {
     var paid = new TxId(1, 1);
     try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
-      Bytes key = Bytes.wrap(RequestKeys.frozen(ANN.name(), Bytes.utf8(firstId)));
+      Bytes key = Bytes.wrap(RequestKeys.frozen(ANN.name(), Bytes.utf8(id)));
       engine.load(List.of(new Row(key, RequestRow.FORGOTTEN.value(), paid)));
       engine.finishLoad(paid);
     }
+    return paid;
+  }
+
+  private static void assertIsFound(String firstId, String resentId, Path folder) {
+    TxId paid = paidUnderTheFirstRelease(firstId, folder);
     Request resend = request(resentId, new Operation.Inline(_ -> {}));
     try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
       var refusal = catchThrowableOfType(TidemarkException.class, () -> store.execute(resend));

@@ -33,22 +33,31 @@ final class StoredPage {
 
   static Remains.Page read(
       Database database, Remains.Wanted wanted, Supplier<Remains.Reach> reach) {
+    return read(database, database.live(), wanted, reach);
+  }
+
+  /** The same, with the column's records from a given source. */
+  static Remains.Page read(
+      Database database,
+      RecordSource records,
+      Remains.Wanted wanted,
+      Supplier<Remains.Reach> reach) {
     boolean isFrozen = Family.ofKey(wanted.from().array()) == Family.REQUESTS;
     long floorMillis = isFrozen ? Expiry.storedFloorMillis(database) : 0;
     var least = reach.get().least();
     var page = new StoredPage(wanted);
-    page.scan(database.live());
+    page.scan(database.live(), records);
     return new Remains.Page(
         page.rows, page.next, new Remains.Reach(least, reach.get().most()), floorMillis);
   }
 
-  private void scan(RecordReader stored) {
+  private void scan(RecordReader stored, RecordSource records) {
     byte[] from = wanted.from().array();
     Column column = Column.ofKey(from);
     RecordSource source =
         column == Column.RECORD
-            ? Segments.salvaged(stored).in(stored, wanted.after(), wanted.through())
-            : stored;
+            ? Segments.salvaged(stored).in(records, wanted.after(), wanted.through())
+            : records;
     try {
       source.scan(column, from, new byte[] {from[0], (byte) 0xFF}, false, this::take);
       next = bytes < PAGE_BYTES ? null : next;

@@ -1,9 +1,12 @@
 package io.tidemark.store.engine.rocks;
 
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.Remains;
+import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.ReachFile;
+import io.tidemark.store.engine.rocks.db.SoundTables;
 import io.tidemark.store.engine.rocks.db.StateFolder;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +36,17 @@ public final class UnusableState implements Remains, AutoCloseable {
     if (database == null) {
       database = open();
     }
-    return StoredPage.read(database, wanted, this::reach);
+    try {
+      return StoredPage.read(database, wanted, this::reach);
+    } catch (EngineException e) {
+      Column column = Column.ofKey(wanted.from().array());
+      if (e.kind() != EngineException.Kind.DAMAGED || !SoundTables.canRead(column)) {
+        throw e;
+      }
+      try (var tables = new SoundTables(database, column)) {
+        return StoredPage.read(database, tables, wanted, this::reach);
+      }
+    }
   }
 
   /**

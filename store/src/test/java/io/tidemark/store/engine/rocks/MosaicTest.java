@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.RequestId;
+import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
+import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.EngineException;
@@ -19,6 +22,7 @@ import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.SoundTables;
 import io.tidemark.store.history.Mosaic;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
@@ -67,7 +71,6 @@ class MosaicTest {
   @Test
   void eachLacksAnotherPartOfTheRecord() throws Exception {
     Rig rig = run();
-    // A table of level 0 would hide its whole column, which is the known issue below.
     Files.delete(tables("ahead", Column.RECORD, 1).getFirst());
     Files.delete(tables("behind", Column.RECORD, 1).getLast());
 
@@ -88,13 +91,73 @@ class MosaicTest {
   }
 
   @Test
-  @KnownIssue("A missing table hides its whole column, so another state must have all of that")
+  @KnownIssue("A missing table hides all keys between its ends, so another state must have those")
   void twoStatesThatLackDifferentTablesOfOneColumn() throws Exception {
     Rig rig = run();
     Files.delete(byAge(tables("ahead", Column.UNDATED)).getFirst());
     Files.delete(byAge(tables("behind", Column.UNDATED)).getLast());
 
     assertWhole(rig, unusable("behind"), unusable("ahead"));
+  }
+
+  /** So the tables that are left do not show which versions a missing one held. */
+  @Test
+  void aLoadedStateDividesItsTablesByKeyAndNotByTime() throws Exception {
+    Rig rig = run();
+    TxId base = log.get(BEHIND - 1).last();
+    List<Row> rows =
+        unusable("behind")
+            .read(new Remains.Wanted(Bytes.wrap(RequestKeys.UNDATED.start()), 0, BEHIND))
+            .rows();
+    try (var loaded = RocksEngine.open(temp.resolve("loaded"), Rig.SMALLEST)) {
+      loaded.load(rows.subList(0, rows.size() / 2));
+      loaded.flush();
+      loaded.load(rows.subList(rows.size() / 2, rows.size()));
+      loaded.finishLoad(base);
+    }
+    Files.delete(byAge(tables("ahead", Column.UNDATED)).getFirst());
+    Files.delete(byAge(tables("loaded", Column.UNDATED)).getLast());
+
+    assertThatThrownBy(() -> assertWhole(rig, unusable("ahead"), unusable("loaded")))
+        .hasMessageContaining("can be read nowhere");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RECORD", "DATED", "REMEMBERED"})
+  void aTableOfLevelZeroHidesOnlyItsOwnKeys(Column column) throws Exception {
+    Rig rig = runUncompacted();
+    Files.delete(levelZero("ahead", column).getFirst());
+    Files.delete(levelZero("behind", column).getLast());
+
+    assertWhole(rig, unusable("behind"), unusable("ahead"));
+  }
+
+  @Test
+  void anotherTableInThePlaceOfOneIsNotRead() throws Exception {
+    Rig rig = runUncompacted();
+    List<Path> tables = levelZero("behind", Column.DATED);
+    Files.copy(tables.getFirst(), tables.getLast(), StandardCopyOption.REPLACE_EXISTING);
+
+    assertWhole(rig, unusable("behind"), unusable("ahead"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void damageToOneColumnOfBothGivesTheTrueStateOrNone(long seed) throws Exception {
+    random = new Random(seed);
+    Rig rig = runUncompacted();
+    List<Column> columns = Column.stored().stream().filter(SoundTables::canRead).toList();
+    Column column = columns.get((int) (seed % columns.size()));
+    for (String replica : List.of("ahead", "behind")) {
+      spoilSome(tables(replica, column), 1 + random.nextInt(2));
+    }
+
+    assertWholeOrRefused(rig);
+  }
+
+  private List<Path> levelZero(String replica, Column column) {
+    List<Path> below = tables(replica, column, 1);
+    return tables(replica, column).stream().filter(file -> !below.contains(file)).toList();
   }
 
   private static List<Path> byAge(List<Path> files) {
@@ -144,13 +207,21 @@ class MosaicTest {
     random = new Random(seed);
     Rig rig = run();
     for (String replica : List.of("ahead", "behind")) {
-      List<Path> files = new ArrayList<>(files(replica, ""));
-      files.removeIf(file -> file.toFile().length() == 0);
-      for (int faults = 1 + random.nextInt(3); faults > 0; faults--) {
-        spoil(files.remove(random.nextInt(files.size())));
-      }
+      spoilSome(files(replica, ""), 1 + random.nextInt(3));
     }
 
+    assertWholeOrRefused(rig);
+  }
+
+  private void spoilSome(List<Path> all, int count) throws IOException {
+    List<Path> files = new ArrayList<>(all);
+    files.removeIf(file -> file.toFile().length() == 0);
+    for (int faults = count; faults > 0; faults--) {
+      spoil(files.remove(random.nextInt(files.size())));
+    }
+  }
+
+  private void assertWholeOrRefused(Rig rig) throws Exception {
     try {
       assertWhole(rig, unusable("behind"), unusable("ahead"));
     } catch (EngineException e) {
@@ -194,6 +265,42 @@ class MosaicTest {
       }
       return rig;
     }
+  }
+
+  /** The same with many tables that each overlap the one before, and so stay in level 0. */
+  private Rig runUncompacted() {
+    try (Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+        var behind = RocksEngine.open(temp.resolve("behind"), Rig.SMALLEST)) {
+      rig.engine.state().database().endCompactions();
+      behind.state().database().endCompactions();
+      for (int seqno = 1; seqno <= AHEAD; seqno++) {
+        int now = seqno;
+        log.add(rig.prepare(writer -> insertNearly(now, writer)));
+        rig.engine.apply(List.of(log.getLast()));
+        if (seqno % 35 == 0) {
+          rig.engine.flush();
+        }
+        if (seqno <= BEHIND) {
+          behind.apply(List.of(log.getLast()));
+        }
+        if (seqno % 22 == 0) {
+          behind.flush();
+        }
+      }
+      return rig;
+    }
+  }
+
+  /** A row for each column that is written once, with keys that roughly ascend. */
+  private void insertNearly(int seqno, BatchWriter writer) {
+    long nearly = 1000L + seqno + (seqno % 2) * 10L;
+    for (Bytes id : List.of(RequestId.uuid7(nearly, 0, seqno), Bytes.utf8("r" + seqno))) {
+      writer.insert(RequestKeys.of("bank", RequestId.pack(id)), noise(200));
+    }
+    Bytes key = Bytes.ofLong(nearly);
+    writer.insert(RememberedKeys.of(0, Table.of("holds", Table.Layout.SMALL), key), new byte[0]);
+    Bytes owner = Bytes.utf8("owner" + random.nextInt(5));
+    writer.insert(PAYMENTS.key(RecordKey.of(owner, seqno, 0)), noise(24_000));
   }
 
   /** Puts and deletes, with and without their priors, a request and a payment. */

@@ -31,6 +31,7 @@ import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -222,6 +223,11 @@ public final class Database implements AutoCloseable {
   /** Writes files that a column can ingest. Use and close it within one call. */
   public SstFileWriter newFileWriter(Column column) {
     return new SstFileWriter(fileAccess, Objects.requireNonNull(fileOptions.get(column)));
+  }
+
+  /** Reads one of a column's tables by itself. Close it before the database. */
+  SstFileReader newFileReader(Column column) {
+    return new SstFileReader(Objects.requireNonNull(fileOptions.get(column)));
   }
 
   /** Moves a file into a column, durably, as its newest records. */

@@ -105,7 +105,7 @@ public final class Segments {
   }
 
   /** The same for the segments that hold rows from a span of sequence numbers. */
-  public RecordSource in(RecordReader snapshot, long after, long through) {
+  public RecordSource in(RecordSource snapshot, long after, long through) {
     List<Segment> touched =
         oldestFirst.stream()
             .filter(one -> one.greatestSeqno() > after && one.leastSeqno() <= through)
