@@ -20,19 +20,33 @@ The log's start and the file `flushed` were weighed for that, and dropped: an ol
 **A wrong turn.** Any sound peer that had come far enough counted as a source for a copy. A tester of this fix showed that a running member which `recover` had given up
 then blocked it for good. A peer whose checkpoint was refused no longer counts (`TransfersTest.aSoundStateOfAnotherHistoryKeepsNoneFromBeingPutTogether`).
 
+**Tables one by one.** A missing or cut table in level 0 hid its whole column, as RocksDB's iterators open all of those. Where rows are never deleted (the record, request IDs since 0.1.0, remembered keys),
+a state that cannot run now falls back on `SoundTables`. That merges the tables itself, and fails only as it enters the keys of a bad one. It passes over none, so it stays exact.
+Its first check that a file is the listed table compared the first key, and refused sound ones: each table of the record starts with a delete. It now compares the size and the last key.
+
 **What remains.** A row may be sound somewhere and still not be read:
 
-- A missing or cut table in level 0 hides its whole column, as RocksDB's iterators open all of those. A second node must then have that column whole.
+- A missing or cut table hides every key between its ends, and another node must have those. For undated request IDs, which are hashed, that is nearly the whole column.
+- In the columns with deletes, such as balances, one in level 0 still hides all.
 - A state without a readable `CURRENT`, `MANIFEST` or `reach` gives nothing.
 - The node needs room for a second state, and a log that reaches from the earliest state that it uses to the latest.
 
-Reading tables one by one would close the first gap only if it could tell which deletes and newer values the missing one held. That was not tried.
+**Failed try.** A prototype also divided the other columns by time. It ordered the tables by RocksDB's sequence numbers, took a missing one to hold only versions between those of its neighbours, and
+passed over it for all other times. The known issue's test then passed. But a state that was loaded, as by a restore or by this very repair, divides its tables by key, and each holds rows of all times.
+On such a state it built a state that opened as sound and **lacked 120 of 300 request IDs**, whose resends would pay twice. `aLoadedStateDividesItsTablesByKeyAndNotByTime` keeps that case.
+The one case that was run on balances was refused by it all the same.
+
+The rest is only reasoned, and no proof that a fix is impossible. Nothing stored says which versions a table held, or when a state was loaded. The start of the history bounds the latter, but that
+would help only for tables of about the last 15 minutes. A fix needs each table's span of versions recorded outside it, through every compaction, which is a new stored format. Columns with deletes need more: the Java binding's
+reader of single tables hides deletes, so a row from one state's older tables would come back although the other's newer ones deleted it.
 
 **Test.** `DamagedStateIT.statesThatAreAllDamagedInDifferentFilesArePutTogether`, which failed before. `MosaicTest` compares the result with a model for each column,
-and under random damage to any files (60 seeds were run). Its `twoStatesThatLackDifferentTablesOfOneColumn` is expected to fail.
+and under random damage to any files, or to one column of both states. 300 seeds of each were run with `SoundTables`: 202 and 135 gave the true state, and the rest were refused.
+Of the latter's first 40, 20 were put together, and 2 without it. Made to pass over bad tables, it failed 10 of 12.
+`aTableOfLevelZeroHidesOnlyItsOwnKeys` fails without it. That case was run only in process, not on real nodes. `twoStatesThatLackDifferentTablesOfOneColumn` is expected to fail.
 
 **Cost.** Two small synced writes for each flush, which for the embedded store is each commit. Two more transfer requests, and a round trip before each repair.
 The new state has no history. It was run only on states of tens of megabytes.
 
 **A test that failed by chance.** `MosaicTest.eachLacksAnotherPartOfTheRecord` failed the full check, and then 17 runs of 25. In just those 17, background flushes had left the deleted
-table in level 0, which every scan of its column opens. So it met the limit that is still open. It now deletes tables below level 0.
+table in level 0, which every scan of its column opens. So it met the limit that `SoundTables` has since narrowed. It now deletes tables below level 0.
