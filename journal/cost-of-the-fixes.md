@@ -46,6 +46,7 @@ One key of an embedded store that eight threads contend for takes [a half to a q
 - A plain table of 0.1.0 whose name the ledger took can only be read, by admins and auditors, as `sys.plain.NAME`.
 - A feed that is too old gets `UNAVAILABLE` from the Java client while a member is down.
 - A follower that needs entries from a bad sector of its leader's log gets a checkpoint 10 s later, or up to 5 minutes later while the archive lacks that segment. A lone node's archive waits as long.
+- Each sync of the log is followed by a look-up of its file's name. A lone node or a majority whose newest log file is deleted, or cannot be read at a start, waits for `recover`.
 - A node with several log files that cannot be read does not start until they can, or its folder is emptied.
 - A name in any voter's `node.toml` that was never a member's blocks a roll call. So do two non-voters that are down, and one delays it by 1 s.
 

@@ -13,3 +13,5 @@ Kind: crash or hang. State: fixed.
 **Test.** The four cases of `MissingFileTest`, seen to fail without the fix.
 
 **Cost.** The folder is listed once for each spare that is reused.
+
+**What that broke.** A node [went on though its open segment was gone](deleted-open-segment-takes-writes.md).

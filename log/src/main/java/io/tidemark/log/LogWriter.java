@@ -17,6 +17,7 @@ public interface LogWriter {
    *
    * @throws java.io.UncheckedIOException if a write or sync failed. What is on disk is then
    *     unknown, so the node must stop; every later step throws too
+   * @throws DamagedLogException if the newest segment has been deleted. Open the log again
    */
   Step step();
 
@@ -27,6 +28,7 @@ public interface LogWriter {
    * @param flushed the engine's flushed position. Entries after it are always kept
    * @param wantedAfter other replicas want the entries after this. They are kept whatever the
    *     budget, unless they are damaged or the log is larger than the free disk
+   * @throws DamagedLogException as {@link #step()} does
    */
   default void maintain(long flushed, long wantedAfter) {
     maintain(flushed, wantedAfter, Long.MAX_VALUE);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -167,26 +168,27 @@ final class Recovery {
   }
 
   /**
-   * A bad sector is in one place. If several ends of segments fail, or the only one, the disk is
-   * out of reach.
+   * Damage is in one file. If ends of several segments fail, or no end can be read, the disk is out
+   * of reach.
    */
   static void requireWorkingDisk(Disk disk) {
-    var failures = new ArrayList<UnreadableException>();
-    int tries = 0;
+    var failures = new TreeMap<String, UnreadableException>();
+    boolean answers = false;
     for (String name : disk.list().stream().filter(n -> n.endsWith(Segment.SUFFIX)).toList()) {
       try (Disk.File file = disk.openUncached(name)) {
         for (long offset : file.size() > FAR_BYTES ? List.of(0L, file.size() - 1) : List.of(0L)) {
-          tries++;
           try {
             file.read(offset, ByteBuffer.allocate(1));
+            answers = true;
           } catch (UnreadableException e) {
-            failures.add(e);
+            failures.put(name, e);
           }
         }
       }
     }
-    if (failures.size() > 1 || (tries == 1 && !failures.isEmpty())) {
-      throw failures.getFirst();
+    if (failures.size() > 1 || (!answers && !failures.isEmpty())) {
+      throw new UnreadableException(
+          String.join(", ", failures.keySet()) + " in " + disk, failures.firstEntry().getValue());
     }
   }
 

@@ -87,6 +87,17 @@ final class Segment {
     return fileName(number, SUFFIX);
   }
 
+  /** Throws {@link DamagedLogException} if its file has been deleted, other than by the log. */
+  void requirePresent(Disk disk) {
+    if (disk.lacks(fileName()) && !retired) {
+      throw missing();
+    }
+  }
+
+  DamagedLogException missing() {
+    return new DamagedLogException("log segment %s is missing".formatted(fileName()));
+  }
+
   ByteBuffer header() {
     byte[] position = start.encode();
     var body = ByteBuffer.allocate(2 * Long.BYTES + 1 + position.length);

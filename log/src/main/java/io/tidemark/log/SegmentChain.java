@@ -1,6 +1,7 @@
 package io.tidemark.log;
 
 import io.tidemark.api.TxId;
+import io.tidemark.log.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,14 @@ final class SegmentChain {
 
   List<Segment> segments() {
     return segments;
+  }
+
+  /** Older segments can be trimmed if they go missing. The log cannot go on without this one. */
+  void requireNewest(Disk disk) {
+    List<Segment> now = segments;
+    if (!now.isEmpty()) {
+      now.getLast().requirePresent(disk);
+    }
   }
 
   /** Adds a segment, which overrides all that earlier ones hold after its start. */

@@ -61,7 +61,7 @@ final class SegmentReader implements LogReader {
         }
         // It may come back, as a volume does.
         segment.noteBadRecord(FailedRead.at(segment.fileName(), 0, 1));
-        throw new DamagedLogException("log segment %s is missing".formatted(segment.fileName()));
+        throw segment.missing();
       }
     }
   }

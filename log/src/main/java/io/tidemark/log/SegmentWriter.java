@@ -149,11 +149,13 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
       }
     }
     target.append(run);
+    chain.requireNewest(disk); // Only now, since a deleted file takes writes and syncs too.
     synced = new Synced(run.getLast().ticket(), run.getLast().end(), before.vote(), appendedBytes);
   }
 
   /** A segment gets its name only once its header is durable, so a bad header is always damage. */
   private SegmentAppender startSegment(LogPosition start, boolean reset) {
+    chain.requireNewest(disk);
     var segment = new Segment(nextNumber, random.nextLong(), reset, start);
     String spare = nextSpare();
     String draft = spare != null ? spare : Segment.fileName(nextNumber, Trimmer.SPARE_SUFFIX);

@@ -41,6 +41,7 @@ final class Trimmer {
   }
 
   void trim(long flushed, long wantedAfter, long archived) {
+    chain.requireNewest(disk);
     if (cut.isPending()) {
       return;
     }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A file that the engine does not need is deleted under a running log. */
+/** A file is deleted under a running log. */
 class MissingFileTest {
   private static final LogOptions SHORT = new LogOptions(1000, 0, 3000);
 
@@ -39,6 +39,33 @@ class MissingFileTest {
     log.writer().maintain(flushed, flushed);
 
     assertThat(Entries.readAll(log.reader())).endsWith(written.getLast());
+  }
+
+  @Test
+  void nothingBecomesDurableOnceTheNewestSegmentIsGone() {
+    for (int fill = 0; fill < 20; fill++) { // So that some are full, and would be closed.
+      var own = new SimulatedDisk(random);
+      var running = SegmentedLog.open(own, SHORT, random, 0);
+      Entry last = Entries.fill(running, 1, 10 + fill, random).getLast();
+      own.delete(segmentsOf(own).getLast());
+
+      assertThatThrownBy(() -> Entries.fill(running, 1, 1, random))
+          .isInstanceOf(DamagedLogException.class);
+
+      assertThat(running.log().durable()).isEqualTo(last.lastId());
+    }
+  }
+
+  @Test
+  void aLogThatTakesNoWritesFindsThatOutToo() {
+    segmentsOf(disk).forEach(disk::delete);
+
+    assertThatThrownBy(() -> log.writer().maintain(flushed, 0))
+        .isInstanceOf(DamagedLogException.class);
+  }
+
+  private static List<String> segmentsOf(SimulatedDisk disk) {
+    return disk.list().stream().filter(name -> name.endsWith(Segment.SUFFIX)).toList();
   }
 
   @ParameterizedTest

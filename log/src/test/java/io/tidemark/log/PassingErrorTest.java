@@ -118,6 +118,28 @@ class PassingErrorTest {
   }
 
   @Example
+  void oneDoesNotThoughBothItsEndsFail() {
+    var node = new Node(new LogOptions(100_000, 0, Long.MAX_VALUE), 2000, 1);
+    node.disk.makeAllUnreadable(node.segments().get(1));
+
+    SegmentedLog after = node.open(node.last());
+
+    assertThat(after.isIntact()).isTrue();
+    assertThat(Entries.readAll(after.reader())).endsWith(node.written.getLast());
+  }
+
+  @Example
+  void theOnlySegmentDoesAndIsNamed() {
+    var node = new Node(new LogOptions(1 << 20, 0, Long.MAX_VALUE), 1000, 1);
+    node.disk.makeAllUnreadable(node.segments().getFirst());
+
+    assertThatThrownBy(() -> node.open(node.last()))
+        .isInstanceOf(UncheckedIOException.class)
+        .cause()
+        .hasMessageContaining(node.segments().getFirst());
+  }
+
+  @Example
   void anErrorThatPassesTrimsNothing() {
     var node = new Node(ROOMY, 600, 1);
     String victim = node.segments().get(1);

@@ -19,6 +19,9 @@ public interface Disk {
   /** The names of all files, sorted. */
   List<String> list();
 
+  /** Whether there is known to be no such file. One that is open can still be written then. */
+  boolean lacks(String name);
+
   /** Opens a file that exists. */
   File open(String name);
 

@@ -80,6 +80,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public boolean lacks(String name) {
+    return Files.notExists(folder.resolve(name));
+  }
+
+  @Override
   public File open(String name) {
     return openWith(name, READ, WRITE);
   }

@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedDisk implements Disk {
   private static final int SECTOR_BYTES = 32;
   private static final int NEVER = -1;
+  private static final int EVERYWHERE = -2;
 
   private final RandomGenerator random;
   private TreeMap<String, Content> files = new TreeMap<>();
@@ -54,6 +55,11 @@ public final class SimulatedDisk implements Disk {
     ((Content) open(name)).unreadableAt = offset;
   }
 
+  /** Makes every read of a file fail. */
+  public synchronized void makeAllUnreadable(String name) {
+    makeUnreadable(name, EVERYWHERE);
+  }
+
   /** Makes every read fail with this chance. */
   public synchronized void failReads(double chance) {
     readFailures = chance;
@@ -88,6 +94,11 @@ public final class SimulatedDisk implements Disk {
   @Override
   public synchronized List<String> list() {
     return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public synchronized boolean lacks(String name) {
+    return !files.containsKey(name);
   }
 
   @Override
@@ -200,6 +211,7 @@ public final class SimulatedDisk implements Disk {
     public void read(long offset, ByteBuffer into) {
       synchronized (SimulatedDisk.this) {
         if ((readFailures > 0 && random.nextDouble() < readFailures)
+            || unreadableAt == EVERYWHERE
             || (offset <= unreadableAt && unreadableAt < offset + into.remaining())) {
           throw new UnreadableException("a simulated file", new IOException("a bad sector"));
         }

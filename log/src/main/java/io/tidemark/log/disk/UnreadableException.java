@@ -11,6 +11,11 @@ public final class UnreadableException extends UncheckedIOException {
     super("cannot read " + where, cause);
   }
 
+  /** For several reads. The cause, which is all that a command prints, names the place too. */
+  public UnreadableException(String where, UnreadableException first) {
+    this(where, new IOException("the disk cannot read " + where, first));
+  }
+
   /** Whether a read failed for this reason. Java gives no number for the error, only its text. */
   public static boolean isCauseOf(IOException failure) {
     return String.valueOf(failure.getMessage()).contains("Input/output error");

@@ -35,6 +35,7 @@ final class DiskThreads implements AutoCloseable {
   private final LogbookKeeper logbook;
 
   private volatile long followersNeedAfter;
+  private volatile boolean logIsGone;
   private long wokenTicket;
   private long nextUpkeepNanos = System.nanoTime();
   private boolean engineFull;
@@ -53,8 +54,15 @@ final class DiskThreads implements AutoCloseable {
     this.core = core;
     this.archiveNeedsAfter = archiveNeedsAfter;
     this.transfersNeedAfter = transfersNeedAfter;
-    logWriter = new DutyLoop("log-writer", this::writeLog, onFailure);
-    logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onFailure);
+    Consumer<Throwable> onLogFailure =
+        failure -> {
+          if (Mishap.of(failure) == Mishap.LOG_DAMAGED) {
+            logIsGone = true;
+          }
+          onFailure.accept(failure);
+        };
+    logWriter = new DutyLoop("log-writer", this::writeLog, onLogFailure);
+    logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onLogFailure);
     drain = new DutyLoop("drain", this::drain, onFailure);
     logbook =
         new LogbookKeeper(storage.logbook(), () -> Logbook.heldIn(storage.log().log()), onFailure);
@@ -83,6 +91,10 @@ final class DiskThreads implements AutoCloseable {
     logTrimmer.close();
     logWriter.close();
     logbook.close();
+    // The last commits may now be in memory only. Closing the engine flushes them.
+    for (boolean more = logIsGone; more; ) {
+      more = store.drain();
+    }
   }
 
   private void wakeWriter() {

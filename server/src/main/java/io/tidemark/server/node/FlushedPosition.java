@@ -4,12 +4,12 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Envelope;
 import io.tidemark.log.LogPosition;
-import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.LongFunction;
 
 /**
  * The log's position at the engine's last flush, kept outside the log. The engine knows only the
@@ -33,12 +33,12 @@ final class FlushedPosition {
         .filter(position -> position.id().equals(flushed));
   }
 
-  synchronized void save(TxId flushed, LogReader log) {
+  synchronized void save(TxId flushed, LongFunction<LogPosition> positions) {
     if (flushed.equals(saved)) {
       return;
     }
     try {
-      LogPosition position = log.positionAt(flushed.seqno());
+      LogPosition position = positions.apply(flushed.seqno());
       if (position.id().equals(flushed)) {
         disk.replace(NAME, FORMAT.wrap(ByteBuffer.wrap(position.encode())));
         saved = flushed;

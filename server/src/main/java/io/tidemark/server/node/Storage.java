@@ -3,8 +3,10 @@ package io.tidemark.server.node;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
 import io.tidemark.log.BirthMark;
+import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.LogOptions;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
@@ -137,7 +139,7 @@ record Storage(
 
   /** Call it soon after each flush. */
   void saveFlushedPosition() {
-    flushedPosition.save(engine.flushed(), log.reader());
+    flushedPosition.save(engine.flushed(), log.reader()::positionAt);
   }
 
   boolean needsRepair() {
@@ -189,6 +191,15 @@ record Storage(
   public void close() {
     log.close();
     engine.close();
-    saveFlushedPosition();
+    flushedPosition.save(engine.flushed(), this::positionInClosedLog);
+  }
+
+  /** No other thread uses the entries in memory any more, and they outlast a file that is gone. */
+  private LogPosition positionInClosedLog(long seqno) {
+    try {
+      return log.reader().positionAt(seqno);
+    } catch (DamagedLogException e) {
+      return log.log().positionAt(seqno).orElseThrow(() -> e);
+    }
   }
 }
