@@ -122,6 +122,8 @@ final class Recovery {
     } catch (UnreadableException _) {
       requireLasting(VoteFile::read);
       noteLoss("the vote file cannot be read");
+      // If it could be read again, it would vouch for a log that this start may cut or distrust.
+      VoteFile.write(disk, vote);
     }
   }
 

@@ -69,6 +69,10 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     return synced;
   }
 
+  boolean isOutOfReach() {
+    return trimmer.isOutOfReach();
+  }
+
   @Override
   public Step step() {
     if (failure != null) {

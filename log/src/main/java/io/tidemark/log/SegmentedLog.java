@@ -167,6 +167,14 @@ public final class SegmentedLog implements AutoCloseable {
     return cut.mayBeNeedless() || headless.anyIsReadable();
   }
 
+  /**
+   * Whether no segment could be read for some seconds. Nothing is trimmed for that, so whoever
+   * needs old entries must get them elsewhere. Any thread may ask.
+   */
+  public boolean isOutOfReach() {
+    return writer.isOutOfReach();
+  }
+
   /** Whether the vote on disk is {@linkplain Vote#intact intact}. Any thread may ask. */
   public boolean isIntact() {
     return writer.synced().vote().intact();

@@ -31,6 +31,9 @@ final class Trimmer {
   private final HeadlessFiles headless;
   private final Queue<String> spares;
 
+  /** For how many looks in a row a read has been failing, and no segment has answered. */
+  private volatile int silentLooks;
+
   Trimmer(Disk disk, LogOptions options, Recovery recovered, Queue<String> spares) {
     this.disk = disk;
     this.options = options;
@@ -46,7 +49,7 @@ final class Trimmer {
       return;
     }
     List<Segment> segments = chain.segments();
-    segments.forEach(this::repeatFailedRead);
+    repeatFailedReads(segments);
     List<Segment> closed = segments.subList(0, Math.max(0, segments.size() - 1));
     long bytes = segments.stream().mapToLong(segment -> segment.fileBytes).sum();
     // The log never takes more than it leaves free, or one stuck replica could fill every disk.
@@ -71,10 +74,22 @@ final class Trimmer {
     disposeOfRetired();
   }
 
+  boolean isOutOfReach() {
+    return silentLooks == LOOKS;
+  }
+
   /** Failures count only while the disk works otherwise. */
+  private void repeatFailedReads(List<Segment> segments) {
+    boolean silent = segments.stream().anyMatch(one -> one.failedRead != null) && !diskAnswers();
+    silentLooks = silent ? Math.min(silentLooks + 1, LOOKS) : 0;
+    if (!silent) {
+      segments.forEach(this::repeatFailedRead);
+    }
+  }
+
   private void repeatFailedRead(Segment segment) {
     FailedRead read = segment.failedRead;
-    if (read == null || !diskAnswers()) {
+    if (read == null) {
       return;
     }
     if (read.succeedsOn(disk)) {

@@ -87,6 +87,22 @@ class PassingErrorTest {
     assertThat(Entries.readAll(after.reader())).isEqualTo(held);
   }
 
+  @Property(tries = 100)
+  void aVoteThatCouldNotBeReadAtACutDoesNotComeBackToVouchForIt(@ForAll long seed) {
+    var node = new Node(TINY, 30, seed);
+    String victim = node.breakAnySector();
+    node.disk.makeAllUnreadable(VoteFile.NAME);
+    node.open(0).writer().step();
+    node.disk.crash();
+    node.disk.makeUnreadable(VoteFile.NAME, -1);
+    node.mend(victim);
+
+    SegmentedLog after = node.open(0);
+
+    assertThat(after.isIntact()).isFalse();
+    assertThat(Entries.readAll(after.reader())).isEqualTo(node.written);
+  }
+
   @Property(tries = 300, seed = "1")
   void readsThatFailNowAndThenCostAStartNeitherEntriesNorItsVote(@ForAll long seed) {
     var node = new Node(TINY, 10, seed);
@@ -164,6 +180,22 @@ class PassingErrorTest {
     node.disk.failReads(0);
     node.maintain(1, Long.MAX_VALUE);
     assertThat(Entries.readAll(node.log.reader())).isEqualTo(node.written);
+  }
+
+  @Example
+  void butTheLogSaysSoForAsLongAsItLasts() {
+    var node = new Node(ROOMY, 600, 1);
+    node.disk.failReads(1);
+    assertThatThrownBy(() -> node.log.reader().read(0, 1)).isInstanceOf(DamagedLogException.class);
+
+    node.maintain(1, 0);
+    assertThat(node.log.isOutOfReach()).isFalse();
+    node.maintain(A_MINUTE, 0);
+    assertThat(node.log.isOutOfReach()).isTrue();
+
+    node.disk.failReads(0);
+    node.maintain(1, 0);
+    assertThat(node.log.isOutOfReach()).isFalse();
   }
 
   @Property

@@ -176,6 +176,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public boolean canReadLog() {
+    return !storage.log().isOutOfReach();
+  }
+
+  @Override
   public void checkpointNeeded(String source, long throughSeqno) {
     onCheckpointNeeded.accept(source, throughSeqno);
   }

@@ -55,6 +55,11 @@ public interface Environment {
     return false;
   }
 
+  /** If not, it cannot bring a follower up to date, and so leaves the lead to others too. */
+  default boolean canReadLog() {
+    return true;
+  }
+
   default Set<NodeId> knownMachines() {
     return Set.of();
   }

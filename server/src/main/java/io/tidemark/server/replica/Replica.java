@@ -125,8 +125,8 @@ public final class Replica {
       consensus.advance();
       behind = applier.follow(consensus.committed());
     }
-    consensus.applied(
-        applier.applied().seqno(), applier.stuck(clock.getAsLong()) || environment.needsRepair());
+    boolean unfit = environment.needsRepair() || !environment.canReadLog();
+    consensus.applied(applier.applied().seqno(), applier.stuck(clock.getAsLong()) || unfit);
     readIndexServer.beginRounds();
 
     Standing now = currentStanding();

@@ -82,6 +82,9 @@ final class Reporter {
           ? "the window is full: replication is not keeping up"
           : "the window is full: the storage engine is not keeping up";
     }
+    if (!environment.canReadLog()) {
+      return "its log cannot be read";
+    }
     if (overview.stalled()) {
       return "its disk has stopped taking writes";
     }

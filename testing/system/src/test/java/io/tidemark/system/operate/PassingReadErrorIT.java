@@ -81,6 +81,27 @@ class PassingReadErrorIT {
   }
 
   @Test
+  void aLeaderThatCanReadNoneOfItsLogLetsAnotherFeedAFollower() throws IOException {
+    try (var cluster = start(LocalCluster.options().small().voters(3));
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      String leader = cluster.file().names().getFirst();
+      String behind = cluster.file().names().getLast();
+      cluster.process(behind).stop();
+      notes.write(1);
+      cluster.process(leader).stop(); // It then has those entries only on disk.
+      cluster.start(List.of(leader));
+      shell.eventually(
+          "sh -c 'tidemark transfer-leader --dir c %s && echo moved'".formatted(leader), "moved");
+      diskOf(cluster, leader).makeUnreadable(".seg");
+
+      cluster.process(behind).launch();
+
+      cluster.nodes().awaitHealthy(List.of(behind));
+    }
+  }
+
+  @Test
   void aLoneNodesStateIsSoundAgainWithoutARestart() throws IOException {
     try (var cluster = start(Notes.withShortLog().voters(1));
         var notes = Notes.in(cluster)) {
