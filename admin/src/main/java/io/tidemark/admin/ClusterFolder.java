@@ -202,7 +202,10 @@ public final class ClusterFolder {
     linesOf(file).forEach(missing::remove);
     if (!missing.isEmpty()) {
       Files.createDirectories(file.resolveSibling(""));
-      Files.write(file, missing, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      // An editor, or a write that was torn, may have left the last line open.
+      boolean open = Files.exists(file) && !Files.readString(file).endsWith("\n");
+      String lines = (open ? "\n" : "") + String.join("\n", missing) + "\n";
+      Files.writeString(file, lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
   }
 
@@ -243,7 +246,9 @@ public final class ClusterFolder {
   }
 
   private static List<String> linesOf(Path file) throws IOException {
-    return Files.exists(file) ? Files.readAllLines(file) : List.of();
+    return Files.exists(file)
+        ? Files.readString(file).lines().map(String::strip).filter(line -> !line.isEmpty()).toList()
+        : List.of();
   }
 
   /** Where a node's copy of the archive's key lies. {@link #write} puts it there. */

@@ -52,6 +52,21 @@ class MainTest {
   }
 
   @Test
+  void norAfterTheListOfRevocationsWasEdited(@TempDir Path folder) throws IOException {
+    String dir = folder.toString();
+    assertThat(run("init", "--dir", dir, "a=a.invalid")).isZero();
+    assertThat(run("cert", "issue", "--dir", dir, "west")).isZero();
+    Path revoked = Files.createDirectory(folder.resolve("certs/revoked"));
+    Files.writeString(revoked.resolve("keys"), "name/north \r\n\nname/west");
+
+    ClusterFolder.noteRevoked(folder, List.of("name/east"));
+
+    assertThat(run("cert", "rotate", "--dir", dir, "west")).isEqualTo(2);
+    assertThat(ClusterFolder.revokedIn(folder))
+        .containsExactly("name/east", "name/north", "name/west");
+  }
+
+  @Test
   void norDoesANodeOfThatName(@TempDir Path folder) throws IOException {
     String dir = folder.resolve("old").toString();
     String next = folder.resolve("new").toString();
