@@ -63,7 +63,8 @@ public final class DataFolder implements AutoCloseable {
         clusterId,
         nodeName,
         folder -> {
-          if (Files.exists(folder.path.resolve(RESTORING_FILE))) {
+          folder.claim();
+          if (folder.holdsAFailedRestore()) {
             throw new RefusedException(path, "holds a restore that did not finish; run it again");
           }
           folder.requireOneVolume();
@@ -87,8 +88,8 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /**
-   * Like {@link #open}, for a folder that holds no state, or what a failed restore left. No node
-   * will start on it until {@link #finishRestore}.
+   * Like {@link #open}, for a folder that holds no state, or what a failed restore left, for
+   * whichever node. No node will start on it until {@link #finishRestore}.
    */
   public static DataFolder openToRestore(Path path, String clusterId, String nodeName) {
     return open(
@@ -97,16 +98,21 @@ public final class DataFolder implements AutoCloseable {
         nodeName,
         folder -> {
           var disk = new FileDisk(path);
-          List<String> names = disk.list();
-          if (!names.contains(RESTORING_FILE)
-              && names.stream()
-                  .anyMatch(
-                      name -> !name.equals(IDENTITY_FILE) && !ALLOWED_WHEN_NEW.contains(name))) {
-            throw new RefusedException(path, "already holds state; restore into an empty one");
+          if (!folder.holdsAFailedRestore()) {
+            folder.claim();
+            if (disk.list().stream()
+                .anyMatch(
+                    name -> !name.equals(IDENTITY_FILE) && !ALLOWED_WHEN_NEW.contains(name))) {
+              throw new RefusedException(path, "already holds state; restore into an empty one");
+            }
           }
           folder.claimAfresh();
           disk.replace(RESTORING_FILE, ByteBuffer.allocate(0));
         });
+  }
+
+  private boolean holdsAFailedRestore() {
+    return new FileDisk(path).list().containsAll(List.of(IDENTITY_FILE, RESTORING_FILE));
   }
 
   public void finishRestore() {
@@ -116,12 +122,11 @@ public final class DataFolder implements AutoCloseable {
   }
 
   private static DataFolder open(
-      Path path, String clusterId, String nodeName, Consumer<DataFolder> check) {
-    var disk = new FileDisk(path);
+      Path path, String clusterId, String nodeName, Consumer<DataFolder> claim) {
+    var _ = new FileDisk(path); // This makes the folder.
     DataFolder folder = lock(path, "node %s of cluster %s".formatted(nodeName, clusterId));
     try {
-      folder.claim(disk);
-      check.accept(folder);
+      claim.accept(folder);
       return folder;
     } catch (RuntimeException e) {
       folder.close();
@@ -149,7 +154,8 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private void claim(Disk disk) {
+  private void claim() {
+    var disk = new FileDisk(path);
     List<String> names = disk.list();
     if (!names.contains(IDENTITY_FILE) && !ALLOWED_WHEN_NEW.containsAll(names)) {
       throw new RefusedException(path, "is not empty and has no identity file; use an empty one");
@@ -157,7 +163,9 @@ public final class DataFolder implements AutoCloseable {
     // A damaged one is left for requireIdentity, whose caller can set the data aside.
     String found = recordOnce(disk, IDENTITY_FILE, IDENTITY, owner).orElse(owner);
     if (!found.equals(owner)) {
-      throw new RefusedException(path, "belongs to %s, and this is %s".formatted(found, owner));
+      String advice = holdsAFailedRestore() ? ". Its restore did not finish, so empty it" : "";
+      throw new RefusedException(
+          path, "belongs to %s, and this is %s%s".formatted(found, owner, advice));
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.TestNetwork;
 import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Horizon;
@@ -125,6 +126,21 @@ class RestorationTest {
     engine.apply(List.of(writer.seal()));
     assertThatThrownBy(() -> restore(backupOf(engine), "n1"))
         .hasMessageContaining("n2 was revoked by name");
+  }
+
+  @Test
+  void whatAFailedRestoreLeftGivesWayToThatOfTheNextInit() throws IOException {
+    assertThatThrownBy(() -> restore(Arrays.copyOf(backup, backup.length - 9), "n1"))
+        .hasMessageContaining("cut short");
+    NodeConfig next = network.certified("n2").withData(network.config("n1").data());
+    assertThatThrownBy(() -> new Machine(next)).hasMessageContaining("empty it");
+
+    Restoration.run(new ByteArrayInputStream(backup), next, Map.of(), false);
+
+    try (var restored = new Machine(next)) {
+      assertThat(restored.digest().keys()).isEqualTo(20);
+    }
+    assertThatThrownBy(() -> restore(backup, "n1")).hasMessageContaining("belongs to node n2");
   }
 
   @Test
