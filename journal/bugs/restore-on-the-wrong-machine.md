@@ -1,6 +1,6 @@
 # A restore into the administrator's copy of a node's folder succeeded, and the cluster then started empty
 
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 ## Who found it
 
@@ -41,3 +41,7 @@ until it is first confirmed.
 That left one way, on loopback: copy a node's folder, restore into the original, and start the copy. It was called impossible to tell from a new cluster. But both are on one machine,
 so `restore` now leaves a note beside its [logbooks](../logbook.md), and that node's permit counts only with restored data. The cluster waits, and the node's log says why.
 `SetUpIT.aCopyOfANodesFilesFoundsNothingOnceTheOriginalHasBeenRestoredInto` failed without the note. Each user has a folder of notes, so a restore as another user is not seen.
+The service is such another user. `SetUpIT.aCopyOnLoopbackFoundsNothingWithOtherLogbooksEither` is the known issue.
+Not chosen: a note beside the witness, or in the service's folder. Root would make that folder, and the service could then not write its own files there.
+
+A copy of the files on a machine that is no node has [its own page](restore-into-a-copy-elsewhere.md).

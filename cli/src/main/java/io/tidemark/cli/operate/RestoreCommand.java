@@ -79,6 +79,13 @@ public final class RestoreCommand implements Callable<Integer> {
           "Restore another cluster's backup, though its retired rows are then out of reach.")
   boolean withoutRetired;
 
+  @Option(
+      names = "--here",
+      description =
+          "The node runs on this machine, though its host is no address of it, as behind NAT or in"
+              + " a container.")
+  boolean here;
+
   @Override
   public Integer call() throws IOException {
     CommandLine command = requireNonNull(spec).commandLine();
@@ -87,11 +94,7 @@ public final class RestoreCommand implements Callable<Integer> {
           command, "give either FILE CONFIG, or --archive URL [--to TXID|TIME] CONFIG");
     }
     NodeConfig config = ConfigFile.read(files.getLast());
-    if (ClusterFolder.holds(files.getLast()) && !Hosts.isHere(config.self())) {
-      throw new IllegalArgumentException(
-          "%s runs on %s, and the data would land on this machine. Copy its folder there, and restore there"
-              .formatted(config.name(), config.self().url().getHost()));
-    }
+    requireItsMachine(config);
     FoundingPermit permit = FoundingPermit.beside(files.getLast());
     if (!permit.isInDate()) {
       throw new IOException(
@@ -134,6 +137,20 @@ public final class RestoreCommand implements Callable<Integer> {
       return 0;
     } catch (EngineException e) {
       throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * The nodes of a plain {@code init} know nothing of a restore elsewhere, and would found an empty
+   * cluster. Those of {@code init --from} serve nothing without one.
+   */
+  private void requireItsMachine(NodeConfig config) throws IOException {
+    boolean doubtful = config.incarnation() == 0 || ClusterFolder.holds(files.getLast());
+    if (doubtful && !here && !Hosts.isHere(config.self())) {
+      throw new IllegalArgumentException(
+          ("%s runs on %s, and the data would land on this machine. Copy its folder there, and restore"
+                  + " there. If this is that machine, as behind NAT or in a container, give --here")
+              .formatted(config.name(), config.self().url().getHost()));
     }
   }
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import java.io.IOException;
@@ -123,11 +125,38 @@ class SetUpIT {
     assertThat(folder.resolve("data")).doesNotExist();
 
     shell.ok("cp -r d/east-1 machine");
-    assertThat(shell.ok(RESTORE + "machine/node.toml")).contains(folder.resolve("data").toString());
+    assertThat(shell.ok(RESTORE + "--here machine/node.toml"))
+        .contains(folder.resolve("data").toString());
     var permit = FoundingPermit.beside(folder.resolve("machine/node.toml"));
     assertThat(permit.isValid()).isTrue();
     shell.ok("rm -r data");
     assertThat(permit.isValid()).as("it may found an empty cluster").isFalse();
+  }
+
+  @Test
+  void norIntoACopyOfThatNodesFilesUnlessTheClusterCannotServeWithoutIt() throws IOException {
+    shell.ok("tidemark init --dir d --data data east=192.0.2.1");
+    shell.ok("cp -r d/east-1 copy");
+    Shell.Result refused = shell.run(RESTORE + "copy/node.toml");
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.output()).contains("runs on 192.0.2.1", "--here");
+    assertThat(folder.resolve("data")).doesNotExist();
+
+    shell.ok("tidemark init --dir next --from d");
+    shell.ok("cp -r next/east-1 successor");
+    shell.ok(RESTORE + "successor/node.toml");
+  }
+
+  @Test
+  @KnownIssue("a node on loopback cannot tell that another user or machine has restored its files")
+  void aCopyOnLoopbackFoundsNothingWithOtherLogbooksEither() throws IOException {
+    shell.ok("tidemark init --dir d east=127.0.0.1");
+    shell.ok("cp -r d/east-1 before");
+    shell.ok(RESTORE + "d/east-1/node.toml");
+
+    Path file = folder.resolve("before/node.toml");
+    var others = new Logbooks(folder.resolve("others"));
+    assertThat(FoundingPermit.beside(file).isValidFor(ConfigFile.read(file), others)).isFalse();
   }
 
   @Test
