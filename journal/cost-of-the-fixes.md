@@ -42,6 +42,8 @@ One key of an embedded store that eight threads contend for takes [a half to a q
 - A slow procedure may hold its keys' writers for 5 s, within a ration, where it was 250 ms.
 - Data that is set back on purpose needs `recover`.
 - One node that finds the archive ahead stops all writes, so to give those commits up every node needs the new `url`, and that node or a majority must reach it. A leader that awaits its archive holds up all writes for 4 s, or for as long as no other node may go on.
+- A node that comes back with an old `url` stops the cluster until it has the new one, or is gone and the leader has changed.
+- After a plain `init`, a restore behind NAT or in a container needs `--here`.
 - A new archive is begun only once a majority has reached it.
 - A plain table of 0.1.0 whose name the ledger took can only be read, by admins and auditors, as `sys.plain.NAME`.
 - A feed that is too old gets `UNAVAILABLE` from the Java client while a member is down.

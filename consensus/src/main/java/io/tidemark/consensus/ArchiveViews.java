@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * has a majority's views before it takes the first write.
  *
  * <p>What it finds becomes an {@link ArchiveWarning}. That holds until its author, or a majority,
- * has looked and found nothing ahead, as after a change of the archive's address.
+ * has looked and found nothing ahead, as after a change of the archive's address. No majority
+ * overrules what this leader has heard first hand, even from a node that is gone, since an empty
+ * mount point looks like a new archive.
  */
 final class ArchiveViews {
   private final Settings settings;
@@ -92,7 +94,7 @@ final class ArchiveViews {
     ahead = witness != null;
     aloneInWaiting = !ahead && cleared && now - awaitsSince >= settings.timing().archiveWait();
     if (witness != null) {
-      obstacle = ArchiveWarning.adviceOf(witness);
+      obstacle = ArchiveWarning.obstacleOf(witness);
     } else if (cleared && own.state() != State.AWAITED) {
       obstacle = null;
     } else {

@@ -250,7 +250,7 @@ final class Follower implements Role {
     }
     String author = warning.author();
     if (author != null) {
-      return ArchiveWarning.adviceOf(author);
+      return ArchiveWarning.obstacleOf(author);
     }
     if (checkpoint.needed()) {
       return "a checkpoint, because the leader has trimmed the entries that it lacks";

@@ -3,6 +3,7 @@ package io.tidemark.cli.user;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.ArchiveWarning;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
@@ -135,7 +136,7 @@ record ClusterStatus(
             .map(NodeStatus::getNode)
             .sorted()
             .findFirst()
-            .map("the archive is ahead of this cluster, says %s; restore from it"::formatted);
+            .map(ArchiveWarning::adviceOf);
     return new ClusterStatus(
         best.getClusterId(),
         best.getWritable() && behindArchive.isEmpty(),

@@ -138,6 +138,25 @@ class ArchiveAheadTest {
   }
 
   @Test
+  void theAdviceAfterANodeHasComeAndGoneWithAnOldUrlLosesNothing() {
+    third.kill();
+    TxId last = s.commit(leader);
+    third.setArchive(AHEAD);
+    third.start();
+    s.await("its warning", () -> !leader.running().standing().serving());
+    third.kill();
+    s.run(ofSeconds(30));
+    for (Machine machine : List.of(leader, unaware)) {
+      assertThat(s.limitedBy(machine)).contains("do not restore", "restart the leader");
+    }
+
+    restart(leader);
+
+    assertThat(s.commit(unaware)).isGreaterThan(last);
+    assertThat(unaware.running().standing().terms().termAt(last.seqno())).isEqualTo(last.term());
+  }
+
+  @Test
   void andSoDoesItsAuthorForGood() {
     onlyTheThirdFindsItAheadAndStops();
     third.setArchive(ArchiveView.NONE);

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.ArchiveWarning;
 import io.tidemark.consensus.Overview;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.server.config.NodeConfig;
@@ -175,7 +176,7 @@ public final class NodeStatuses {
       return "its disk is full, with " + (freeBytes >> 20) + " MiB free";
     }
     if (sources.archive().status().filter(ArchiveStatus::getAhead).isPresent()) {
-      return "the archive is ahead of this cluster, which waits for an operator; restore from it";
+      return ArchiveWarning.adviceOf(config.get().name());
     }
     long committedTerm = report.standing().committed().term();
     if (committedTerm > 0 && committedTerm < config.get().incarnation()) {
