@@ -12,3 +12,9 @@ Models that had not written the changes read them, from 3093f77 on. No seed chan
 | `ForgottenPaymentsTest` | As strict. The old assertion stays, as a known issue |
 | `writes.py`, at 637e386 | Sound. It drops only a false alarm |
 | `requests.py` | It was weaker than before f42d47e: a `TOO_OLD` passed if it named no ID, or another request's. f2412bd blames both. One that names an unknown ID still passes after an unanswered attempt, whose result may have been long |
+| `requests.py`, at f2412bd | Stricter: it only adds a condition. On three real nodes it blamed none of 18 correct answers |
+| The log's tests, at 6ee6948, 348eb3f and 9880474 | None is less strict |
+| `ArchiveTest`'s check behind a sync | As strict for a sync. Only `LogArchiveIT` covers how it is wired to the command |
+| `LogArchiveIT` | As strict. It has never asserted that a file was damaged |
+| `RestoreCheckTest`, `MissingEndTest` | Stricter, and only rearranged |
+| The consensus tests, at 5ff2e4a, 78cdd31 and ee895f0 | None is less strict |
