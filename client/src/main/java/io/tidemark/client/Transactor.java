@@ -66,19 +66,25 @@ final class Transactor {
         if (!lostRace
             || waitNanos >= TimeUnit.NANOSECONDS.convert(left.get())
             || !sleep(waitNanos)) {
-          throw verdict(error);
+          throw inDoubt ? unknown(error) : error;
         }
-      } catch (RuntimeException e) {
-        throw verdict(e);
+      } catch (Throwable thrown) {
+        if (inDoubt) {
+          throw unknown(thrown);
+        }
+        throw thrown;
       }
     }
   }
 
-  /** A body may throw because it has read what an earlier call under its ID did. */
-  private Outcome unlessRunBefore(RuntimeException thrown, @Nullable TxId read) {
+  /**
+   * A body may throw because it has read what an earlier call under its ID did. Null means that its
+   * exception stands.
+   */
+  private @Nullable Outcome earlierOutcome(Throwable thrown, @Nullable TxId read) {
     boolean isNotice = thrown instanceof TidemarkException e && e.code() == ErrorCode.ROLLED_BACK;
     if (earlierCall == null || inDoubt || isNotice) {
-      throw thrown;
+      return null;
     }
     boolean isUndone;
     Optional<Outcome> earlier;
@@ -94,8 +100,8 @@ final class Transactor {
       throw new TidemarkException(ErrorCode.ROLLED_BACK, "version " + read + " was rolled back")
           .withCause(thrown);
     }
-    Outcome outcome = earlier.orElseThrow(() -> thrown);
-    if (outcome.cancelled()) {
+    Outcome outcome = earlier.orElse(null);
+    if (outcome == null || outcome.cancelled()) {
       return outcome;
     }
     throw TidemarkException.about(
@@ -111,8 +117,13 @@ final class Transactor {
     var tx = new ClientTransaction(dispatcher, reads);
     try {
       body.accept(tx);
-    } catch (RuntimeException e) {
-      return unlessRunBefore(e, tx.version());
+    } catch (Throwable thrown) {
+      // Other languages' bodies throw checked exceptions freely, and an assertion throws an Error.
+      Outcome earlier = earlierOutcome(thrown, tx.version());
+      if (earlier == null) {
+        throw thrown;
+      }
+      return earlier;
     }
     var operation =
         new WriteOperation.UntilCommitted(identified.replacedBy(tx.toCommit()), dispatcher);
@@ -135,11 +146,7 @@ final class Transactor {
     return !inDoubt;
   }
 
-  private RuntimeException verdict(RuntimeException error) {
-    return inDoubt ? unknown(error) : error;
-  }
-
-  private TidemarkException unknown(RuntimeException error) {
+  private TidemarkException unknown(Throwable error) {
     return new TidemarkException(
         ErrorCode.UNKNOWN,
         "%s may or may not take effect; cancel it, or transact again under the same request ID (%s)"

@@ -36,6 +36,18 @@ class RepeatedTransactTest extends ClientFixture {
   }
 
   @Test
+  void norDoesAFailedAssertion() throws Exception {
+    var repeated =
+        repeat(
+            _ -> {
+              throw new AssertionError("insufficient funds");
+            });
+
+    n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
+    assertThat(failure(repeated)).isEqualTo(ErrorCode.REQUEST_ID_REUSED);
+  }
+
+  @Test
   void theLookUpWaitsUntilWhatTheBodyReadIsFinal() throws Exception {
     var repeated = repeatOnAPendingVersion();
 
