@@ -84,6 +84,14 @@ class ArchiveIT {
     }
   }
 
+  @Test
+  void itPrintsAllLettersThoughOneLocaleIsNotInstalled() throws IOException {
+    String locales = "env -u LC_ALL LANG=C.UTF-8 LC_PAPER=xx_XX.UTF-8 ";
+
+    assertThat(shell.run(locales + "tidemark \"$(printf 'pr\\303\\274fen')\"").output())
+        .contains("prüfen");
+  }
+
   /** The commands are the manual's, but for the port. */
   @Test
   void itRunsAnApplicationThatItHasNeverSeen() throws IOException {
