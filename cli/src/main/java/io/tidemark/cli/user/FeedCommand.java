@@ -41,6 +41,7 @@ public final class FeedCommand extends ClientCommand {
       @Nullable String time,
       @Nullable String caller,
       @Nullable String requestId,
+      @Nullable Bytes requestIdBase64,
       @Nullable String procedure,
       @JsonRawValue @Nullable String result,
       List<Stored> changes) {}
@@ -79,12 +80,14 @@ public final class FeedCommand extends ClientCommand {
     Outcome outcome = transaction.outcome();
     Bytes json = outcome == null ? Bytes.EMPTY : outcome.json();
     Bytes requestId = transaction.requestId();
+    boolean isText = requestId != null && Bytes.utf8(requestId.asUtf8()).equals(requestId);
     var line =
         new Whole(
             transaction.id(),
             Objects.toString(transaction.time(), null),
             transaction.caller(),
-            requestId == null ? null : Text.show(requestId),
+            requestId == null ? null : isText ? requestId.asUtf8() : Text.show(requestId),
+            isText ? null : requestId,
             transaction.procedure(),
             Text.json(json),
             transaction.changes().stream().map(Stored::of).toList());

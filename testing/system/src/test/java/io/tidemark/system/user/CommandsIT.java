@@ -160,6 +160,16 @@ class CommandsIT {
   }
 
   @Test
+  void theFeedPrintsARequestIdAsTheOtherVerbsTakeIt() throws IOException {
+    String id = "INV\\2027\\1";
+    String before = run("put", "invoices", "k", "v", "--json").json().get("txid").asText();
+    assertThat(run("put", "invoices", "k", "w", "--request-id", id).exit()).isZero();
+
+    Run feed = run("feed", "invoices", "--after", before, "--count=1", "--transactions", "--json");
+    assertThat(feed.json().get("request_id").asText()).isEqualTo(id);
+  }
+
+  @Test
   void anArgumentThatTheLocaleSpoiledIsNotStored() {
     Run run = run("put", "spoiled", "k", new String("café".getBytes(UTF_8), US_ASCII));
 
