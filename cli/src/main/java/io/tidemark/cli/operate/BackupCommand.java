@@ -76,7 +76,7 @@ public final class BackupCommand extends ClientCommand {
             "%s holds version %s: %,d keys in %,d bytes, digest %s"
                 .formatted(
                     saved.file(), saved.version(), saved.keys(), saved.bytes(), saved.digest()));
-    if (!check && at == null) {
+    if (!check) {
       copyRevocations();
     }
     return Exit.OK;

@@ -6,11 +6,13 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
+import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -112,10 +114,14 @@ public abstract class ClientCommand implements Callable<Integer> {
    * A failure is no failure of the verb.
    */
   protected final void copyRevocations() {
-    if (connection.direct != null || connection.identity != null || connection.node != null) {
+    if (connection.direct != null) {
       return;
     }
     try {
+      Path certificate = Path.of(connection.keyFiles(connection.folder.cluster()).cert());
+      if (Identity.read(certificate).principal().role() != Role.ADMIN) {
+        return;
+      }
       Path folder = connection.folder.path();
       List<String> keys =
           client().scan(Table.REVOKED.name(), KeyRange.ALL, View.COMMITTED).stream()

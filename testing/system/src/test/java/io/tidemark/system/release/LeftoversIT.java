@@ -67,7 +67,8 @@ class LeftoversIT {
     try (LocalCluster cluster = restored();
         TidemarkClient admin = Freezer.connect(cluster, ADMIN)) {
       assertThat(admin.scan("sys.revoked", KeyRange.ALL, View.LINEARIZABLE)).hasSize(1);
-      for (String command : List.of("status", "backup later.backup")) {
+      for (String command :
+          List.of("status", "backup later.backup", "status --as admin", "status --node " + NODE)) {
         Files.deleteIfExists(folder.resolve("certs/revoked/keys"));
         shell.ok("tidemark " + command + " --dir .");
 
