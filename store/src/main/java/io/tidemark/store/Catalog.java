@@ -147,6 +147,11 @@ public final class Catalog implements Catalogs {
     return tables.containsKey(table) || !isPlain(table) || expected.contains(table);
   }
 
+  /** Whether the table is declared, and no active version has it. */
+  public boolean isRetired(String table) {
+    return retired.containsKey(table) && !tables.containsKey(table);
+  }
+
   /** Whether the table is plain, or belongs to the same application as the procedure. */
   public boolean mayWrite(String procedure, String table) {
     String owner = tableOwners.get(table);

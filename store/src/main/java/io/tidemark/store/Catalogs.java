@@ -1,8 +1,10 @@
 package io.tidemark.store;
 
+import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Table;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The catalog as it changes with the store, since the log decides which version of an application
@@ -12,8 +14,17 @@ public interface Catalogs {
   /** The catalog for transactions that run on the snapshot. */
   Catalog at(Snapshot snapshot);
 
-  /** The catalog at the head, whose read rules are at least as new as any data. */
+  /** The catalog at the head, which may yet be undone. */
   Catalog latest();
+
+  /**
+   * The same catalogs, with that of a committed version as the latest for good.
+   *
+   * @param state that version, which is asked for only if the catalog has changed since
+   */
+  default Catalogs asOf(TxId committed, Supplier<Snapshot> state) {
+    return this;
+  }
 
   /** The table for reading the snapshot: with the latest rules, and the layout that it had then. */
   default Table table(String name, Snapshot snapshot) {

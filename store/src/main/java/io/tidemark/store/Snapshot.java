@@ -28,6 +28,7 @@ import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowView;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -169,11 +170,28 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
 
   /**
    * A key's puts and deletes up to this version, newest first, as far back as history is kept. The
-   * list ends early once it holds a page's worth of bytes.
+   * list ends early once it holds a page's worth of bytes. It goes on into the table's earlier
+   * layouts.
    */
   public List<Revision> revisions(Table table, Bytes key, int limit) {
     requireReadable();
     StoredKey stored = stored(table).key(key);
+    List<Revision> all = new ArrayList<>(revisions(stored, limit));
+    if (Declaration.of(table.name(), this) != null) {
+      for (Table.Layout layout : Table.Layout.values()) {
+        StoredKey former = new StoredTable(Table.of(table.name(), layout)).key(key);
+        // A table leaves a layout only when it is empty. A record's unstamped key repeats APPEND's.
+        if (layout != Table.Layout.RECORD && !former.equals(stored) && read(former) == null) {
+          all.addAll(revisions(former, limit));
+        }
+      }
+    }
+    var page = new RevisionPage(limit);
+    all.stream().sorted(Comparator.comparing(Revision::version).reversed()).forEach(page::keep);
+    return page.newestFirst();
+  }
+
+  private List<Revision> revisions(StoredKey stored, int limit) {
     RevisionPage page = new RevisionPage(limit);
     window.forEachRevision(stored, baseSeqno, version.seqno(), page::add);
     if (page.room() > 0) {

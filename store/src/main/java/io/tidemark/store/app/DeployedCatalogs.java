@@ -6,6 +6,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +69,33 @@ public final class DeployedCatalogs implements Catalogs {
   }
 
   @Override
+  public Catalogs asOf(TxId committed, Supplier<Snapshot> state) {
+    State atHead = stateAtHead();
+    State last = atHead.epoch().seqno() <= committed.seqno() ? atHead : stateAt(state.get());
+    return new Catalogs() {
+      @Override
+      public Catalog at(Snapshot snapshot) {
+        return DeployedCatalogs.this.at(snapshot);
+      }
+
+      @Override
+      public Catalog latest() {
+        return last.catalog();
+      }
+
+      @Override
+      public Table table(String name, Snapshot snapshot) {
+        return tableOf(last, name, snapshot);
+      }
+    };
+  }
+
+  @Override
   public Table table(String name, Snapshot snapshot) {
-    State state = stateAtHead();
+    return tableOf(stateAtHead(), name, snapshot);
+  }
+
+  private static Table tableOf(State state, String name, Snapshot snapshot) {
     Table table = state.catalog().table(name);
     if (snapshot.version().compareTo(state.epoch()) >= 0
         || !state.declarations().containsKey(name)) {
@@ -76,7 +103,8 @@ public final class DeployedCatalogs implements Catalogs {
     }
     Declaration then = Declaration.of(name, snapshot);
     Table.Layout layout = then == null ? Table.Layout.LARGE : then.layout();
-    return layout == table.layout() ? table : Table.of(name, layout).readableBy(table.readRule());
+    List<Index> indexes = layout == Table.Layout.RECORD ? List.of() : table.indexes();
+    return layout == table.layout() ? table : new Table(name, layout, table.readRule(), indexes);
   }
 
   /** The deployments at the head, by application. */

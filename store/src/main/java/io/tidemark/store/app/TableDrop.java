@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table that is being dropped. One transaction closes it to writers and members, and the leader
- * then deletes its rows a page at a time, so a rollback, the feed and the past need nothing new.
+ * then deletes its rows a page at a time, so a rollback and the past need nothing new. A plain
+ * table's members still get the deletes in their feeds.
  *
  * <p>An application's table keeps its declaration for good. Otherwise it would turn into a plain
  * table, whose past members could read whatever its rule had been.
@@ -36,6 +37,12 @@ public record TableDrop(boolean wasPlain, @Nullable Bytes after, long deleted) {
   static @Nullable TableDrop of(String table, Reader state) {
     Bytes row = state.get(TABLE, Bytes.utf8(table));
     return row == null ? null : Json.readStored(row, TableDrop.class);
+  }
+
+  /** Whether this is a plain table that is closed only until its drop ends. */
+  public static boolean closesPlain(String table, Reader state) {
+    TableDrop drop = of(table, state);
+    return drop != null && drop.wasPlain;
   }
 
   static boolean any(Reader state) {

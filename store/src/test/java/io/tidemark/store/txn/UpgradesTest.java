@@ -31,6 +31,7 @@ import io.tidemark.store.app.Upgrades;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.engine.Revision;
 import io.tidemark.store.txn.Leader.Reply;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
@@ -471,6 +472,24 @@ class UpgradesTest {
     assertThat(deployment().active()).isEqualTo(relaid);
     try (Snapshot then = leader.store.snapshotAt(written)) {
       assertThat(then.scan(catalogs.table("rows", then), KeyRange.ALL, 9)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aKeysHistoryOutlastsAChangeOfLayout() {
+    list(v1);
+    TxId written = put(1, 1).applied().id();
+    TxId deleted = put(1, -1).applied().id();
+    list(relaid);
+    assertThat(deployment().active()).isEqualTo(relaid);
+
+    try (Snapshot then = leader.store.snapshotAt(written);
+        Snapshot now = leader.store.snapshot()) {
+      Bytes key = then.scan(catalogs.table("rows", then), KeyRange.ALL, 1).getFirst().key();
+      assertThat(now.revisions(catalogs.table("rows", now), key, 9))
+          .extracting(Revision::version)
+          .containsExactly(deleted, written);
+      assertThat(now.revisions(catalogs.table("rows", now), key, 1)).hasSize(1);
     }
   }
 }

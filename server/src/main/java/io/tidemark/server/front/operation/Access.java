@@ -12,18 +12,21 @@ import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.server.front.request.Caller;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
 import io.tidemark.store.Rights;
 import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one caller may read, for one request. Rights are never older than the data: grants and
- * revocations are read at the watermark, and data beyond it is shown only if its own version allows
- * that too. Nor is that watermark old, for a member or an auditor. A refusal depends on the key
- * alone, so it tells nothing about the data.
+ * What one caller may read, for one request. Rights are never older than the data: rules, grants
+ * and revocations are read at the watermark, and data beyond it is shown only if its own version
+ * allows that too. Nor is that watermark old, for a member or an auditor. A refusal depends on the
+ * key alone, so it tells nothing about the data.
  */
 final class Access implements Reader, AutoCloseable {
   private final Principal caller;
@@ -34,6 +37,7 @@ final class Access implements Reader, AutoCloseable {
   private @Nullable Snapshot uncommitted;
 
   private @Nullable Snapshot committed;
+  private @Nullable Catalogs catalog;
 
   private Access(Caller caller, Sources sources) {
     sources.replica().requireRecentRights(caller.principal().role());
@@ -60,6 +64,57 @@ final class Access implements Reader, AutoCloseable {
     sources.revocations().check(caller, data.version(), () -> data, access.watermark);
     access.uncommitted = data.version().seqno() > access.watermark.seqno() ? data : null;
     return access;
+  }
+
+  /** The tables at the watermark. A drop or an activation beyond it may yet be undone. */
+  Catalogs catalog() {
+    if (catalog == null) {
+      catalog = sources.catalog().asOf(watermark, this::committed);
+    }
+    return catalog;
+  }
+
+  /** The table as the data has it stored, with the rule that decides who may read it. */
+  Table table(String name, Snapshot data) {
+    Table table = catalog().table(name, data);
+    Catalog pending = pendingCatalog();
+    if (pending == null) {
+      return table;
+    }
+    Table next = pending.table(name);
+    return next.readableBy(both(table.readRule(), next.readRule()));
+  }
+
+  /** Likewise for an index. One that is only Pending shows a member nothing. */
+  Index index(String table, String name) {
+    Catalog pending = pendingCatalog();
+    if (pending == null) {
+      return catalog().index(table, name);
+    }
+    Index next = pending.index(table, name);
+    ReadRule rule =
+        catalog().table(table).indexes().stream()
+            .filter(index -> index.name().equals(name))
+            .map(index -> both(index.readRule(), next.readRule()))
+            .findAny()
+            .orElse(both((_, _, _) -> true, (_, _, _) -> false));
+    return new Index(name, next.extractor(), rule);
+  }
+
+  /** The data's catalog, if that is later than the watermark's. */
+  private @Nullable Catalog pendingCatalog() {
+    Catalog ofData = uncommitted == null ? null : catalog().at(uncommitted);
+    return Objects.equals(ofData, catalog().latest()) ? null : ofData;
+  }
+
+  private static ReadRule both(ReadRule committed, ReadRule pending) {
+    return (who, key, state) -> {
+      boolean allowed = committed.allows(who, key, state);
+      if (allowed && !pending.allows(who, key, state)) {
+        throw Rights.beingChanged(who);
+      }
+      return allowed;
+    };
   }
 
   boolean allows(ReadRule rule, Bytes key) {

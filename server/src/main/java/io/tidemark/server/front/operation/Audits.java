@@ -8,7 +8,6 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.history.History;
@@ -30,14 +29,12 @@ import java.util.concurrent.CompletableFuture;
 /** Requests about the committed past: a key's history, pins and digests. */
 final class Audits {
   private final ReplicaService replica;
-  private final Catalogs catalog;
   private final Sources sources;
   private final History history;
   private final Versions versions;
 
   Audits(Sources sources, Versions versions) {
     this.replica = sources.replica();
-    this.catalog = sources.catalog();
     this.sources = sources;
     this.history = sources.history();
     this.versions = versions;
@@ -53,11 +50,10 @@ final class Audits {
         origin.caller().account().auditors(),
         () -> {
           Reads.requireRoom(origin);
-          Table table = catalog.table(request.getKey().getTable());
-          try (var access = Access.toCommitted(origin.caller(), sources)) {
+          try (var access = Access.toCommitted(origin.caller(), sources);
+              Snapshot snapshot = sources.store().snapshotAt(at.join())) {
+            Table table = access.table(request.getKey().getTable(), snapshot);
             access.requireKey(table, key);
-          }
-          try (Snapshot snapshot = sources.store().snapshotAt(at.join())) {
             return page(at.join(), snapshot.revisions(table, key, limit), limit);
           }
         });

@@ -102,7 +102,7 @@ final class Feed implements Source<FeedPage> {
     standing.requireServing();
 
     TxId after = position.join();
-    var page = new FeedPageBuilder(sources.catalog(), caller.principal(), tables, after);
+    var page = new FeedPageBuilder(caller.principal(), tables, after);
     // Pages that the caller has not taken count against its share, so its feeds wait for it.
     boolean hasRoom = caller.account().bufferBytes().isWithinShare();
     try (var access = Access.toCommitted(caller, sources)) {
@@ -159,14 +159,14 @@ final class Feed implements Source<FeedPage> {
   private void requireKnown(String table, Access access) {
     String prefix = table.substring(0, table.indexOf('.') + 1);
     List<String> siblings =
-        sources.catalog().tables().stream()
+        access.catalog().tables().stream()
             .map(Table::name)
             .filter(name -> !prefix.isEmpty() && name.startsWith(prefix))
             .toList();
     if (!siblings.isEmpty()
         && !siblings.contains(table)
-        && sources.catalog().table(table).layout() != Table.Layout.RECORD
-        && access.scan(sources.catalog().table(table), KeyRange.ALL, 1).isEmpty()) {
+        && access.catalog().table(table).layout() != Table.Layout.RECORD
+        && access.scan(access.catalog().table(table), KeyRange.ALL, 1).isEmpty()) {
       throw new TidemarkException(
           ErrorCode.NOT_FOUND,
           "there is no table %s; those declared under %s are %s"

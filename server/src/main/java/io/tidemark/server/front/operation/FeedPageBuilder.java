@@ -6,7 +6,8 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.Entry;
-import io.tidemark.store.Catalogs;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.app.TableDrop;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.data.Envelope;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class FeedPageBuilder {
   static final int PAGE_BYTES = 1 << 20;
 
-  private final Catalogs catalog;
   private final Principal reader;
   private final Set<String> tables;
   private final BatchReader batch = new BatchReader();
@@ -49,8 +49,7 @@ final class FeedPageBuilder {
   private long bytes;
 
   /** Starts after a version. No tables means all of them. */
-  FeedPageBuilder(Catalogs catalog, Principal reader, Set<String> tables, TxId after) {
-    this.catalog = catalog;
+  FeedPageBuilder(Principal reader, Set<String> tables, TxId after) {
     this.reader = reader;
     this.tables = tables;
     this.through = after;
@@ -87,7 +86,7 @@ final class FeedPageBuilder {
     // Even a transaction that was delivered before is read, for the spaces that it numbers.
     while (batch.nextWrite()) {
       if (batch.spaceIndex() == spaces.size()) {
-        spaces.add(tableOf(Space.ofKey(batch.keyArray())));
+        spaces.add(tableOf(Space.ofKey(batch.keyArray()), access));
       }
       Table table = spaces.get(batch.spaceIndex()).orElse(null);
       Change change = table != null && isNew ? change(table, access) : null;
@@ -138,12 +137,22 @@ final class FeedPageBuilder {
     }
   }
 
-  private Optional<Table> tableOf(Space space) {
+  private Optional<Table> tableOf(Space space, Access access) {
     String name = space.name();
     boolean isTable = !space.family().holdsRequests() && !name.contains("/");
     return isTable && (tables.isEmpty() || tables.contains(name))
-        ? Optional.of(catalog.table(name))
+        ? Optional.of(followed(name, access))
         : Optional.empty();
+  }
+
+  /** A feed cannot come back to what it leaves out, so a plain table keeps its rule in a drop. */
+  private Table followed(String name, Access access) {
+    Catalog catalog = access.catalog().latest();
+    return !reader.readsEverything()
+            && catalog.isRetired(name)
+            && TableDrop.closesPlain(name, access.committed())
+        ? Table.of(name, Table.Layout.LARGE)
+        : catalog.table(name);
   }
 
   /** The write that the batch is at, or null if the reader may not see it. */

@@ -18,7 +18,6 @@ import io.tidemark.server.front.admission.FairPool;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.txn.Operation;
@@ -53,7 +52,6 @@ final class Reads {
   private static final int GET_BYTES = Limits.PAGE_BYTES + Limits.VALUE_BYTES;
 
   private final ReplicaService replica;
-  private final Catalogs catalog;
   private final Sources sources;
   private final Versions versions;
   private final RecordScans recordScans;
@@ -61,7 +59,6 @@ final class Reads {
 
   Reads(Sources sources, Versions versions) {
     this.replica = sources.replica();
-    this.catalog = sources.catalog();
     this.sources = sources;
     this.versions = versions;
     this.recordScans = new RecordScans(sources);
@@ -78,7 +75,7 @@ final class Reads {
           GetReply.Builder reply = GetReply.newBuilder();
           long bytes = 0;
           for (KeyName name : request.getKeysList()) {
-            Table table = catalog.table(name.getTable(), snapshot);
+            Table table = access.table(name.getTable(), snapshot);
             Bytes key = Wire.bytes(name.getKey());
             access.requireKey(table, key);
             Row row = mayWait ? recordScans.row(snapshot, table, key) : snapshot.row(table, key);
@@ -166,7 +163,7 @@ final class Reads {
         request.getSpanIdsList(),
         mayWait ? Limits.PAGE_ROWS : limit,
         (access, snapshot) -> {
-          Table table = catalog.table(request.getRange().getTable(), snapshot);
+          Table table = access.table(request.getRange().getTable(), snapshot);
           access.requireRange(table, range);
           // The next page of a reverse scan ends where this one did.
           var page =
@@ -195,8 +192,8 @@ final class Reads {
         request.getOptions(),
         limit,
         (access, snapshot) -> {
-          Table table = catalog.table(request.getTable());
-          Index index = catalog.index(request.getTable(), request.getIndex());
+          Table table = access.table(request.getTable(), snapshot);
+          Index index = access.index(request.getTable(), request.getIndex());
           return page.read(snapshot, access, table, index).finish(vouch(snapshot));
         });
   }

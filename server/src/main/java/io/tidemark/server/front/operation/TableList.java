@@ -90,7 +90,7 @@ final class TableList {
       if (name == null) {
         return reply.build();
       }
-      Table table = sources.catalog().table(name, snapshot);
+      Table table = access.table(name, snapshot);
       if (isShown(table)) {
         reply.addTables(name);
         if (declared.contains(name)) {

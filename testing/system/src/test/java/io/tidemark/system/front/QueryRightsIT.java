@@ -1,13 +1,18 @@
 package io.tidemark.system.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** A query goes by the newest committed grants, whichever version it reads. */
+/** A read goes by the newest committed grants and rules, whichever version it reads. */
 @ExtendWith(Rig.Shared.class)
 @Timeout(180)
 class QueryRightsIT {
@@ -38,6 +43,63 @@ class QueryRightsIT {
   void aGrantThatIsOnlyPendingOpensNothing(Rig rig) throws Exception {
     open(rig, "undone/a");
     rig.untilJudged(take -> judgeAPendingGrant(rig, "hopeful-" + take));
+  }
+
+  @Test
+  void aDropThatIsOnlyPendingHidesNothingThatIsCommitted(Rig rig) throws Exception {
+    rig.untilJudged(take -> judgeAPendingDrop(rig, "doomed-" + take));
+  }
+
+  @Test
+  void aMembersFeedHasEveryDeleteOfADrop(Rig rig) throws Exception {
+    String node = rig.leader();
+    Https owner = rig.https(node, rig.member("mirror"));
+    Https admin = rig.https(node, rig.admin());
+    List<Bytes> keys = IntStream.range(0, 5000).mapToObj(n -> Bytes.utf8("mirror/" + n)).toList();
+    TxId filled =
+        rig.client(node).transact(tx -> keys.forEach(key -> tx.put("mirrored", key, key))).id();
+
+    try (var pages = owner.lines("/v1/feed?tables=mirrored&after=" + filled)) {
+      admin.post("/v1/call/sys.drop", json("{'table': 'mirrored'}")).ok();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> owner.put("/v1/kv/mirrored/mirror/end", "open again").code() == 200);
+
+      String end = Https.encode("mirror/end");
+      assertThat(
+              pages
+                  .flatMap(page -> page.findValuesAsText("key").stream())
+                  .takeWhile(key -> !key.equals(end))
+                  .count())
+          .isEqualTo(keys.size());
+    }
+  }
+
+  private static boolean judgeAPendingDrop(Rig rig, String table) throws Exception {
+    String old = rig.leader();
+    Https owner = rig.https(old, rig.member("keeper"));
+    Https admin = rig.https(old, rig.admin());
+    String key = "/v1/kv/%s/keeper/k".formatted(table);
+    String before = admin.put(key, "first").ok().text("txid");
+    owner.put(key, "kept").ok();
+
+    rig.cluster.network().partition(List.of(old));
+    try {
+      String drop = json("{'table': '%s'}").formatted(table);
+      if (admin.post("/v1/call/sys.drop?wait=pending", drop).code() != 200) {
+        return false;
+      }
+      Https.Answer read = owner.get(key + "?view=committed");
+      Https.Answer history = owner.get(key.replace("/kv/", "/history/") + "?at=" + before);
+      if (read.lacksRecentRights() || history.lacksRecentRights()) {
+        return false;
+      }
+      assertThat(read.ok().value()).isEqualTo("kept");
+      assertThat(history.ok().json().get("changes")).hasSize(1);
+      return true;
+    } finally {
+      rig.heal();
+    }
   }
 
   private static boolean judgeAPendingGrant(Rig rig, String name) throws Exception {
