@@ -53,7 +53,7 @@ This was checked on a node that 0.1.0 wrote and this version took over. Four sta
 
 The new test passed twice and then failed. A member's query at a named version also runs at the newest, to check its rights, and a period had been retired between the two. That second run now counts only for rights.
 
-A cursor stays at its bank's last entry. If a bank is quiet until that period is retired, its cursor gets `TOO_OLD`, and it must start again from a time.
+A cursor stays at its bank's last entry. A quiet bank's used to get `TOO_OLD` once that period retired, which is [fixed](bugs/quiet-poller-too-old.md).
 
 ## Holds that lapse late
 

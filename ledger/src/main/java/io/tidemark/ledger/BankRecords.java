@@ -90,10 +90,16 @@ final class BankRecords {
     return seqno;
   }
 
-  /** Call it once, before the methods that follow. */
-  void seek(Position start) {
+  /**
+   * Call it once, before the methods that follow.
+   *
+   * @param seal up to which no entry follows the place, if that is known
+   */
+  void seek(Position place, @Nullable Seal seal) {
+    Bytes kept = seal == null ? null : seal.pastRetired(reader, place.suffix);
+    Position start = kept == null ? place : new Position(kept, -1, null);
     requireKept(start);
-    position = start;
+    position = place;
     RecordOwner last = start.last == null ? null : requireSeen(start, start.last);
     for (Source source : sources) {
       Bytes key = source.owner.key().concat(start.suffix);

@@ -50,20 +50,22 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
 
   /** The page at the cursor, or else at the first record from that time, or else the first. */
   Page<T> page(@Nullable Bytes cursor, @Nullable Long sinceMs) {
-    Bytes from = start(cursor, sinceMs);
-    return pageOf(scan(from, Queries.PAGE_ROWS + 1), from, cursor);
+    var given = SealedCursor.decode(cursor);
+    Bytes from = start(given.rest(), given.seal(), sinceMs);
+    return pageOf(scan(from, Queries.PAGE_ROWS + 1), from, given.rest());
   }
 
   /** The same, but a record that is too large for a result is split, and fills several pages. */
   Page<T> pageInParts(
       @Nullable Bytes cursor, @Nullable Long sinceMs, Function<T, List<T>> splitter) {
     long listed = 0;
-    Bytes place = cursor;
-    if (cursor != null && cursor.length() > WITHIN_BYTES && cursor.byteAt(0) == WITHIN) {
-      listed = cursor.slice(1, WITHIN_BYTES).asLong();
-      place = cursor.slice(WITHIN_BYTES, cursor.length());
+    var given = SealedCursor.decode(cursor);
+    Bytes place = given.rest();
+    if (place != null && place.length() > WITHIN_BYTES && place.byteAt(0) == WITHIN) {
+      listed = place.slice(1, WITHIN_BYTES).asLong();
+      place = place.slice(WITHIN_BYTES, place.length());
     }
-    Bytes from = start(place, sinceMs);
+    Bytes from = start(place, given.seal(), sinceMs);
     List<Row> rows = scan(from, Queries.PAGE_ROWS + 1);
     if (rows.isEmpty() || !Queries.fitting(rows.subList(0, 1), decoder).isEmpty()) {
       return pageOf(rows, from, place);
@@ -74,15 +76,15 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     List<T> records = Queries.fitting(parts.subList(first, parts.size()), part -> part);
     int end = first + records.size();
     if (end == parts.size()) {
-      return new Page<>(records, cursorAt(after(row)), rows.size() > 1);
+      return sealedIfLast(records, cursorAt(after(row)), rows.size() > 1);
     }
     Bytes within = Bytes.wrap(new byte[] {WITHIN}).concat(Bytes.ofLong(end));
     return new Page<>(records, within.concat(cursorAt(row.key())), true);
   }
 
-  private Bytes start(@Nullable Bytes cursor, @Nullable Long sinceMs) {
+  private Bytes start(@Nullable Bytes cursor, @Nullable Seal seal, @Nullable Long sinceMs) {
     if (cursor != null) {
-      return resume(cursor, row -> true);
+      return resume(cursor, seal, row -> true);
     }
     return sinceMs != null && sinceMs > 0 ? firstKeySince(sinceMs) : owner;
   }
@@ -92,8 +94,12 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     Bytes next =
         !records.isEmpty()
             ? after(rows.get(records.size() - 1))
-            : cursor == null ? afterSkipped(from) : from;
-    return new Page<>(records, cursorAt(next), records.size() < rows.size());
+            : cursor == null ? afterSkipped(from) : owner.concat(cursor);
+    return sealedIfLast(records, cursorAt(next), records.size() < rows.size());
+  }
+
+  private Page<T> sealedIfLast(List<T> records, Bytes next, boolean more) {
+    return new Page<>(records, more ? next : SealedCursor.encode(Seal.newest(reader), next), more);
   }
 
   /** Names the last row that a search passed, so that a later page notices if it was undone. */
@@ -105,7 +111,8 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
 
   /** Whether the cursor is that of a page of only some records, which has met none so far. */
   static boolean isWaiting(@Nullable Bytes cursor) {
-    return cursor != null && cursor.length() >= WAITING_BYTES && cursor.byteAt(0) == WAITING;
+    Bytes rest = SealedCursor.decode(cursor).rest();
+    return rest != null && rest.length() >= WAITING_BYTES && rest.byteAt(0) == WAITING;
   }
 
   /**
@@ -127,14 +134,17 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
           visible,
           passed -> passed != null ? cursorAt(passed) : waiting(sinceMs, afterLast(visible)));
     }
-    Bytes start = Objects.requireNonNullElse(cursor, Bytes.EMPTY);
-    if (!isWaiting(start)) {
+    var given = SealedCursor.decode(cursor);
+    Bytes start = Objects.requireNonNullElse(given.rest(), Bytes.EMPTY);
+    if (!isWaiting(cursor)) {
       return sifted(
-          resume(start, visible), visible, passed -> passed == null ? start : cursorAt(passed));
+          resume(start, given.seal(), visible),
+          visible,
+          passed -> passed == null ? start : cursorAt(passed));
     }
     long since = start.slice(1, WAITING_BYTES).asLong();
     return sifted(
-        resume(start.slice(WAITING_BYTES, start.length()), visible),
+        resume(start.slice(WAITING_BYTES, start.length()), given.seal(), visible),
         visible.and(row -> atMs(row) >= since || visibleAtOnce.test(row)),
         passed -> passed == null ? start : waiting(since, passed));
   }
@@ -153,7 +163,7 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
         records.isEmpty()
             ? ifEmpty.apply(stoppedAt == null ? null : after(stoppedAt))
             : cursorAt(after(sieve.rows().get(records.size() - 1)));
-    return new Page<>(records, next, stoppedAt != null || records.size() < sieve.rows().size());
+    return sealedIfLast(records, next, stoppedAt != null || records.size() < sieve.rows().size());
   }
 
   /** A key that no visible row follows. */
@@ -185,7 +195,11 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     return Bytes.wrap(new byte[] {WAITING}).concat(Bytes.ofLong(sinceMs)).concat(cursorAt(from));
   }
 
-  private Bytes resume(Bytes cursor, Predicate<Row> shown) {
+  private Bytes resume(Bytes cursor, @Nullable Seal seal, Predicate<Row> shown) {
+    Bytes kept = seal == null ? null : seal.pastRetired(reader, cursor);
+    if (kept != null) {
+      return owner.concat(kept);
+    }
     Bytes from = owner.concat(cursor);
     int checkAt = RecordKey.STAMP_BYTES + Long.BYTES;
     if (cursor.length() >= checkAt && cursor.byteAt(0) == RecordKey.MARK) {

@@ -122,6 +122,7 @@ public final class Statements {
    * @param foldsOpenings whether the span's opening balances count as before it, with no entry
    * @param within the sums of the span's entries so far, by currency
    * @param after the same for those after the span
+   * @param seal the newest, if the page was the last
    */
   private record Place(
       int question,
@@ -131,7 +132,8 @@ public final class Statements {
       long untilAfter,
       boolean foldsOpenings,
       Map<String, Long> within,
-      Map<String, Long> after) {
+      Map<String, Long> after,
+      @Nullable Seal seal) {
     Place {
       Require.present("position", position);
       Require.present("part", part);
@@ -206,7 +208,8 @@ public final class Statements {
       var position = BankRecords.Position.after(through.seqno());
       return query.at(
           Json.write(
-              new Place(question(query), position, part, end, 0, foldsOpenings, within, after)));
+              new Place(
+                  question(query), position, part, end, 0, foldsOpenings, within, after, null)));
     }
   }
 
@@ -217,7 +220,7 @@ public final class Statements {
     if (query.cycle() != null && place.end != null) {
       Listing.requireVersion(tx, Tables.CYCLES, Bytes.utf8(query.cycle()), place.end, row -> true);
     }
-    records.seek(place.position);
+    records.seek(place.position, place.seal);
     Part part = place.part;
     List<Entry> entries = new ArrayList<>();
     int limit = Objects.requireNonNullElse(query.limit(), DEFAULT_LIMIT);
@@ -253,7 +256,8 @@ public final class Statements {
                 place.untilAfter,
                 place.foldsOpenings,
                 place.within,
-                place.after));
+                place.after,
+                records.hasNext() ? null : Seal.newest(tx)));
     if (records.hasNext()) {
       return new Page(entries, next, true, null, null);
     }
@@ -302,7 +306,8 @@ public final class Statements {
         untilAfter,
         foldsOpenings(query, previous),
         Map.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** An account's statement from its start, and the first cycle, open with the opening balances. */

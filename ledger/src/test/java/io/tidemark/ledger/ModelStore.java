@@ -1,12 +1,14 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
@@ -14,6 +16,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.math.BigInteger;
@@ -41,6 +44,7 @@ final class ModelStore {
   Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
   Bytes requestIdPrefix = Bytes.utf8("r");
   int readsOfLastCall;
+  private Retired retired = Retired.NOTHING;
 
   /** The result, the reason for a decline, or "ok". Arguments and results pass through JSON. */
   Object call(Principal caller, String name, Object arguments) {
@@ -72,6 +76,22 @@ final class ModelStore {
   /** As if every transaction had been rolled back, and one like it had taken its place. */
   void moveToTerm(long term) {
     versions.replaceAll((_, id) -> new TxId(term, id.seqno()));
+  }
+
+  /** Seals a period, and returns what retires with it. */
+  Retired seal() {
+    int number = rows(Table.PERIODS).size();
+    var last = new TxId(1, requests++);
+    Bytes key = Bytes.utf8("%010d".formatted(number));
+    var period = Map.of("number", number, "last", last, "sealed_ms", now.toEpochMilli());
+    rows(Table.PERIODS).put(key, Json.write(period));
+    versions.put(List.of(Table.PERIODS.name(), key), new TxId(1, requests));
+    return new Retired(last, now);
+  }
+
+  /** Refuses scans of those rows from now on. They stay, for the audit. */
+  void retire(Retired periods) {
+    retired = periods;
   }
 
   /** Leaves the state as release 0.1.0 would have, which remembered no keys. */
@@ -116,7 +136,13 @@ final class ModelStore {
       Tables.ALL.forEach(table -> state.put(table.name(), new TreeMap<>(rows(table))));
       state.put(Table.REVOKED.name(), new TreeMap<>(rows(Table.REVOKED)));
       state.put(REMEMBERED.name(), new TreeMap<>(rows(REMEMBERED)));
+      state.put(Table.PERIODS.name(), new TreeMap<>(rows(Table.PERIODS)));
       readsOfLastCall = 0;
+    }
+
+    @Override
+    public Retired retired() {
+      return retired;
     }
 
     @Override
@@ -217,6 +243,14 @@ final class ModelStore {
 
     @Override
     public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
+      if (table.layout() == Table.Layout.RECORD && !retired.equals(Retired.NOTHING)) {
+        int mark = RecordKey.markIn(range.from().array(), 0);
+        if (mark < 0
+            || RecordKey.seqno(range.from().slice(0, mark + RecordKey.STAMP_BYTES))
+                <= retired.through().seqno()) {
+          throw new TidemarkException(ErrorCode.TOO_OLD, "only in the archive");
+        }
+      }
       return matching(table, Row::key, range, order, null, limit);
     }
 

@@ -10,6 +10,9 @@ public record Table(String name, Layout layout, ReadRule readRule, List<Index> i
   /** The server's list of revocations. Procedures use it through {@link Reader#isRevoked}. */
   public static final Table REVOKED = of("sys.revoked", Layout.LARGE);
 
+  /** The server's list of sealed periods, oldest first. Each seal adds a row, which stays. */
+  public static final Table PERIODS = of("sys.periods", Layout.LARGE);
+
   private static final String SETTINGS_PREFIX = "sys.set.";
 
   /** How the table is used, which decides how it is stored and cached. */

@@ -13,7 +13,7 @@ import java.util.Objects;
  * It is a row of JSON in {@link #TABLE}, and stays there once the period is retired.
  */
 public record Period(long number, TxId last, long sealedMs) {
-  public static final Table TABLE = Table.of("sys.periods", Table.Layout.LARGE);
+  public static final Table TABLE = Table.PERIODS;
 
   static Period read(Snapshot state, long number) {
     return Json.read(Objects.requireNonNull(state.get(TABLE, key(number))), Period.class);
