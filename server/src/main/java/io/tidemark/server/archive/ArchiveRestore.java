@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -65,7 +66,7 @@ public final class ArchiveRestore {
       if (id.seqno() <= vouched.seqno()) {
         return lostEnd(vouched, "To do without them, restore to " + last.end());
       }
-    } else if (last.terms().termAt(id.seqno()) == id.term()) {
+    } else if (holds(last.terms(), id)) {
       Optional<Archive.Span> before = part.lastSpanBefore(id.seqno());
       if (before.isPresent()) {
         long seqno = before.get().last();
@@ -95,9 +96,7 @@ public final class ArchiveRestore {
         throw e;
       }
       return Optional.of(
-          part.lastReadableChunk()
-              .filter(last -> last.terms().termAt(id.seqno()) == id.term())
-              .orElseThrow(() -> e));
+          part.lastReadableChunk().filter(last -> holds(last.terms(), id)).orElseThrow(() -> e));
     }
   }
 
@@ -118,6 +117,7 @@ public final class ArchiveRestore {
         LogChunk chunk = lastChunk(part, last.get(), millis);
         // The number is the time of init, perhaps long before. The mark's term is the restore's.
         if (chunk.terms().incarnation().term() <= millis) {
+          requireNotOutlived(part, chunk);
           if (chunk.millis() <= millis) {
             requireEnd(part, chunk.end(), vouched, "To do without them, restore to " + chunk.end());
           }
@@ -127,6 +127,53 @@ public final class ArchiveRestore {
       }
     }
     throw new IOException("the archive has nothing of cluster " + archive.cluster() + " by then");
+  }
+
+  /**
+   * A restore may have been given up, or the old cluster left running. The archive cannot tell
+   * which, so if an earlier incarnation committed after this one was last heard of, only an ID will
+   * do.
+   */
+  private static void requireNotOutlived(Archive part, LogChunk last) throws IOException {
+    long heardOf = lastHeardOf(part, last);
+    List<String> rivals = new ArrayList<>();
+    for (long incarnation : part.incarnations()) {
+      if (incarnation < part.incarnation()) {
+        Archive earlier = part.in(incarnation);
+        Optional<LogChunk> dated = lastDatedChunk(earlier, earlier.lastSpan());
+        if (dated.isPresent()
+            && dated.get().millis() > heardOf
+            && !holds(last.terms(), dated.get().end())) {
+          rivals.add(earlier.lastReadableChunk().orElse(dated.get()).end().toString());
+        }
+      }
+    }
+    if (!rivals.isEmpty()) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "the incarnation that was restored last by then ends at %s, but an earlier one outlived it"
+                  + " and went on to %s. Give --to the ID that you mean; or, if that restore was given"
+                  + " up and nothing was restored from it, move %s/%015d/ out of the archive",
+              last.end(),
+              String.join(", and another to ", rivals),
+              part.cluster(),
+              part.incarnation()));
+    }
+  }
+
+  /** One that has committed nothing has only the times of its mark and of its first copy. */
+  private static long lastHeardOf(Archive part, LogChunk last) throws IOException {
+    long millis =
+        Math.max(last.terms().incarnation().term(), latestMillis(part, last.end().seqno()));
+    List<StateCopy.Listed> copies = StateCopy.list(part);
+    return copies.isEmpty()
+        ? millis
+        : Math.max(millis, copies.getFirst().readIfWhole(part).map(StateCopy::millis).orElse(0L));
+  }
+
+  private static boolean holds(TermHistory terms, TxId id) {
+    return terms.termAt(id.seqno()) == id.term();
   }
 
   /** Chunks that are missing at the end leave no hole. */
@@ -168,7 +215,7 @@ public final class ArchiveRestore {
    */
   public void requireLogPastTheTime() throws IOException {
     var end = new TxId(terms.termAt(lastSeqno), lastSeqno);
-    if (latestMillis(log.of(end.term())) <= lastMillis) {
+    if (latestMillis(log.of(end.term()), lastSeqno) <= lastMillis) {
       throw new IOException(
           ("the archive ends at %s, and has nothing that is dated after that time, so commits from"
                   + " before it may be missing. For all that it has, restore to %1$s")
@@ -176,21 +223,26 @@ public final class ArchiveRestore {
     }
   }
 
-  /** That of the last chunk to be restored that is whole and has a time, or 0. */
-  private long latestMillis(Archive part) throws IOException {
-    for (Optional<Archive.Span> span = part.lastSpanBefore(lastSeqno + 1);
+  /** That of the last chunk through a sequence number that is whole and has a time, or 0. */
+  private static long latestMillis(Archive part, long seqno) throws IOException {
+    return lastDatedChunk(part, part.lastSpanBefore(seqno + 1)).map(LogChunk::millis).orElse(0L);
+  }
+
+  private static Optional<LogChunk> lastDatedChunk(Archive part, Optional<Archive.Span> from)
+      throws IOException {
+    for (Optional<Archive.Span> span = from;
         span.isPresent();
         span = part.lastSpanBefore(span.get().last())) {
       try {
-        long millis = part.get(span.get()).millis();
-        if (millis > 0) {
-          return millis;
+        LogChunk chunk = part.get(span.get());
+        if (chunk.millis() > 0) {
+          return Optional.of(chunk);
         }
       } catch (DamagedObjectException _) {
         // An earlier one may do.
       }
     }
-    return 0;
+    return Optional.empty();
   }
 
   /**
@@ -277,7 +329,7 @@ public final class ArchiveRestore {
       Archive part = archive.in(incarnation);
       for (StateCopy.Listed listed : StateCopy.list(part).reversed()) {
         TxId at = listed.position();
-        if (at.seqno() > lastSeqno || terms.termAt(at.seqno()) != at.term()) {
+        if (at.seqno() > lastSeqno || !holds(terms, at)) {
           continue;
         }
         try {

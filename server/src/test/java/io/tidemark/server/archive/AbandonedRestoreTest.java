@@ -1,0 +1,133 @@
+package io.tidemark.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.TxId;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.transfer.Restoration;
+import io.tidemark.store.engine.MemoryEngine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The newest incarnation need not be the one that went on. */
+class AbandonedRestoreTest {
+  private final Random random = new Random(1);
+  private final FaultyStore store = new FaultyStore(random);
+  private final Archive archive = new Archive(store, ArchiveKey.generate(), "c", 0);
+  private long now = 1_000_000;
+  private ArchivedCluster old;
+  private TxId early;
+
+  @TempDir Path scratch;
+
+  @BeforeEach
+  void found() throws IOException {
+    old =
+        new ArchivedCluster(archive, new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
+    early = commit(old);
+    commit(old);
+  }
+
+  @Test
+  void itDoesNotHideTheClusterThatWentOn() throws IOException {
+    ArchivedCluster tried = restoredTo(early);
+    TxId abandoned = commit(tried);
+    long whileBothRan = now - 1;
+    TxId since = commit(old);
+    long afterwards = now;
+    TxId last = commit(old);
+
+    for (long millis : new long[] {whileBothRan, afterwards, Long.MAX_VALUE}) {
+      assertThatThrownBy(() -> ArchiveRestore.to(archive, millis))
+          .hasMessageContainingAll("ends at " + abandoned, "went on to " + last, folderOf(tried));
+    }
+    assertThat(reachedBy(ArchiveRestore.to(archive, last))).isEqualTo(last);
+    assertThat(reachedBy(ArchiveRestore.to(archive, abandoned))).isEqualTo(abandoned);
+
+    store.names(folderOf(tried)).forEach(store.objects::remove);
+    assertThat(reachedBy(ArchiveRestore.to(archive, afterwards))).isEqualTo(since);
+    assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
+  }
+
+  @Test
+  void norDoTwoOfThemOrADamagedLastChunk() throws IOException {
+    commit(restoredTo(early));
+    commit(restoredTo(early));
+    TxId readable = commit(old);
+    commit(old);
+    store.damage(store.names(archive.folder("log")).getLast());
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContaining("went on to " + readable);
+  }
+
+  @Test
+  void itDoesNotHinderTheNextIncarnation() throws IOException {
+    commit(restoredTo(early));
+    TxId last = commit(restoredTo(commit(old)));
+
+    assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
+  }
+
+  @Test
+  void anOldClusterThatWasStoppedLateHindersNothing() throws IOException {
+    ArchivedCluster next = restoredTo(early);
+    TxId first = commit(next);
+    commit(old);
+    long between = now;
+    TxId last = commit(next);
+
+    assertThat(reachedBy(ArchiveRestore.to(archive, between))).isEqualTo(first);
+    assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
+  }
+
+  @Test
+  void norDoesOneWhoseClocksWereAheadIfAllOfItWasRestored() throws IOException {
+    long rightTime = now;
+    now += 3_600_000;
+    TxId end = commit(old);
+    now = rightTime;
+    TxId last = commit(restoredTo(end));
+
+    assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
+  }
+
+  /** Commits and archives an entry, later than all before it. */
+  @CanIgnoreReturnValue
+  private TxId commit(ArchivedCluster cluster) throws IOException {
+    cluster.millis = now + 1000;
+    cluster.commit();
+    cluster.settle();
+    now = cluster.millis;
+    return cluster.committed.position();
+  }
+
+  private ArchivedCluster restoredTo(TxId id) throws IOException {
+    var engine = new MemoryEngine();
+    LogPosition start =
+        Restoration.resume(engine, fill(engine, ArchiveRestore.to(archive, id)), now, Map.of());
+    return new ArchivedCluster(archive.in(now), engine, start, null, random, scratch);
+  }
+
+  private static String folderOf(ArchivedCluster cluster) {
+    return cluster.archive.folder("log").replace("log/", "");
+  }
+
+  private TxId reachedBy(ArchiveRestore plan) throws IOException {
+    var engine = new MemoryEngine();
+    var _ = fill(engine, plan);
+    return engine.position();
+  }
+
+  private TermHistory fill(MemoryEngine engine, ArchiveRestore plan) throws IOException {
+    return plan.into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+  }
+}
