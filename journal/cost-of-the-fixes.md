@@ -36,6 +36,7 @@ One key of an embedded store that eight threads contend for takes [a half to a q
 - The archive's writer rereads the newest copy of the state, at up to 1 MB/s.
 - Each `archive sync` reads that whole copy and the log since, so a large state needs a longer `--wait`.
 - A restore to a time after the archive's last transaction is refused, and takes an ID instead. So does one to the end if the receipt is damaged. No new client can be named `archive`.
+- A restore takes an ID if an earlier incarnation wrote after the newest. Another cluster's backup cannot be restored after `init --from`, so it needs new certificates.
 - With several nodes, nothing retires past a hole in the archive's log.
 - A node that has been cut off or behind for 10 s refuses members' and auditors' reads.
 - A node serves only once it has heard a majority's clocks, and after `recover` only once the archive has answered.

@@ -63,6 +63,7 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
       InputStream in, NodeConfig config, Map<Bytes, Bytes> revoked, boolean withoutRetired)
       throws IOException {
     var backup = new Restore(in);
+    requireOnePast(backup, config);
     long term = firstTerm(config, backup.cluster(), backup.version().term());
     Loader loader =
         engine -> {
@@ -85,6 +86,22 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
         };
     Restoration done = run(config, term, revoked, loader);
     return new Restoration(backup.version(), done.position(), done.retired());
+  }
+
+  /**
+   * A successor has the old cluster's ID, and so its clients and archive, to which another
+   * cluster's transaction IDs mean other transactions. A backup without terms brings no IDs along.
+   */
+  private static void requireOnePast(Restore backup, NodeConfig config) throws IOException {
+    if (config.incarnation() > 0
+        && backup.terms().isPresent()
+        && !backup.cluster().equals(config.cluster())) {
+      throw new IOException(
+          ("the backup is of cluster %s, but this node continues cluster %s, where the same IDs name"
+                  + " other transactions. Run 'tidemark init' again, from the folder of cluster %1$s"
+                  + " or without --from")
+              .formatted(backup.cluster(), config.cluster()));
+    }
   }
 
   private static TxId retiredIn(Engine engine) {

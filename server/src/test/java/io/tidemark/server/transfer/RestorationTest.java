@@ -112,6 +112,37 @@ class RestorationTest {
   }
 
   @Test
+  void aSuccessorTakesOnlyABackupOfItsOwnCluster() throws IOException {
+    for (boolean withoutRetired : new boolean[] {false, true}) {
+      var foreign = new ByteArrayInputStream(backup);
+      assertThatThrownBy(
+              () -> Restoration.run(foreign, successorOf("c1"), Map.of(), withoutRetired))
+          .hasMessageContainingAll("of cluster c0", "continues cluster c1", "without --from");
+    }
+    assertThat(network.config("n1").data()).doesNotExist();
+
+    var own = new ByteArrayInputStream(backup);
+    assertThat(Restoration.run(own, successorOf("c0"), Map.of(), false).restored())
+        .isEqualTo(new TxId(7, 20));
+  }
+
+  private NodeConfig successorOf(String cluster) throws IOException {
+    NodeConfig node = network.certified("n1");
+    return new NodeConfig(
+        cluster,
+        node.name(),
+        node.data(),
+        node.witness(),
+        node.listen(),
+        node.tls(),
+        node.members(),
+        node.applications(),
+        node.budget(),
+        1000,
+        node.archive());
+  }
+
+  @Test
   void aClusterWithAMemberWhoseNameIsRevokedIsNotRestored() throws IOException {
     Bytes key = Bytes.utf8("name/n2");
     var in = new ByteArrayInputStream(backup);
