@@ -29,11 +29,12 @@ class State:
     credit: Counter[str] = field(default_factory=Counter)
     positions: Counter[str] = field(default_factory=Counter)
     frozen: set[str] = field(default_factory=set)
+    closed_positions: Counter[str] = field(default_factory=Counter)
     entries: list[tuple[str, int]] = field(default_factory=list)
     declines: set[str] = field(default_factory=set)
 
     def after(self, procedure: str, arguments: Json) -> "State":
-        kept = (self.balances, self.credit, self.positions, self.frozen)
+        kept = (self.balances, self.credit, self.positions, self.frozen, self.closed_positions)
         state, needs = State(*deepcopy(kept)), Needs()
         state.run(procedure, arguments, needs)
         floors = [(a, -state.credit[a]) for a, total in needs.paid.items() if total < 0]
@@ -65,6 +66,11 @@ class State:
                 self.credit[arguments["account"]] = arguments["credit"]
             case "freeze":
                 (self.frozen.add if arguments["frozen"] else self.frozen.discard)(arguments["bank"])
+            case "close":
+                gains = (n - self.closed_positions[bank] for bank, n in self.positions.items())
+                if any(not -(2**63) <= gain < 2**63 for gain in gains):
+                    self.declines.add("overflow")
+                self.closed_positions = self.positions.copy()
 
     def of_bank(self, bank: str) -> dict[str, int]:
         return {name: n for name, n in sorted(self.balances.items()) if bank_of(name) == bank}
@@ -85,14 +91,16 @@ class Replay:
     def __init__(self, writes: dict[TxId, Json], cycles: list[Json]) -> None:
         """`cycles` are answers to `ledger.cycle`. They show whether an earlier run closed one."""
         self.order = sorted(writes)
-        self.closes = {
-            w["args"]["cycle"]: i for i, w in writes.items() if w["op"] == "ledger.close"
-        }
-        first = str(min(self.closes.values(), default=None))
-        self.follows_a_cycle = any(c["txid"] == first and c.get("previous_txid") for c in cycles)
         self._states = [State()]
         for txid in self.order:
             self._states.append(self._states[-1].after(writes[txid]["op"], writes[txid]["args"]))
+        self.closes = {
+            w["args"]["cycle"]: i
+            for i, w in writes.items()
+            if w["op"] == "ledger.close" and not self.at(i).declines
+        }
+        first = str(min(self.closes.values(), default=None))
+        self.follows_a_cycle = any(c["txid"] == first and c.get("previous_txid") for c in cycles)
 
     def at(self, txid: TxId) -> State:
         return self._states[bisect_right(self.order, txid)]

@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Transaction;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ public final class Cycles {
     Map<String, Long> gains = new TreeMap<>();
     for (Row position : tx.scan(Tables.POSITIONS, KeyRange.ALL, Integer.MAX_VALUE)) {
       Bytes before = tx.get(Tables.CLOSED_POSITIONS, position.key());
-      long gain = Math.subtractExact(position.value().asLong(), Tables.counter(before));
+      long gain = gain(Tables.counter(before), position.value().asLong());
       gains.put(position.key().asUtf8(), gain);
       if (gain != 0) {
         tx.put(Tables.CLOSED_POSITIONS, position.key(), position.value());
@@ -66,6 +67,15 @@ public final class Cycles {
     String previous = last == null ? null : new Decoder(last).rest();
     tx.put(Tables.CYCLES, key, new Cycle(tx.now().toEpochMilli(), previous, gains).encode());
     tx.put(Tables.LAST_CYCLE, LAST, new Encoder().finish(close.cycle()));
+  }
+
+  /** Each position fits in 64 bits, but its swing in one cycle may not. */
+  private static long gain(long before, long now) {
+    try {
+      return Math.subtractExact(now, before);
+    } catch (ArithmeticException tooLarge) {
+      throw Bound.OVERFLOW;
+    }
   }
 
   static Closed closed(Transaction tx, Query query) {

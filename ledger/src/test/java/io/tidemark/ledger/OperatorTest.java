@@ -181,6 +181,25 @@ class OperatorTest extends LedgerFixture {
         .isEqualTo("no_such_cycle");
   }
 
+  @Test
+  void aCloseIsDeclinedWhileAGainIsTooLargeToRecord() {
+    long most = Long.MAX_VALUE;
+    store.call(ADMIN, Ledger.OPEN, open("a/g", "XAU", most));
+    store.call(ADMIN, Ledger.OPEN, open("b/g", "XAU", 0));
+    store.call(A, Ledger.TRANSFER, new Transfer("a/g", "b/g", most, "XAU", null));
+    store.call(OPERATOR, Ledger.CLOSE, new Close("1"));
+    store.call(B, Ledger.TRANSFER, new Transfer("b/g", "a/g", most, "XAU", null));
+    store.call(OPERATOR, Ledger.DEFUND, new Fund("a/g", most, "XAU", null));
+    store.call(OPERATOR, Ledger.FUND, new Fund("b/g", most, "XAU", null));
+    store.call(B, Ledger.TRANSFER, new Transfer("b/g", "a/g", 5, "XAU", null));
+
+    assertThat(store.call(OPERATOR, Ledger.CLOSE, new Close("2"))).isEqualTo("overflow");
+
+    store.call(A, Ledger.TRANSFER, new Transfer("a/g", "b/g", 5, "XAU", null));
+    assertThat(store.call(OPERATOR, Ledger.CLOSE, new Close("2"))).isEqualTo("ok");
+    assertThat(gains(A, "2")).isEqualTo(Map.of("a", Map.of("XAU", most)));
+  }
+
   private Map<String, Map<String, Long>> gains(Principal caller, String cycle) {
     return ((Cycles.Closed) store.call(caller, Ledger.CYCLE, new Cycles.Query(cycle, null)))
         .positions();
