@@ -31,5 +31,10 @@
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-known-issue</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

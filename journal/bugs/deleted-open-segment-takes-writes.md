@@ -16,6 +16,6 @@ With eight writers and the segments deleted on a lone node, on a leader and on a
 
 **Cost.** One look-up of a name for each sync of the log, not measured. A lone node or a majority whose newest segment is deleted waits for `recover`.
 
-**What stays.** Deleting a closed segment that the state has not yet flushed is noticed only by a reader. A crash before the next flush then cuts the log there, as any damage does, and the disk counts as lost.
+**What stays.** [Deleting a closed segment](deleted-unflushed-segment-cuts-the-log.md) that the state has not yet flushed is noticed only by a reader. A crash before the next flush then cuts the log there, as any damage does, and the disk counts as lost.
 
 **Weighed and dropped.** Going on in a new segment would confirm writes that no start can reach before the next flush. Halting would lose a lone node's commits since its last flush.

@@ -3,6 +3,7 @@ package io.tidemark.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.disk.SimulatedDisk;
 import java.util.List;
 import java.util.Random;
@@ -61,6 +62,30 @@ class MissingFileTest {
     segmentsOf(disk).forEach(disk::delete);
 
     assertThatThrownBy(() -> log.writer().maintain(flushed, 0))
+        .isInstanceOf(DamagedLogException.class);
+  }
+
+  @Test
+  void aStartDistrustsALogThatLacksAnUnflushedSegment() {
+    log.log().saveVote(log.log().vote().withIntact(true));
+    var _ = log.writer().step();
+    assertThat(log.isIntact()).isTrue();
+    disk.delete(segmentsOf(disk).get(1));
+    disk.syncFolder();
+    disk.crash();
+
+    var after = SegmentedLog.open(disk, SHORT, random, 0);
+
+    assertThat(after.damage()).isNotEmpty();
+    assertThat(after.isIntact()).isFalse();
+  }
+
+  @Test
+  @KnownIssue("a running node confirms writes behind a deleted segment that is not yet flushed")
+  void norDoesAnythingBecomeDurableBehindIt() {
+    disk.delete(segmentsOf(disk).get(1));
+
+    assertThatThrownBy(() -> Entries.fill(log, 1, 1, random))
         .isInstanceOf(DamagedLogException.class);
   }
 

@@ -37,6 +37,7 @@ class UnbrokenLogTest {
   private final Random random = new Random(1);
   private final FaultyStore store = new FaultyStore(random);
   private final Archive archive = new Archive(store, ArchiveKey.generate(), "c", 0);
+  private final ArchiveHealth health = new ArchiveHealth(Duration.ofSeconds(10));
   private ArchivedCluster cluster;
   private boolean alone = true;
   @TempDir Path scratch;
@@ -121,14 +122,29 @@ class UnbrokenLogTest {
   @Test
   void aStateThatHasRetiredRowsFillsNoHoleAmongThem() throws IOException {
     emptyTheArchive();
+    retireFiveTransactions();
+
+    assertThat(retirable(unbroken(cluster.committed, null))).isZero();
+  }
+
+  @Test
+  @KnownIssue("status names no problem if the archive lacks rows that have retired")
+  void butItNamesTheHoleAsAProblem() throws IOException {
+    emptyTheArchive();
+    retireFiveTransactions();
+
+    var _ = retirable(unbroken(cluster.committed, null));
+
+    assertThat(health.problem()).isNotEmpty();
+  }
+
+  private void retireFiveTransactions() {
     var writer = new BatchWriter();
     writer.begin(cluster.term, last() + 1, 0);
     var horizon = new Horizon(1, 0, 0, 1, new TxId(1, 5), 0, 0, 0, List.of());
     writer.write(Space.of(Horizon.TABLE).key(Horizon.KEY), Json.write(horizon).array());
     writer.endTransaction();
     cluster.committed.apply(List.of(writer.seal()));
-
-    assertThat(retirable(unbroken(cluster.committed, null))).isZero();
   }
 
   @Test
@@ -190,7 +206,12 @@ class UnbrokenLogTest {
     var retention =
         new Retention(cluster.archive, kept, () -> Instant.ofEpochMilli(cluster.millis));
     return new UnbrokenLog(
-        cluster.archive, retention, state, () -> alone, () -> cluster.millis * 1_000_000, _ -> {});
+        cluster.archive,
+        retention,
+        state,
+        () -> alone,
+        () -> cluster.millis * 1_000_000,
+        health::damaged);
   }
 
   private long retirable(UnbrokenLog unbroken) throws IOException {

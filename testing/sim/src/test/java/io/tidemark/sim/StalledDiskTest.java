@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.Overview;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import io.tidemark.server.replica.Report;
 import io.tidemark.store.window.WindowLimits;
@@ -48,6 +49,35 @@ class StalledDiskTest {
     s.run(ofSeconds(13));
 
     assertThat(s.allBut(full)).allMatch(m -> m.running().replica().logNeededAfter() > holds);
+  }
+
+  @Test
+  void aLeaderFeedsItsOnlyFollowerFromItsDisk() {
+    feedTheOnlyFollower(0);
+  }
+
+  @Test
+  @KnownIssue("a leader that can read none of its log sends no state to a follower that is behind")
+  void orFromItsStateIfItCanReadNoneOfItsLog() {
+    feedTheOnlyFollower(1);
+  }
+
+  private static void feedTheOnlyFollower(double readFailures) {
+    var s = new Scenario(Profile.reference(3).withLog(new LogOptions(4000, 200, 1 << 30)), 1);
+    Machine leader = s.leader();
+    Machine behind = s.allBut(leader).getFirst();
+    behind.kill();
+    for (int i = 0; i < 50; i++) {
+      s.commit(leader);
+    }
+    long last = s.commit(leader).seqno();
+    leader.folder().disk().failReads(readFailures);
+
+    behind.start();
+    s.allBut(leader, behind).forEach(Machine::kill);
+
+    s.await("it catches up", () -> behind.running().standing().committed().seqno() >= last);
+    s.commit(s.leader());
   }
 
   @Test
