@@ -38,12 +38,12 @@ Each has its page under [bugs](bugs/README.md).
 - By reading: A stopping node that gets the lead may exit before another is warm.
 - By reading, in the log: An unreadable `pins`, `callers`, `revoked` or `pending-N` counts as absent. A damaged newest segment stalls a follower's catch-up until the next write. Pins keep the log beyond `log_disk`.
 - By reading, of members: An interrupted `member add` leaves a member that `member remove` denies. A name that was only just added can still be revoked.
-- By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404. `tidemark feed` prints an ID's odd bytes as `\xNN`, which `tidemark request` takes literally. `ledger.close` may overflow after swings near 2^63.
+- By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404. `tidemark feed` prints an ID's odd bytes as `\xNN`, which `tidemark request` takes literally.
 - Seen once, in the embedded store: a run of unthrottled rollbacks did not finish in 100 s.
 - Seen once: with the archive down, a node that returned after `recover` waited for it, so the loss of one other node stopped writes.
 - The simulator's links have no handshake, so it cannot show a caller that is missed there. Its `mayServe` ignores the term of the archive's end.
 - After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
-- Seen once each: a deposed leader with a slow disk seemed to exit; a hand-over during a slow call's hold gave `UNKNOWN`; Netty reported a leaked buffer on a client's thread.
+- Seen once each: a deposed leader with a slow disk seemed to exit; Netty reported a leaked buffer on a client's thread.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
 ## Leads that were no bugs

@@ -449,6 +449,7 @@ public final class Proposer {
         runner.inRun = true;
         runner.term = contact.term();
         runner.overdue = false;
+        runner.refused = false;
         runner.mode = offers.modeFor(next);
         return true;
       }
@@ -463,7 +464,7 @@ public final class Proposer {
   }
 
   private void handIn(Runner run, Submission write) {
-    if (watchdog.refuseIfOverdue(run, write, nowNanos)) {
+    if (watchdog.refuseIfOverdue(run, write, nowNanos) || run.refused) {
       return;
     }
     Standing standing = contact.standing();
@@ -495,8 +496,13 @@ public final class Proposer {
     if (outOfTouch) {
       replies.giveUpOnUntold();
     }
+    // At once, or their own proposers would hear of the next leader first, and be left in doubt.
+    for (Runner runner : runners) {
+      if (runner.write != null && !mayBeOffered(runner.write)) {
+        watchdog.refuse(runner, runner.write, NOT_LEADING);
+      }
+    }
     if (!contact.hasLeader()) {
-      // At once, or their own proposers would hear of the next leader first, and be left in doubt.
       backlog.removeAll(write -> !mayBeOffered(write)).forEach(w -> replies.fail(w, NOT_LEADING));
     }
     backlog

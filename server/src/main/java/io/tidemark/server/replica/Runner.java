@@ -53,8 +53,11 @@ public final class Runner {
   Mode mode = Mode.UNRUN;
   long term;
 
-  /** Whether the write has been refused for running too long, so that its run is to be dropped. */
+  /** Whether the run is past its time limit. */
   boolean overdue;
+
+  /** Whether the write has been refused while it runs, so that its run is to be dropped. */
+  boolean refused;
 
   // What the run came to: an error, a prepared transaction, or bytes and perhaps their result.
   @Nullable TidemarkException error;

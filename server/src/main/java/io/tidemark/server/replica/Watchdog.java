@@ -73,9 +73,17 @@ final class Watchdog {
       runner.overdue = true;
       TidemarkException error = runner.reads.overdue(describe(write));
       note.accept(error.getMessage() + " for " + write.write.request().caller().name());
-      replies.fail(write, error);
+      refuse(runner, write, error);
     }
     return runner.overdue;
+  }
+
+  /** Ends a write whose run goes on, unless that has been done. */
+  void refuse(Runner runner, Submission write, TidemarkException reason) {
+    if (!runner.refused) {
+      runner.refused = true;
+      replies.fail(write, reason);
+    }
   }
 
   private static String describe(Submission write) {

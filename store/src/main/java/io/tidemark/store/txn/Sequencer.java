@@ -127,14 +127,14 @@ public final class Sequencer<T> {
     }
   }
 
-  /** Takes back a rerun that this sequencer sent. Once closed, it refuses the rerun's calls. */
+  /** Takes back a rerun that this sequencer sent. Once closed, it has refused the calls already. */
   public void resume(Rerun<T> rerun) {
     if (!away.remove(rerun)) {
       return; // It was given up on.
     }
     reservations.release(rerun);
     List<Prepared<T>> runs = rerun.runs();
-    if (closed || runs.isEmpty()) {
+    if (runs.isEmpty()) {
       rerun.calls().forEach(call -> output.outcome(call.token, notLeading()));
       return;
     }
@@ -205,6 +205,8 @@ public final class Sequencer<T> {
     closed = true;
     batch.discard();
     reservations.clear().forEach(attempt -> heldTokens.add(attempt.token));
+    away.forEach(rerun -> heldTokens.addAll(rerun.tokens()));
+    away.clear();
     refusals.clear(heldTokens::add);
     heldTokens.forEach(token -> output.outcome(token, notLeading()));
     heldTokens.clear();

@@ -51,6 +51,7 @@ final class Machine {
   private @Nullable WitnessState outdatedWitness;
   private long syncNanos;
   private long readNanos;
+  private long runNanos;
   private boolean diskStalled;
   private boolean engineStalled;
   private boolean forgetful;
@@ -315,6 +316,15 @@ final class Machine {
 
   long readNanos() {
     return readNanos;
+  }
+
+  /** Makes each run and rerun of a write take this much longer. */
+  void slowRuns(long nanos) {
+    runNanos = nanos;
+  }
+
+  long runNanos() {
+    return runNanos;
   }
 
   void stallDisk(boolean stalled) {

@@ -365,7 +365,7 @@ final class Node implements Core {
     @Override
     public void offload(Runnable work, Runnable then) {
       later(
-          world.millis(0.1, 20),
+          world.millis(0.1, 20) + machine.runNanos(),
           () -> {
             work.run();
             execute(then);

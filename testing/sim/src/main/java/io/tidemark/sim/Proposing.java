@@ -85,7 +85,7 @@ final class Proposing implements Proposer.Host {
       firstIsAwake &= spare;
     } else if (!Bank.blocks(runner.request())) {
       node.later(
-          moment(),
+          moment() + node.machine().runNanos(),
           () -> {
             runner.run();
             world.tally().count("run");

@@ -1,6 +1,7 @@
 package io.tidemark.sim;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxStatus;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A planned change of leader fails no write, on any node, with or without a request ID. */
@@ -55,6 +57,33 @@ class HandOverTest {
     s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
 
     assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
+  }
+
+  /** The leader runs calls that scan, and runs plain ones again if they have lost a race. */
+  @ParameterizedTest
+  @EnumSource(names = {"SCANS", "PLAIN"})
+  void callsThatTheOldLeaderIsStillRunningGoToTheNewOne(Kind kind) {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    var attempts = new ArrayList<Attempt>();
+    old.slowRuns(3000 * World.MS);
+    for (Machine at : s.allBut(old)) {
+      for (int i = 0; i < 5; i++) {
+        var move = new Bank.Move(s.clients.newMove().number(), 0, 1, 1, true, kind);
+        attempts.addAll(s.clients.write(at.running(), List.of(move), Write.Wait.FINAL));
+      }
+    }
+    s.run(ofMillis(600));
+    // Without a later write in this term, the log would prove them absent.
+    s.write(s.allBut(old).getLast(), s.clients.newMove().as(false, 0, Kind.PLAIN));
+    assertThat(attempts).anyMatch(attempt -> attempt.id() == null);
+
+    var _ = old.running().reception().transferLeadership(s.allBut(old).getFirst().name());
+    s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
+
+    assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
+    s.run(ofSeconds(6)); // The old runs end, and must come to nothing.
+    s.healAndSettle();
   }
 
   @Test
