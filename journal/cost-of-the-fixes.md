@@ -53,6 +53,7 @@ One key of an embedded store that eight threads contend for takes [a half to a q
 - A node with several log files that cannot be read does not start until they can, or its folder is emptied.
 - A name in any voter's `node.toml` that was never a member's blocks a roll call. So do two non-voters that are down, and one delays it by 1 s.
 - The last page of a ledger listing reads one more row, and its cursor is 28 bytes longer.
+- A statement whose span has just ended waits for the bank's next entry, or up to 6 s, and up to 2 s more for its node to catch up. As a call it gets `UNAVAILABLE` meanwhile.
 
 ## Formats
 

@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
 import io.tidemark.api.Row;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param key that of the period's row
  */
 record Seal(Bytes key, TxId txid) {
+  /** A row of {@link Table#PERIODS}. */
+  record Period(long number, TxId last, long sealedMs) {}
+
   Seal {
     Require.present("key", key);
     Require.present("txid", txid);
@@ -27,6 +31,12 @@ record Seal(Bytes key, TxId txid) {
   static @Nullable Seal newest(Reader reader) {
     Row row = newestRow(reader);
     return row == null ? null : new Seal(row.key(), row.version());
+  }
+
+  /** When the newest was made, or zero. */
+  static long newestMs(Reader reader) {
+    Row row = newestRow(reader);
+    return row == null ? 0 : Json.read(row.value(), Period.class).sealedMs();
   }
 
   private static @Nullable Row newestRow(Reader reader) {

@@ -98,13 +98,16 @@ public final class Statements {
    * @param next also on the last page, from where a later query gets what has happened since
    * @param opening on the last page: the balance before the span, by currency
    * @param closing on the last page: the balance after it
+   * @param provisional true if entries from before {@code until} may be missing from the version
+   *     that was read, and otherwise null. A later query from the last {@code next} gets them
    */
   public record Page(
       List<Entry> entries,
       Bytes next,
       boolean more,
       @Nullable Map<String, Long> opening,
-      @Nullable Map<String, Long> closing) {}
+      @Nullable Map<String, Long> closing,
+      @Nullable Boolean provisional) {}
 
   private enum Part {
     BEFORE,
@@ -258,11 +261,20 @@ public final class Statements {
                 place.within,
                 place.after,
                 records.hasNext() ? null : Seal.newest(tx)));
+    Instant until = query.until();
+    Boolean provisional =
+        (until == null || part == Part.AFTER || hasAllBefore(tx, until)) ? null : true;
     if (records.hasNext()) {
-      return new Page(entries, next, true, null, null);
+      return new Page(entries, next, true, null, null, provisional);
     }
     Map<String, Long> closing = less(balances, place.after);
-    return new Page(entries, next, false, less(closing, place.within), closing);
+    return new Page(entries, next, false, less(closing, place.within), closing, provisional);
+  }
+
+  /** A payment is dated before it gets its ID, so one from before a time may come after it. */
+  private static boolean hasAllBefore(Transaction tx, Instant time) {
+    return Seal.newestMs(tx) - Listing.DISORDER_MS >= millis(time)
+        || tx.reaches(time.plusMillis(Listing.DISORDER_MS));
   }
 
   /** The present balances by currency, if the caller may know them. */

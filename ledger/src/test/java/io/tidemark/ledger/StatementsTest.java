@@ -120,6 +120,46 @@ class StatementsTest extends LedgerFixture {
     assertThat(whole(A, query).entries()).isEqualTo(first);
   }
 
+  @Test
+  void aSpanIsProvisionalUntilNoPaymentInFlightCanJoinIt() {
+    Instant start = store.now;
+    var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
+    payAt(start, 1);
+    store.now = start.plusSeconds(11);
+    var _ = store.seal();
+    Statements.Page early = whole(A, query);
+    assertThat(early.provisional()).isTrue();
+
+    payAt(start, 9);
+    store.now = start.plusSeconds(15);
+    var _ = store.seal();
+    Statements.Page rest = whole(A, query.at(early.next()));
+    assertThat(rest.provisional()).isNull();
+    assertThat(rest.entries()).hasSize(1);
+    assertThat(rest.closing()).isEqualTo(Map.of("EUR", 98L));
+  }
+
+  @Test
+  void orUntilALaterEntryHasEndedIt() {
+    Instant start = store.now;
+    var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
+    payAt(start, 1, 10);
+    assertThat(whole(A, query).provisional()).isNull();
+    assertThat(whole(A, OF_A1).provisional()).isNull();
+  }
+
+  @Test
+  @KnownIssue("a payment that is held up for over 5 s can join a span that was given as final")
+  void aFinalSpanStaysAsItWasThoughAPaymentWasHeldUp() {
+    Instant start = store.now;
+    var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
+    store.now = start.plusSeconds(16);
+    var _ = store.seal();
+    List<Entry> first = whole(A, query).entries();
+    payAt(start, 9);
+    assertThat(whole(A, query).entries()).isEqualTo(first);
+  }
+
   /** An edge that stayed where it was during the jump would put these into the wrong span. */
   @Test
   void paymentsAfterAJumpOfTheClocksAndItsRepairAreInTheSpanOfTheirTime() {
@@ -281,7 +321,8 @@ class StatementsTest extends LedgerFixture {
       var page = (Statements.Page) store.call(caller, Ledger.STATEMENT, query);
       entries.addAll(page.entries());
       if (!page.more()) {
-        return new Statements.Page(entries, page.next(), false, page.opening(), page.closing());
+        return new Statements.Page(
+            entries, page.next(), false, page.opening(), page.closing(), page.provisional());
       }
       query = query.at(page.next());
     }

@@ -32,6 +32,15 @@ public interface Transaction extends Reader {
     return !now().isBefore(deadline);
   }
 
+  /**
+   * Whether this version is known to have all that got its ID before a time. If that is up to 6 s
+   * ahead, a call is refused as {@code UNAVAILABLE} until then. A query is run again then, at a
+   * newer version, unless it names its version or its node cannot catch up.
+   */
+  default boolean reaches(Instant time) {
+    return false;
+  }
+
   void put(Table table, Bytes key, Bytes value);
 
   void delete(Table table, Bytes key);

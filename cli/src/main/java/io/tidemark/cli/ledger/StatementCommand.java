@@ -117,6 +117,7 @@ final class StatementCommand extends ClientCommand {
             null,
             Statements.MAX_LIMIT);
     var printer = new StatementPrinter(out(), ofAccount, csv, printsJson());
+    boolean ended = at == null && until != null && awaitEnd(query);
     TxId version = at == null ? client().version(View.LINEARIZABLE) : at;
     if (ofAccount && cycle == null && since == null && until == null && !follow) {
       printWholeLife(version, printer);
@@ -124,7 +125,7 @@ final class StatementCommand extends ClientCommand {
     }
     // At one version, the pages need not catch up with a busy bank. The pin keeps it readable.
     try (Snapshot pinned = client().pin(version)) {
-      query = printSpan(query, pinned, printer);
+      query = printSpan(query, pinned, ended, printer);
     }
     if (follow) {
       follow(query, version, printer);
@@ -132,12 +133,28 @@ final class StatementCommand extends ClientCommand {
     return Exit.OK;
   }
 
+  /** Whether all payments from before the span's end are Committed. The node waits for them. */
+  private boolean awaitEnd(Statements.Query span) throws IOException {
+    var edge = new Statements.Query(span.account(), span.bank(), null, until, until, null, 1);
+    try {
+      return pageOf(client().query(Ledger.STATEMENT, edge, View.LINEARIZABLE)).provisional()
+          == null;
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.TOO_OLD) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
   /**
    * Returns the query that goes on from the end. An account's entries wait for the last page, which
    * has the balance that they start from.
+   *
+   * @param ended whether the version is known to have the whole span
    */
   private Statements.Query printSpan(
-      Statements.Query query, Snapshot pinned, StatementPrinter printer)
+      Statements.Query query, Snapshot pinned, boolean ended, StatementPrinter printer)
       throws IOException, InterruptedException {
     List<Entry> waiting = new ArrayList<>();
     Consumer<Entry> listed = query.account() == null ? printer::entry : waiting::add;
@@ -165,6 +182,9 @@ final class StatementCommand extends ClientCommand {
     waiting.forEach(printer::entry);
     if (!follow) {
       printer.closing(requireNonNull(page.closing()));
+    }
+    if (!ended && page.provisional() != null) {
+      remark("This statement is provisional: entries from before " + until + " may still come.");
     }
     return query.at(page.next());
   }

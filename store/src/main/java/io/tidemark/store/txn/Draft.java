@@ -29,11 +29,13 @@ import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.StoredKey;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +69,7 @@ final class Draft implements StoredTransaction {
   private final boolean hasForecast;
   private final Thread thread = Thread.currentThread();
   private @Nullable Reader rights;
+  private @Nullable Predicate<Instant> reached;
   private @Nullable Catalog catalog;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
@@ -108,6 +111,11 @@ final class Draft implements StoredTransaction {
 
   void findRightsIn(Reader state) {
     rights = state;
+  }
+
+  /** For a query, whose version is not the newest just because it runs now. */
+  void findReachIn(Predicate<Instant> times) {
+    reached = times;
   }
 
   @Override
@@ -178,6 +186,19 @@ final class Draft implements StoredTransaction {
       expiryMillis = deadline.plusNanos(999_999).toEpochMilli(); // Rounded up.
     }
     return false;
+  }
+
+  @Override
+  public boolean reaches(Instant time) {
+    if (reached != null) {
+      return reached.test(time);
+    }
+    Duration left = Instant.ofEpochMilli(nowMillis).until(time);
+    if (left.isPositive() && left.compareTo(Preparer.LONGEST_WAIT_FOR_TIME) <= 0) {
+      String message = "the answer is not final before %s; ask again then".formatted(time);
+      throw failed(new TidemarkException(ErrorCode.UNAVAILABLE, message, left, null));
+    }
+    return !left.isPositive();
   }
 
   /** From when on the run no longer holds, because of what it was told of the time. */

@@ -13,6 +13,7 @@ import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Rights;
 import io.tidemark.store.Snapshot;
@@ -23,13 +24,18 @@ import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs requests against snapshots. Thread-safe; a call runs user code and may wait for the disk.
  */
 public final class Preparer {
+  /** How far ahead a time may be for {@link Transaction#reaches} to wait for it. */
+  public static final Duration LONGEST_WAIT_FOR_TIME = Duration.ofSeconds(6);
+
   /** The outcome of a shipped run that cannot be validated. The request itself must be sent. */
   public static final Outcome RUN_IT_HERE =
       new Outcome.Refused(
@@ -42,7 +48,8 @@ public final class Preparer {
   private final TransactionOptions options;
   private final RequestAge age;
   private final BusyReruns busyReruns;
-  private final RunFailures failures = new RunFailures();
+  private final RunFailures failures;
+  private final Predicate<Instant> reached;
 
   public Preparer(Catalogs catalogs) {
     this(catalogs, TransactionOptions.DEFAULT);
@@ -66,6 +73,24 @@ public final class Preparer {
     this.options = options;
     this.busyReruns = new BusyReruns(options.nanoClock());
     this.age = new RequestAge(options.requestRetention());
+    this.failures = new RunFailures();
+    this.reached = _ -> false;
+  }
+
+  private Preparer(Preparer same, Predicate<Instant> reached) {
+    this.monitor = same.monitor;
+    this.code = same.code;
+    this.catalogs = same.catalogs;
+    this.options = same.options;
+    this.busyReruns = same.busyReruns;
+    this.age = same.age;
+    this.failures = same.failures;
+    this.reached = reached;
+  }
+
+  /** The same, for a query of whose version it is known what it {@link Transaction#reaches}. */
+  public Preparer reaching(Predicate<Instant> times) {
+    return new Preparer(this, times);
   }
 
   /** The same, but its runs and their lost races show in no monitor. */
@@ -177,6 +202,7 @@ public final class Preparer {
     var attempt = new Attempt<>(this, request, request, wallMillis());
     Draft draft = new Draft(catalogs, options, attempt, snapshot, newReadTimer(), Forecast.NONE);
     draft.findRightsIn(rights);
+    draft.findReachIn(reached);
     try {
       Result result =
           resultOf(
@@ -196,7 +222,7 @@ public final class Preparer {
     return monitor;
   }
 
-  long wallMillis() {
+  public long wallMillis() {
     return options.wallClock().millis();
   }
 

@@ -37,6 +37,7 @@ public final class Operations {
   private final Versions versions;
   private final Writes writes;
   private final Reads reads;
+  private final TimeWaits timeWaits;
   private final Audits audits;
   private final Backups backups;
   private final TxStatuses txStatuses;
@@ -59,6 +60,7 @@ public final class Operations {
     this.versions = new Versions(sources.replica(), sources.store());
     this.writes = new Writes(sources.replica(), tally, sources.procedureMeters());
     this.reads = new Reads(sources, versions);
+    this.timeWaits = new TimeWaits(sources, versions);
     this.audits = new Audits(sources, versions);
     this.backups = new Backups(sources, versions, config.get().cluster(), this::check);
     this.txStatuses = new TxStatuses(sources.replica());
@@ -168,7 +170,7 @@ public final class Operations {
       case TABLES ->
           TableList.read(sources, versions, caller, request.getTables())
               .thenApply(reply::setTables);
-      case QUERY -> reads.query(origin, request.getQuery()).thenApply(reply::setQuery);
+      case QUERY -> timeWaits.query(origin, request.getQuery()).thenApply(reply::setQuery);
       case LOOK_UP -> reads.lookUp(origin, request.getLookUp()).thenApply(reply::setWrite);
       case HISTORY -> audits.history(origin, request.getHistory()).thenApply(reply::setHistory);
       case PIN -> audits.pin(caller, request.getPin()).thenApply(reply::setPin);

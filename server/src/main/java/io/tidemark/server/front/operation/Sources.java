@@ -25,4 +25,19 @@ public record Sources(
     History history,
     LogReader log,
     Revocations revocations,
-    ArchiveService archive) {}
+    ArchiveService archive) {
+  Sources with(Preparer other) {
+    return new Sources(
+        replica,
+        catalog,
+        applications,
+        procedureMeters,
+        other,
+        store,
+        engine,
+        history,
+        log,
+        revocations,
+        archive);
+  }
+}

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Fund;
 import io.tidemark.ledger.Hold;
@@ -22,6 +23,8 @@ import io.tidemark.store.txn.Result;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +139,25 @@ class LedgerOnTheStoreTest {
       var query =
           new Statements.Query("east/1", null, null, since, since.plusSeconds(60), null, null);
       assertThat(answer(Ledger.STATEMENT, query)).contains("closing");
+    }
+  }
+
+  @Test
+  void aCallForASpanThatHasJustEndedIsToldHowLongToWait() {
+    Instant until = Instant.ofEpochMilli(1_800_000_000_000L);
+    var now = new AtomicReference<>(until.minusSeconds(60));
+    try (var clocked = EmbeddedStore.inMemory(now::get, new Ledger())) {
+      var _ = clocked.call(EmbeddedStore.OWNER, Ledger.OPEN, open("east/1", 1));
+      var query = new Statements.Query("east/1", null, null, null, until, null, null);
+      Supplier<String> page =
+          () -> clocked.call(EAST, Ledger.STATEMENT, query).result().json().asUtf8();
+      assertThat(page.get()).contains("closing", "provisional");
+      now.set(until.plusSeconds(1));
+      assertThatThrownBy(page::get)
+          .isInstanceOfSatisfying(
+              TidemarkException.class, error -> assertThat(error.retryAfter()).hasSeconds(4));
+      now.set(until.plusSeconds(5));
+      assertThat(page.get()).contains("closing").doesNotContain("provisional");
     }
   }
 
