@@ -31,6 +31,7 @@ One key of an embedded store that eight threads contend for takes [a half to a q
 ## Availability
 
 - A node waits, where it used to go on, if its folder is a copy, if its newest log file is missing, or if it is a lone voter whose other nodes are silent.
+- `member remove` needs a leader even for a name that the folder lacks.
 - Deadlines are refused after a start until a majority's clocks have been heard.
 - A conflict is answered one commit later, and a new client's first call may wait 1 s.
 - The archive's writer rereads the newest copy of the state, at up to 1 MB/s.

@@ -6,20 +6,25 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.CallOptions;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
 import io.netty.handler.ssl.SslContext;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Pem;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ApplicationStatus;
 import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
@@ -40,6 +45,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
@@ -47,7 +55,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * The administrator's direct line to each node of a cluster, local or remote. Unlike the client, it
- * never resends or picks another node, so its caller sees exactly what one node answered.
+ * repeats only orders to the leader, so its caller otherwise sees exactly what one node answered.
  */
 public final class Nodes implements AutoCloseable {
   private static final Duration STATUS_DEADLINE = Duration.ofSeconds(1);
@@ -168,7 +176,7 @@ public final class Nodes implements AutoCloseable {
   /** Has the leader commit a revocation, and returns its account of what it did. */
   @CanIgnoreReturnValue
   public String revoke(RevokeRequest request) {
-    return stub(leaderToAsk(), ADMIN_DEADLINE).revoke(request).getMessage();
+    return commit("the revocation", _ -> true, leader -> leader.revoke(request)).getMessage();
   }
 
   /**
@@ -180,31 +188,93 @@ public final class Nodes implements AutoCloseable {
     var request = ChangeMemberRequest.newBuilder().setKind(kind).setName(name).build();
     boolean leaves =
         kind == ChangeMemberRequest.Kind.REMOVE || kind == ChangeMemberRequest.Kind.REPLACE;
-    return Await.value(
-        "a leader with a majority to change the members",
-        PATIENCE,
-        () -> {
-          String leader = leaderToAsk();
-          try {
-            if (leaves && leader.equals(name) && names().size() > 1) {
-              var _ =
-                  stub(leader, ADMIN_DEADLINE)
-                      .transferLeader(TransferLeaderRequest.getDefaultInstance());
-              return Optional.empty();
-            }
-            return Optional.of(stub(leader, ADMIN_DEADLINE).changeMember(request));
-          } catch (StatusRuntimeException e) {
-            if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
-              throw e;
-            }
-            return Optional.empty();
+    return commit(
+        "the change of members",
+        leader -> {
+          boolean inTheWay = leaves && leader.equals(name);
+          if (inTheWay) {
+            makeWay(leader);
           }
-        });
+          return !inTheWay;
+        },
+        leader -> leader.changeMember(request));
   }
 
   @Override
   public void close() {
     channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  /**
+   * Repeats an order until a leader that is {@code fit} has committed it, or has refused it. Once
+   * an attempt may have taken effect, any failure is {@link ErrorCode#UNKNOWN}.
+   */
+  private AdminReply commit(
+      String what, Predicate<String> fit, Function<TidemarkBlockingStub, AdminReply> order) {
+    var inDoubt = new AtomicBoolean();
+    try {
+      return Await.value(
+          "a leader with a majority to commit " + what,
+          PATIENCE,
+          () -> {
+            String leader = leaderToAsk();
+            if (!fit.test(leader)) {
+              return Optional.empty();
+            }
+            try {
+              return Optional.of(order.apply(stub(leader, ADMIN_DEADLINE)));
+            } catch (StatusRuntimeException e) {
+              if (!isRefusal(e)) {
+                inDoubt.set(true);
+              }
+              requirePassing(e);
+              return Optional.empty();
+            }
+          });
+    } catch (StatusRuntimeException | IllegalStateException | UncheckedIOException e) {
+      if (!inDoubt.get()) {
+        throw e;
+      }
+      throw new TidemarkException(
+              ErrorCode.UNKNOWN,
+              "%s may or may not take effect; repeat the command (%s)"
+                  .formatted(what, e.getMessage()))
+          .withCause(e);
+    }
+  }
+
+  /** Whether the node itself has said that it did nothing. */
+  private static boolean isRefusal(StatusRuntimeException e) {
+    Metadata trailers = e.getTrailers();
+    return trailers != null
+        && trailers.containsKey(Wire.FAILURE_TRAILER)
+        && e.getStatus().getCode() != Status.Code.UNKNOWN;
+  }
+
+  private static void requirePassing(StatusRuntimeException e) {
+    Status.Code code = e.getStatus().getCode();
+    if (code != Status.Code.UNAVAILABLE && code != Status.Code.UNKNOWN) {
+      throw e;
+    }
+  }
+
+  /** Asks a leader to hand over. Throws if it has nobody to hand over to. */
+  private void makeWay(String leader) {
+    try {
+      List<String> voters =
+          status(leader).stream()
+              .flatMap(status -> status.getReplicasList().stream())
+              .filter(replica -> !replica.getNonVoter())
+              .map(Replica::getName)
+              .toList();
+      if (voters.equals(List.of(leader))) {
+        throw new IllegalStateException(leader + " is the only voter; promote another node first");
+      }
+      var _ =
+          stub(leader, ADMIN_DEADLINE).transferLeader(TransferLeaderRequest.getDefaultInstance());
+    } catch (StatusRuntimeException e) {
+      requirePassing(e);
+    }
   }
 
   /** Waits a short while for a leader. Nodes that refuse the caller are not taken for silent. */

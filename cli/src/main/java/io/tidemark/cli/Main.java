@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Verb;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.export.ExportCommand;
@@ -14,6 +15,7 @@ import io.tidemark.cli.operate.MemberCommand;
 import io.tidemark.cli.operate.ReplaceCommand;
 import io.tidemark.cli.operate.RestoreCommand;
 import io.tidemark.cli.operate.StartCommand;
+import io.tidemark.cli.operate.Unfinished;
 import io.tidemark.cli.user.AppCommand;
 import io.tidemark.cli.user.CallCommand;
 import io.tidemark.cli.user.ClientCommand;
@@ -219,6 +221,10 @@ public final class Main {
         && client.printedAsJson(message, usage))) {
       verb.getErr().println("tidemark: " + message);
     }
-    return usage ? ExitCode.USAGE : ExitCode.SOFTWARE;
+    return switch (cause) {
+      case Unfinished _ -> Exit.INCOMPLETE.code();
+      case TidemarkException e when e.code() == ErrorCode.UNKNOWN -> Exit.UNKNOWN.code();
+      default -> usage ? ExitCode.USAGE : ExitCode.SOFTWARE;
+    };
   }
 }

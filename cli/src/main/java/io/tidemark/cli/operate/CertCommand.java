@@ -124,7 +124,7 @@ public final class CertCommand {
     if (terms.request != null && (node || files.equals(cluster.admin()))) {
       throw new IllegalArgumentException("this folder needs the key of " + name + ", so no --csr");
     }
-    if (terms.request == null && !Files.exists(Path.of(files.key()))) {
+    if (!node && terms.request == null && !Files.exists(Path.of(files.key()))) {
       throw new IllegalArgumentException(
           files.key() + " does not exist; if its holder keeps the key, give --csr");
     }
@@ -135,7 +135,8 @@ public final class CertCommand {
       own.requireUnrevoked(name);
       own.addServiceNames(serviceNames.given());
       List<String> hosts =
-          new ArrayList<>(Credential.read(Path.of(files.cert()), Path.of(files.key())).hosts());
+          new ArrayList<>(
+              Credential.hostsOf(Pem.readCertificates(Path.of(files.cert())).getFirst()));
       hosts.add(Address.of(cluster.node(name).url()).host());
       hosts.addAll(own.serviceNames());
       Duration validity = terms.validityOr(own.validityFor(name));
@@ -178,14 +179,18 @@ public final class CertCommand {
                   .setName(target.name)
                   .build()));
     }
-    ClusterFolder.open(folder.path())
-        .noteRevoked(
-            target.name.isEmpty()
-                ? Identity.parseSerial(target.serial)
-                : Revocations.NAME_PREFIX + target.name);
-    for (Entry entry : meant) {
-      register.note(entry.file(), State.REVOKED);
-    }
+    Unfinished.after(
+        "it is revoked",
+        () -> {
+          ClusterFolder.open(folder.path())
+              .noteRevoked(
+                  target.name.isEmpty()
+                      ? Identity.parseSerial(target.serial)
+                      : Revocations.NAME_PREFIX + target.name);
+          for (Entry entry : meant) {
+            register.note(entry.file(), State.REVOKED);
+          }
+        });
   }
 
   @Command(

@@ -1,11 +1,13 @@
 package io.tidemark.cli.operate;
 
+import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.wire.v1.ChangeMemberRequest.Kind;
+import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -38,13 +40,17 @@ public final class MemberCommand {
     files.place(member);
     try (var nodes = admin.connect(cluster)) {
       int generation = nodes.changeMember(Kind.ADD, name).getGeneration();
-      files.place(member.withGeneration(generation));
-      files.certify(member, generation);
+      Unfinished.after(
+          name + " is a member",
+          () -> {
+            files.place(member.withGeneration(generation));
+            files.certify(member, generation);
+            if (!cluster.names().contains(name)) {
+              ClusterFolder.open(folder.path()).noteVotes(name, false);
+            }
+            files.write();
+          });
     }
-    if (!cluster.names().contains(name)) {
-      ClusterFolder.open(folder.path()).noteVotes(name, false);
-    }
-    files.write();
     System.out.printf(
         """
         %s is a member. Now:
@@ -61,24 +67,33 @@ public final class MemberCommand {
     try (var nodes = admin.connect(cluster)) {
       System.out.println(name + " votes: " + nodes.changeMember(Kind.PROMOTE, name).getMessage());
     }
-    ClusterFolder.open(folder.path()).noteVotes(name, true);
+    Unfinished.after(
+        name + " votes", () -> ClusterFolder.open(folder.path()).noteVotes(name, true));
   }
 
   @Command(name = "remove", description = "Take a node out, and revoke its certificates.")
   void remove(@Parameters(paramLabel = "NAME") String name) throws IOException {
     Inventory cluster = folder.cluster();
-    if (!cluster.names().contains(name)) {
-      System.out.printf("%s is not among the members, %s.%n", name, cluster.names());
-      return;
-    }
     var files = new MemberFiles(cluster, folder.path());
     files.drop(name);
     List<String> staying = cluster.names().stream().filter(n -> !n.equals(name)).toList();
     try (var nodes = admin.connect(cluster)) {
-      int before = survivable(nodes, cluster.names());
+      NodeStatus before = leaderAmong(nodes, cluster.names());
+      // The log says who is a member, and this folder may disagree.
       String voters = nodes.changeMember(Kind.REMOVE, name).getMessage();
-      files.revoke(name, nodes);
-      files.write();
+      boolean inFolder = cluster.names().contains(name);
+      Unfinished.after(
+          name + " is out and no longer counts",
+          () -> {
+            files.revoke(name, nodes);
+            if (inFolder) {
+              files.write();
+            }
+          });
+      if (!inFolder && before.getReplicasList().stream().noneMatch(r -> r.getName().equals(name))) {
+        System.out.printf("%s is not among the members, %s.%n", name, cluster.names());
+        return;
+      }
       System.out.printf(
           """
           %s is out, and its certificates from this folder are revoked: %s. Now:
@@ -86,16 +101,24 @@ public final class MemberCommand {
             2. copy each other node's node.toml from %s to its machine; it needs no restart
           """,
           name, voters, folder.path());
-      int after = survivable(nodes, staying);
+      warnIfWeaker(before.getFailuresSurvivable(), nodes, staying);
+    }
+  }
+
+  private static void warnIfWeaker(int before, Nodes nodes, List<String> staying) {
+    try {
+      int after = leaderAmong(nodes, staying).getFailuresSurvivable();
       if (after < before) {
         System.err.printf(
             "tidemark: warning: the failures that the cluster survives fell from %d to %d%n",
             before, after);
       }
+    } catch (Await.Timeout e) {
+      System.err.println("tidemark: warning: " + e.getMessage());
     }
   }
 
-  private static int survivable(Nodes nodes, List<String> among) {
-    return nodes.awaitStatus(nodes.awaitLeader(among)).getFailuresSurvivable();
+  private static NodeStatus leaderAmong(Nodes nodes, List<String> among) {
+    return nodes.awaitStatus(nodes.awaitLeader(among));
   }
 }

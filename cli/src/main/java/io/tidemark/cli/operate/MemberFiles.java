@@ -74,6 +74,11 @@ final class MemberFiles {
   /** Revokes every certificate of the node: after a rotation it may hold an earlier one. */
   void revoke(String name, Nodes nodes) throws IOException {
     var register = new Register(inventory, folder);
+    Path cert = folder.tls(name).cert();
+    if (!inventory.names().contains(name) && Files.exists(cert)) {
+      // An addition that was interrupted leaves one that the register does not list.
+      register.note(cert, State.REPLACED);
+    }
     for (Entry entry : register.unrevokedOf(new Principal(name, Role.NODE))) {
       nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
       register.note(entry.file(), State.REVOKED);

@@ -42,11 +42,15 @@ public final class ReplaceCommand implements Callable<Integer> {
             node + " is running, so nothing was done; check the name, and stop it or add --force");
       }
       int generation = nodes.changeMember(ChangeMemberRequest.Kind.REPLACE, node).getGeneration();
-      files.place(successor.withGeneration(generation));
-      files.revoke(node, nodes);
-      files.certify(successor, generation);
+      Unfinished.after(
+          "the old " + node + " is shut out and no longer counts",
+          () -> {
+            files.place(successor.withGeneration(generation));
+            files.revoke(node, nodes);
+            files.certify(successor, generation);
+            files.write();
+          });
     }
-    files.write();
     System.out.printf(
         """
         The old %s is shut out. It no longer counts, and its certificates from this folder are

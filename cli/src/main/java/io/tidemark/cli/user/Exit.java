@@ -18,7 +18,7 @@ public enum Exit {
 
   /** A check ran, and what it checks does not hold. */
   UNHEALTHY(6),
-  /** The verb took effect, but its output is lost or, for an import, only part of it is done. */
+  /** The verb took effect, but its output is lost, or only part of it is done. */
   INCOMPLETE(7);
 
   private final int code;

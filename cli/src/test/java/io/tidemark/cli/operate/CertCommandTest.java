@@ -6,6 +6,7 @@ import io.tidemark.admin.Inventory;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.server.archive.ArchiveKey;
+import io.tidemark.server.identity.Credential;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,20 @@ class CertCommandTest {
 
     assertThat(cert("rotate", "archive")).isNotZero();
     assertThat(key).hasContent(archives);
+  }
+
+  @Test
+  void aNodesRotationThatWasCutShortCanBeRepeated() throws IOException {
+    Path cert = folder.resolve("a-1/node.pem");
+    Path own = folder.resolve("a-1/node.key");
+    String before = Files.readString(cert);
+    assertThat(cert("rotate", "a-1")).isZero();
+    Files.writeString(cert, before);
+
+    assertThat(cert("rotate", "a-1")).isZero();
+    Files.delete(own);
+    assertThat(cert("rotate", "a-1")).isZero();
+    assertThat(Credential.read(cert, own).hosts()).contains("a.invalid", "localhost");
   }
 
   private int cert(String verb, String name) {

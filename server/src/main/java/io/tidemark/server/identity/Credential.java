@@ -41,6 +41,11 @@ public record Credential(X509Certificate certificate, PrivateKey key) {
 
   /** The host names and addresses under which the holder may serve. */
   public List<String> hosts() throws IOException {
+    return hostsOf(certificate);
+  }
+
+  /** The same of a certificate whose key may be gone. */
+  public static List<String> hostsOf(X509Certificate certificate) throws IOException {
     try {
       Collection<List<?>> names = certificate.getSubjectAlternativeNames();
       var hosts = new ArrayList<String>();

@@ -1,5 +1,6 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.MemberChange;
@@ -53,7 +54,8 @@ final class MemberChanges {
       running = null;
       now.result()
           .completeExceptionally(
-              TidemarkException.unavailable("the change may or may not take effect; repeat it"));
+              new TidemarkException(
+                  ErrorCode.UNKNOWN, "the change may or may not take effect; repeat it"));
     }
   }
 

@@ -166,7 +166,11 @@ public final class NodeStatuses {
 
     sources.archive().status().ifPresent(status::setArchive);
     pins.stream().findFirst().map(Wire::version).ifPresent(status::setOldestPin);
-    node.members().forEach(member -> status.addReplicas(progress(member, report)));
+    node.members().forEach(member -> status.addReplicas(progress(describe(member), report)));
+    report.members().stream()
+        .filter(member -> node.member(member.name()).isEmpty())
+        .map(member -> Replica.newBuilder().setName(member.name()).build())
+        .forEach(member -> status.addReplicas(progress(member, report)));
     return status.build();
   }
 
@@ -196,10 +200,10 @@ public final class NodeStatuses {
     return queued > BACKLOG ? "execution: " + queued + " writes wait for their turn" : "";
   }
 
-  private static Replica progress(NodeConfig.Member member, Report report) {
-    Replica.Builder replica = describe(member).toBuilder().setNonVoter(true);
+  private static Replica progress(Replica member, Report report) {
+    Replica.Builder replica = member.toBuilder().setNonVoter(true);
     for (Overview.Member seen : report.members()) {
-      if (seen.name().equals(member.name())) {
+      if (seen.name().equals(member.getName())) {
         replica.setReachable(seen.reachable()).setConfirmed(seen.confirmed()).setLag(seen.lag());
         replica.setStalled(seen.stalled()).setGeneration(seen.node().generation());
         replica.setNonVoter(seen.suffrage() != Suffrage.VOTER);

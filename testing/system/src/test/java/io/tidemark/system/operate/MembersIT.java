@@ -55,6 +55,42 @@ class MembersIT {
   }
 
   @Test
+  void aMemberThatOnlyTheLogListsIsShownComparedAndRemoved() throws IOException {
+    var shell = new Shell(folder);
+    int port = Ports.find(6);
+    shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
+    shell.ok("cp -a c elsewhere");
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/a-1/node.toml"));
+    shell.eventually("tidemark put --dir c notes k first", "Committed");
+    shell.ok("tidemark member add --dir elsewhere b-1 b=127.0.0.1:" + (port + 3));
+
+    shell.eventually("tidemark status --dir c", "b-1");
+    Shell.Result compared = shell.run("tidemark compare --dir c");
+    assertThat(compared.output()).contains("b-1", "of 2 replicas");
+    assertThat(compared.exitCode()).isEqualTo(1);
+
+    assertThat(shell.ok("tidemark member remove --dir c b-1")).contains("b-1 is out");
+    assertThat(shell.ok("tidemark member remove --dir c b-1")).contains("not among the members");
+    shell.eventually("tidemark compare --dir c", "1 of 1");
+  }
+
+  @Test
+  void theOnlyVoterIsRefusedLeaveAtOnce() throws IOException {
+    var shell = new Shell(folder);
+    int port = Ports.find(6);
+    shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/a-1/node.toml"));
+    shell.eventually("tidemark put --dir c notes k first", "Committed");
+    shell.ok("tidemark member add --dir c b-1 b=127.0.0.1:" + (port + 3));
+
+    for (String verb : List.of("member remove a-1", "replace --force a-1 127.0.0.1:" + port)) {
+      Shell.Result refused = shell.run("tidemark " + verb + " --dir c");
+      assertThat(refused.output()).contains("a-1 is the only voter");
+      assertThat(refused.exitCode()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void oneNodeBecomesThreeAndThenLeavesThoughItLeads() throws IOException {
     var shell = new Shell(folder);
     int port = Ports.find(9);

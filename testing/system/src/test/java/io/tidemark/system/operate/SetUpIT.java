@@ -173,6 +173,17 @@ class SetUpIT {
   }
 
   @Test
+  @KnownIssue("a node whose restored data was deleted cannot tell that another has been restored")
+  void aNodeWhoseRestoreWasRedoneOnAnotherHelpsThatOneToFound() throws IOException {
+    shell.ok("tidemark init --dir d east=127.0.0.1:7000,127.0.0.1:7003");
+    shell.ok(RESTORE + "d/east-1/node.toml");
+    shell.ok("rm -r d/east-1/data");
+    shell.ok(RESTORE + "d/east-2/node.toml");
+
+    assertThat(mayFound("d/east-1/node.toml")).isTrue();
+  }
+
+  @Test
   void aNodeThatHasRunOnThisMachineIsKnownWhereverItsDataNowLies() throws IOException {
     shell.ok("tidemark init --dir d east=127.0.0.1");
     shell.ok("cp -r d/east-1 elsewhere");

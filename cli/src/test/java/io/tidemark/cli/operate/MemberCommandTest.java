@@ -1,0 +1,185 @@
+package io.tidemark.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.cli.Main;
+import io.tidemark.log.NodeId;
+import io.tidemark.server.identity.Credential;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.AdminReply;
+import io.tidemark.wire.v1.ChangeMemberRequest;
+import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.RevokeRequest;
+import io.tidemark.wire.v1.StatusRequest;
+import io.tidemark.wire.v1.TidemarkGrpc;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the commands that change a cluster tell the operator, given a leader that stumbles. */
+class MemberCommandTest {
+  private static final String REPLACE = "replace --force a-2 c.invalid";
+
+  private final Queue<StatusRuntimeException> changeFailures = new ConcurrentLinkedQueue<>();
+  private final Queue<StatusRuntimeException> revokeFailures = new ConcurrentLinkedQueue<>();
+  private final List<String> done = new CopyOnWriteArrayList<>();
+  private final StringWriter errors = new StringWriter();
+  private ClusterFolder folder;
+  private Server server;
+
+  @BeforeEach
+  void startLeader(@TempDir Path path) throws IOException {
+    assertThat(
+            Main.commandLine().execute("init", "--dir", path.toString(), "a=a.invalid,d.invalid"))
+        .isZero();
+    folder = ClusterFolder.open(path);
+    Credential own =
+        folder
+            .authority()
+            .issue(new Principal("a-1", Role.NODE), List.of("127.0.0.1"), Duration.ofDays(1));
+    var tls = GrpcSslContexts.configure(SslContextBuilder.forServer(own.key(), own.certificate()));
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .sslContext(tls.build())
+            .addService(new Leader())
+            .build()
+            .start();
+    String inventory = Files.readString(folder.clusterFile());
+    for (Inventory.Node node : Inventory.read(path).nodes()) {
+      inventory = inventory.replace(node.url().toString(), "https://127.0.0.1:" + server.getPort());
+    }
+    Files.writeString(folder.clusterFile(), inventory);
+  }
+
+  @AfterEach
+  void stopLeader() {
+    server.shutdownNow();
+  }
+
+  @Test
+  void aRevocationWaitsOutAStumble() throws IOException {
+    String serial = folder.serial("a-2");
+    revokeFailures.add(said(Status.UNAVAILABLE, ErrorCode.UNAVAILABLE));
+    revokeFailures.add(said(Status.UNKNOWN, ErrorCode.UNKNOWN));
+
+    assertThat(run(REPLACE)).isZero();
+    assertThat(done).containsExactly("REPLACE a-2", "revoke " + serial);
+  }
+
+  @Test
+  void aFailureAfterTheChangeIsNotSaidToHaveHadNoEffect() {
+    revokeFailures.add(said(Status.PERMISSION_DENIED, ErrorCode.FORBIDDEN));
+
+    assertThat(run(REPLACE)).isEqualTo(7);
+    assertThat(errors.toString()).contains("a-2 is shut out", "Repeat the command");
+  }
+
+  @Test
+  void norIsAFolderThatCannotBeWritten() throws IOException {
+    Files.createFile(folder.root().resolve("b-1"));
+
+    assertThat(run("member add b-1 b=b.invalid")).isEqualTo(7);
+  }
+
+  @Test
+  void norIsAChangeInDoubt() {
+    changeFailures.add(Status.DEADLINE_EXCEEDED.asRuntimeException());
+    assertThat(run(REPLACE)).isEqualTo(5);
+
+    changeFailures.add(Status.UNAVAILABLE.asRuntimeException());
+    changeFailures.add(said(Status.INVALID_ARGUMENT, ErrorCode.BAD_REQUEST));
+    assertThat(run(REPLACE)).isEqualTo(5);
+
+    changeFailures.add(said(Status.UNKNOWN, ErrorCode.UNKNOWN));
+    changeFailures.add(said(Status.INVALID_ARGUMENT, ErrorCode.BAD_REQUEST));
+    assertThat(run(REPLACE)).isEqualTo(5);
+  }
+
+  @Test
+  void butOneThatWasOnlyRefusedIs() {
+    changeFailures.add(said(Status.UNAVAILABLE, ErrorCode.UNAVAILABLE));
+    changeFailures.add(said(Status.INVALID_ARGUMENT, ErrorCode.BAD_REQUEST));
+
+    assertThat(run(REPLACE)).isEqualTo(1);
+    assertThat(done).isEmpty();
+  }
+
+  @Test
+  void aMemberWhoseAdditionWasInterruptedIsRemovedAndRevoked() throws IOException {
+    folder.certify(new NodeId("b-1", 1), "b.invalid");
+
+    assertThat(run("member remove b-1")).isZero();
+    assertThat(done).containsExactly("REMOVE b-1", "revoke " + folder.serial("b-1"));
+  }
+
+  private int run(String command) {
+    String[] words = (command + " --dir=.").split(" ", -1);
+    words[words.length - 1] = "--dir=" + folder.root();
+    return Main.commandLine().setErr(new PrintWriter(errors)).execute(words);
+  }
+
+  /** A node's own answer, as against a failure of the connection. */
+  private static StatusRuntimeException said(Status status, ErrorCode code) {
+    var trailers = new Metadata();
+    trailers.put(Wire.FAILURE_TRAILER, Wire.failure(new TidemarkException(code, "not now")));
+    return status.asRuntimeException(trailers);
+  }
+
+  private final class Leader extends TidemarkGrpc.TidemarkImplBase {
+    @Override
+    public void getStatus(StatusRequest request, StreamObserver<NodeStatus> replies) {
+      var status = NodeStatus.newBuilder().setNode("a-1").setLeader("a-1");
+      replies.onNext(status.setRole("leader").setWritable(true).build());
+      replies.onCompleted();
+    }
+
+    @Override
+    public void changeMember(ChangeMemberRequest request, StreamObserver<AdminReply> replies) {
+      answer(request.getKind() + " " + request.getName(), changeFailures, replies);
+    }
+
+    @Override
+    public void revoke(RevokeRequest request, StreamObserver<AdminReply> replies) {
+      answer("revoke " + request.getSerial(), revokeFailures, replies);
+    }
+
+    private void answer(
+        String order, Queue<StatusRuntimeException> failures, StreamObserver<AdminReply> replies) {
+      StatusRuntimeException failure = failures.poll();
+      if (failure != null) {
+        replies.onError(failure);
+        return;
+      }
+      done.add(order);
+      replies.onNext(AdminReply.newBuilder().setGeneration(1).build());
+      replies.onCompleted();
+    }
+  }
+}
