@@ -15,3 +15,5 @@ Kind: wrong answer. State: fixed.
 **Tests.** `MembersIT.aMemberThatOnlyTheLogListsIsShownComparedAndRemoved` and `MemberCommandTest.aMemberWhoseAdditionWasInterruptedIsRemovedAndRevoked`, seen to fail without the fix.
 
 **Cost.** `member remove` of a stranger needs a leader. A folder that lacks a member cannot reach it: `compare` is then incomplete, and no change can be made from there while that member leads.
+
+The `compare` of 0.1.0 waits hours for a replica that answers but is cut off from the leader, and so now for such a member too.
