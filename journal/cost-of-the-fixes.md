@@ -14,6 +14,7 @@ together did not give that gain back. They do not cover queries, which a member 
 | dea0fbc | 56, 88, 78 | 43, 46, 44 | 1,449, 220, 738 | 56, 55, 58 |
 | 7b7273e | 22, 17, 17 | 44, 42, 42 | 891, 1,270, 773 | 61, 57, 55 |
 | 3093f77 | 1,633, 44, 38 | 46, 50, 49 | 2,634, 1,552, 2,216 | 53, 57, 58 |
+| 57d9843 | 19, 19, 30 | 46, 43, 47 | 775, 978, 339 | 58, 55, 59 |
 
 The host withheld far more processor time during the first and third sets, so the rows say nothing about each other. A whole run took about 12 s longer than one of 0.1.0, outside the measured part. This release checks more at its end; whether that is all of it was not traced.
 
@@ -23,6 +24,9 @@ In the third set the median excess was no better than 0.1.0's: 37, 21 and 19 ms 
 | --- | --- | --- | --- | --- |
 | f571b86 | 9.9, 10.0, 9.7 | 23, 20, 18 | 46, 43, 42 | 52, 49, 46 |
 | 3093f77 | 10.7, 10.3, 10.0 | 19, 20, 18 | 48, 45, 43 | 53, 49, 47 |
+
+In the last set all six runs held the rate with no violation, and the median is worse than 0.1.0's. At 40,000 a second its excess was 10.5, 10.2 and 12.6 ms against 9.8, 9.6 and 9.7.
+At the 18,000 before the close it was 9.3, 8.9 and 10.1 ms against 6.4 each time, and the p99 was 16, 17 and 22 against 12, 13 and 13. The host held the third new run up the most.
 
 The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-payment-pays-again.md). Not timed: a Pending reply over HTTPS or unary gRPC now waits for one local sync, and each commit of an embedded store makes two more small synced writes.
 

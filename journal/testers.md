@@ -28,6 +28,7 @@ Each has its page under [bugs](bugs/README.md).
 | 0b9e599 | 6 | 3 | 7 |
 | 0b9e599, aimed at the fixes | 5 | 3 | 4 |
 | 55806fe and e81c006, aimed at the fixes | 4 | 4, all embedded | 2 |
+| e81c006 | 4 | 8, two of them the core's first again | 7 |
 
 ## Leads that nobody has tried
 

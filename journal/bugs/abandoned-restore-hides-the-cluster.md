@@ -1,6 +1,6 @@
 # A restore that was given up hid the cluster that went on from later restores
 
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** a model testing the operator's tools at e81c006.
 
@@ -15,7 +15,7 @@ The refusal names both ends, and the folder to move away so that times count in 
 **Rejected.** To take whichever wrote last: an old cluster that was left running looks the same, and would then hide the restored one.
 To refuse whenever the old one wrote after the restore: it is often stopped a little late.
 
-**What it cannot see.** A rehearsal in the same archive that wrote last looks like a real restore, so it still needs an archive of its own. The dates are those of different machines' clocks.
+**What it cannot see.** A rehearsal in the same archive that wrote last looks like a real restore, so it still needs an archive of its own. `aRehearsalThatWroteLastIsNotRestored` is the known issue, and `anOldClusterThatWasStoppedLateHindersNothing` needs the opposite answer of the same archive. The dates are those of different machines' clocks.
 `status` and `archive sync` do not mention a later incarnation.
 
 **Test.** `AbandonedRestoreTest`. Its two refusals failed without the fix, and the rest are restores that must still pass.

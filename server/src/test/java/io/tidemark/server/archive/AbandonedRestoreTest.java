@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.transfer.Restoration;
@@ -86,6 +87,18 @@ class AbandonedRestoreTest {
     TxId last = commit(next);
 
     assertThat(reachedBy(ArchiveRestore.to(archive, between))).isEqualTo(first);
+    assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
+  }
+
+  /** The archive holds the same as in the test above, which needs the opposite answer. */
+  @Test
+  @KnownIssue("a rehearsal that shares the archive and wrote last passes for the real cluster")
+  void aRehearsalThatWroteLastIsNotRestored() throws IOException {
+    ArchivedCluster rehearsal = restoredTo(early);
+    commit(rehearsal);
+    TxId last = commit(old);
+    commit(rehearsal);
+
     assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
   }
 
