@@ -18,4 +18,6 @@ With eight writers and the segments deleted on a lone node, on a leader and on a
 
 **What stays.** [Deleting a closed segment](deleted-unflushed-segment-cuts-the-log.md) that the state has not yet flushed is noticed only by a reader. A crash before the next flush then cuts the log there, as any damage does, and the disk counts as lost.
 
+That fix [lost commits on a full disk](deleted-log-on-a-full-disk.md) at first.
+
 **Weighed and dropped.** Going on in a new segment would confirm writes that no start can reach before the next flush. Halting would lose a lone node's commits since its last flush.

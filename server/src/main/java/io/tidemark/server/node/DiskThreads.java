@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.log.Log;
 import io.tidemark.log.Logbook;
 import io.tidemark.server.replica.Replica;
@@ -91,9 +92,31 @@ final class DiskThreads implements AutoCloseable {
     logTrimmer.close();
     logWriter.close();
     logbook.close();
-    // The last commits may now be in memory only. Closing the engine flushes them.
-    for (boolean more = logIsGone; more; ) {
-      more = store.drain();
+    if (logIsGone) {
+      storage.log().close(); // Frees the deleted file's room.
+      flushOnceThereIsRoom();
+    }
+  }
+
+  /** The last commits may be in memory only, so a full disk is waited for. */
+  private void flushOnceThereIsRoom() {
+    for (boolean told = false; ; told = true) {
+      try {
+        for (boolean more = true; more; ) {
+          more = store.drain();
+        }
+        var _ = storage.engine().flush();
+        return;
+      } catch (EngineException e) {
+        if (Mishap.of(e) != Mishap.DISK_FULL || room.isMissedByTheEngine(System.nanoTime())) {
+          throw e;
+        }
+        if (!told) {
+          LOG.error(
+              "The disk is full, and the log is gone. Make room, and do not kill this node: its last commits are in memory only");
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(FULL_RETRY_NANOS));
+      }
     }
   }
 
