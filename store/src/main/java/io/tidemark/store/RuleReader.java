@@ -35,7 +35,13 @@ public record RuleReader(Catalogs catalogs, Snapshot snapshot) implements Reader
   @Override
   public List<Row> scanIndex(
       Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
-    return snapshot.scanIndex(usable(table), index, indexKeys, order, after, limit);
+    StoredTable stored = snapshot.withIndexes(usable(table));
+    if (stored.indexes().stream().noneMatch(each -> each.index().name().equals(index.name()))) {
+      throw TidemarkException.unavailable(
+          "a read rule needs index %s of table %s, which it does not have"
+              .formatted(index.name(), table.name()));
+    }
+    return stored.scanIndex(snapshot, index, indexKeys, order, after, limit);
   }
 
   private Table usable(Table table) {

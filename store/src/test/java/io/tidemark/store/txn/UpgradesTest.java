@@ -11,12 +11,14 @@ import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.IndexSpace;
+import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
@@ -472,6 +474,21 @@ class UpgradesTest {
     assertThat(deployment().active()).isEqualTo(relaid);
     try (Snapshot then = leader.store.snapshotAt(written)) {
       assertThat(then.scan(catalogs.table("rows", then), KeyRange.ALL, 9)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aRuleThatNeedsAnIndexOfAnotherVersionDoesNotPassForAnAbsentKey() {
+    list(relaid);
+    Index index = by(value -> value);
+    Table indexed = Table.of("rows", Table.Layout.APPEND).withIndex(index);
+
+    try (Snapshot now = leader.store.snapshot()) {
+      var rights = new RuleReader(catalogs, now);
+      assertThatThrownBy(
+              () -> rights.scanIndex(indexed, index, KeyRange.ALL, Order.FORWARD, null, 1))
+          .isInstanceOfSatisfying(
+              TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     }
   }
 

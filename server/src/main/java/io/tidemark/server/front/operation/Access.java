@@ -172,7 +172,8 @@ final class Access implements Reader, AutoCloseable {
 
   private boolean allowsInData(ReadRule rule, Bytes key) {
     // If no rule has looked at the state, no version of it can give another answer.
-    return committed == null
+    return caller.readsEverything()
+        || committed == null
         || uncommitted == null
         || rule.allows(caller, key, rights(uncommitted));
   }

@@ -89,6 +89,8 @@ class QueryRightsIT {
       if (admin.post("/v1/call/sys.drop?wait=pending", drop).code() != 200) {
         return false;
       }
+      // Once the lease has ended, this is refused for that reason.
+      assertThat(admin.get("/v1/kv/unrelated/k").body()).doesNotContain("being changed");
       Https.Answer read = owner.get(key + "?view=committed");
       Https.Answer history = owner.get(key.replace("/kv/", "/history/") + "?at=" + before);
       if (read.lacksRecentRights() || history.lacksRecentRights()) {
