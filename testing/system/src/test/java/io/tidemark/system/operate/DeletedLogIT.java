@@ -1,9 +1,9 @@
 package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
@@ -42,13 +42,13 @@ class DeletedLogIT {
       var log = new FileDisk(notes.data(node, "log"));
       log.list().stream().filter(name -> name.endsWith(".seg")).forEach(log::delete);
       if (isFull) {
-        Await.until(
-            "the node to find its log gone, and then its disk full",
-            Notes.PATIENCE,
-            () ->
-                Files.readString(process.log())
-                    .matches(
-                        "(?s).*opens its storage again.*The disk is full[.,] (The node|and the log).*"));
+        await("the node to find its log gone, and then its disk full")
+            .atMost(Notes.PATIENCE)
+            .until(
+                () ->
+                    Files.readString(process.log())
+                        .matches(
+                            "(?s).*opens its storage again.*The disk is full[.,] (The node|and the log).*"));
         process.disk().orElseThrow().mend();
       }
 
