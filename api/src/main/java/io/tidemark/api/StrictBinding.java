@@ -81,9 +81,9 @@ final class StrictBinding extends BeanDeserializerModifier {
   @Override
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer usual) {
-    return usual instanceof StdKeyDeserializer && !type.hasRawClass(String.class)
-        ? new DistinctKeys(usual)
-        : usual;
+    // A key that stays text can only repeat as a name, which the parser refuses.
+    boolean staysText = type.hasRawClass(String.class) || type.isJavaLangObject();
+    return usual instanceof StdKeyDeserializer && !staysText ? new DistinctKeys(usual) : usual;
   }
 
   /** The primitives that are set after construction. Jackson misses only a constructor's. */

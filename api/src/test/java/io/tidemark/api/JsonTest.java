@@ -159,4 +159,17 @@ class JsonTest {
         .isInstanceOf(TidemarkException.class)
         .hasMessageContaining(message);
   }
+
+  record Loose(Map<Long, Object> byNumber, Map<String, Object> byName) {}
+
+  @Test
+  void nestedObjectsMayShareANameButNoneRepeatsOne() {
+    String nested = "{\"1\": {\"x\": 1}, \"2\": {\"x\": 2}}";
+    String both = "{\"by_number\": %s, \"by_name\": %s}".formatted(nested, nested);
+
+    assertThat(Json.read(Bytes.utf8(both), Loose.class).byNumber()).containsOnlyKeys(1L, 2L);
+    assertThat(Json.read(Bytes.utf8(nested), Map.class).size()).isEqualTo(2);
+    assertThatThrownBy(() -> Json.read(Bytes.utf8("{\"a\": {\"x\": 1, \"x\": 2}}"), Map.class))
+        .isInstanceOf(TidemarkException.class);
+  }
 }
