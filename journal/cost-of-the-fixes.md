@@ -30,7 +30,7 @@ At the 18,000 before the close it was 9.3, 8.9 and 10.1 ms against 6.4 each time
 
 The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-payment-pays-again.md). Not timed: a Pending reply over HTTPS or unary gRPC now waits for one local sync, and each commit of an embedded store makes two more small synced writes.
 
-One key of an embedded store that eight threads contend for takes [a half to a quarter](bugs/embedded-update-never-returns.md) as many updates a second, and [a fifth](bugs/embedded-rows-without-versions.md) if they scan it. Virtual threads that have lost a race there [wait for a carrier](bugs/embedded-rerun-lacks-a-carrier.md), and hold up their key for 250 ms a row.
+One key of an embedded store that eight threads contend for takes [a half to a quarter](bugs/embedded-update-never-returns.md) as many updates a second, and [a fifth](bugs/embedded-rows-without-versions.md) if they scan it. Virtual threads that have lost a race there [wait for a carrier](bugs/embedded-rerun-lacks-a-carrier.md), and hold up their key for 250 ms a row. After 20 s [they may be refused](bugs/embedded-pinned-waiter-hangs.md).
 
 ## Availability
 

@@ -12,6 +12,6 @@ Kind: promise. State: fixed.
 
 **Test.** Two cases in `StuckRerunsTest`, and `ContendedUpdatesTest.aPlatformThreadsCallNeedsNoCarrier`, each seen to fail without the fix. The tester's program had no error in three runs.
 
-**Cost.** A row of virtual threads waits for as long as the one that is to run it has no carrier, as at any lock. Those behind it on the key wait 250 ms for each such row.
+**Cost.** A row of virtual threads waits for as long as the one that is to run it has no carrier, as at any lock. Those behind it on the key wait 250 ms for each such row. That wait [could be endless](embedded-pinned-waiter-hangs.md), and now has a bound.
 
 **Rejected.** Only starting the time later. A platform thread could then wait without a bound for a virtual one.

@@ -25,7 +25,11 @@ public final class Rerun<T> {
   /** A run that notices its own time limit has this long to say so. */
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long UNTIMED = Long.MIN_VALUE;
+  /**
+   * The grace of an embedded caller that has yet to begin, or to hand this back. Most likely it
+   * only lacks a carrier. But a pinned waiter may be holding that, or an error may have ended it.
+   */
+  private static final long CALLER_GRACE_NANOS = Duration.ofSeconds(15).toNanos();
 
   final Reservation<T> reservation;
   private final Store store;
@@ -33,19 +37,15 @@ public final class Rerun<T> {
   private final BitSet forecastToWrite = new BitSet();
 
   /**
-   * When its time began, by the clock that times procedures, which leaves out a pause of the
-   * process. A node's is timed from its sending. An embedded one is timed only while it runs: its
-   * thread is at hand, and at worst lacks a carrier.
+   * By the clock that times procedures, which leaves out a pause of the process. A node's rerun is
+   * timed from its sending. An embedded one is timed anew when it begins, and when it ends.
    */
-  private volatile long sinceNanos = UNTIMED;
+  private volatile long dueNanos;
 
   Rerun(Store store, Reservation<T> reservation) {
     this.store = store;
     this.reservation = reservation;
-    Attempt<T> first = reservation.calls.getFirst();
-    if (!first.isEmbedded) {
-      sinceNanos = first.preparer.runningNanos();
-    }
+    startTiming(reservation.calls.getFirst().isEmbedded ? CALLER_GRACE_NANOS : GRACE_NANOS);
   }
 
   /** The tokens of its calls, in the order in which they run. */
@@ -55,11 +55,10 @@ public final class Rerun<T> {
 
   /** Runs user code and may wait for the disk. Never throws. */
   public void run() {
-    Attempt<T> first = calls().getFirst();
-    if (first.isEmbedded) {
-      sinceNanos = first.preparer.runningNanos();
+    if (calls().getFirst().isEmbedded) {
+      startTiming(GRACE_NANOS);
       runCalls();
-      sinceNanos = UNTIMED;
+      startTiming(CALLER_GRACE_NANOS);
     } else {
       runCalls();
     }
@@ -83,11 +82,13 @@ public final class Rerun<T> {
     }
   }
 
-  boolean isOverdue() {
+  private void startTiming(long graceNanos) {
     Preparer preparer = calls().getFirst().preparer;
-    long nowNanos = preparer.runningNanos();
-    long since = sinceNanos;
-    return since != UNTIMED && nowNanos - since > preparer.timeLimit().toNanos() + GRACE_NANOS;
+    dueNanos = preparer.runningNanos() + preparer.timeLimit().toNanos() + graceNanos;
+  }
+
+  boolean isOverdue() {
+    return calls().getFirst().preparer.runningNanos() - dueNanos > 0;
   }
 
   List<Attempt<T>> calls() {

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A procedure that does not return from a rerun holds up nobody for good. */
 class StuckRerunsTest {
@@ -100,6 +102,30 @@ class StuckRerunsTest {
     leader.sequencer.flush(leader.nanos);
 
     assertThat(reply.outcome).isInstanceOf(Outcome.Applied.class);
+  }
+
+  /** A pinned waiter may hold the carrier that it needs, or an error may have ended the caller. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmbeddedCallerThatNeverBeginsOrHandsItBackIsGivenUpOn(boolean hasRun) {
+    Reply reply = loseARace(List.of(prepareEmbedded())).getFirst();
+    Rerun<Reply> rerun = leader.reruns.removeFirst();
+    if (hasRun) {
+      rerun.run();
+    }
+    leader.nanos += Duration.ofSeconds(21).toNanos();
+    leader.sequencer.flush(leader.nanos);
+
+    assertThat(reply.outcome)
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.error().code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    if (!hasRun) {
+      rerun.run();
+    }
+    leader.sequencer.resume(rerun);
+    leader.sequencer.flush(leader.nanos);
+    assertThat(leader.get(ROWS, DONE)).isNull();
   }
 
   @Test
