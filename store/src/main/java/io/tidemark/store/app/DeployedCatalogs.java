@@ -102,7 +102,10 @@ public final class DeployedCatalogs implements Catalogs {
       return table;
     }
     Declaration then = Declaration.of(name, snapshot);
-    Table.Layout layout = then == null ? Table.Layout.LARGE : then.layout();
+    if (then == null) { // It was plain, and so had no index.
+      return new Table(name, Table.Layout.LARGE, table.readRule(), List.of());
+    }
+    Table.Layout layout = then.layout();
     List<Index> indexes = layout == Table.Layout.RECORD ? List.of() : table.indexes();
     return layout == table.layout() ? table : new Table(name, layout, table.readRule(), indexes);
   }

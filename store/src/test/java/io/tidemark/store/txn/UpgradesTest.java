@@ -493,6 +493,26 @@ class UpgradesTest {
   }
 
   @Test
+  void aTableHadNoIndexWhileItWasPlain() {
+    Index index = by(value -> value);
+    String declared = version(8, Table.of("rows", Table.Layout.LARGE).withIndex(index));
+    Table plain = catalogs.table("rows");
+    Bytes one = Bytes.ofLong(1);
+    TxId written =
+        leader.execute(new Operation.Inline(tx -> tx.put(plain, one, one))).applied().id();
+    leader.execute(new Operation.Inline(tx -> tx.delete(plain, one)));
+    list(declared);
+    assertThat(deployment().active()).isEqualTo(declared);
+
+    try (Snapshot then = leader.store.snapshotAt(written)) {
+      Table table = catalogs.table("rows", then);
+      assertThat(then.get(table, one)).isEqualTo(one);
+      assertThatThrownBy(() -> then.lookup(table, index, one, 9))
+          .hasMessageContaining("has no index by at this version");
+    }
+  }
+
+  @Test
   void aKeysHistoryOutlastsAChangeOfLayout() {
     list(v1);
     TxId written = put(1, 1).applied().id();
