@@ -57,6 +57,7 @@ One key of an embedded store that eight threads contend for takes [a half to a q
 - Each sync of the log is followed by a look-up of its file's name. A lone node or a majority whose newest log file is deleted, or cannot be read at a start, waits for `recover`.
 - A node with several log files that cannot be read does not start until they can, or its folder is emptied.
 - A name in any voter's `node.toml` that was never a member's blocks a roll call. So do two non-voters that are down, and one delays it by 1 s.
+- A member's query that only a Pending version has gets `UNAVAILABLE` until the activation is Committed.
 - The last page of a ledger listing reads one more row, and its cursor is 28 bytes longer.
 - A statement whose span has just ended waits for the bank's next entry, or up to 6 s, and up to 2 s more for its node to catch up. As a call it gets `UNAVAILABLE` meanwhile.
 

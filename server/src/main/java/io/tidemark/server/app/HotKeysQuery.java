@@ -102,7 +102,8 @@ public record HotKeysQuery(HotKeys hotKeys) implements Application {
     Bytes key = index == null ? Space.userKey(stored) : IndexSpace.decode(stored).indexKey();
     Principal caller = tx.caller();
     boolean mayRead =
-        caller.readsEverything() || ruleOf(table, index, tx.catalog()).allows(caller, key, tx);
+        caller.readsEverything()
+            || ruleOf(table, index, tx.catalog()).allows(caller, key, tx.rights());
     return mayRead || caller.role() == Role.OPERATOR
         ? new HotKey(table, index, mayRead ? key : null, fight.losses(), fight.losers())
         : null;

@@ -14,10 +14,14 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.front.admission.FairPool;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Rights;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.txn.Operation;
@@ -101,16 +105,24 @@ final class Reads {
         request.getOptions(),
         caller.role() == Role.AUDITOR ? DEFAULT_ROWS : 1,
         (access, snapshot) -> {
-          if (!caller.readsEverything()) {
-            requireAllowedAtWatermark(access, snapshot, caller, call);
-          }
-          Result result = sources.preparer().query(snapshot, access.agreed(), caller, call);
+          Result result = answer(access, snapshot, caller, call);
           return QueryReply.newBuilder()
               .setResult(Wire.bytes(result.json()))
               .setDeclined(result instanceof Result.Declined)
               .setPoint(vouch(snapshot))
               .build();
         });
+  }
+
+  Result answer(Access access, Snapshot data, Principal caller, Operation.Call call) {
+    if (!caller.readsEverything()) {
+      if (call.procedure().equals(HotKeysQuery.PROCEDURE)) {
+        // Its keys are the last minute's at any version, so that version's rules must not decide.
+        return sources.preparer().query(access.committed(), access.agreed(), caller, call);
+      }
+      requireAllowedAtWatermark(access, data, caller, call);
+    }
+    return sources.preparer().query(data, access.agreed(), caller, call);
   }
 
   /**
@@ -124,6 +136,10 @@ final class Reads {
     if (ahead == 0) {
       return;
     }
+    Catalogs catalogs = access.catalog();
+    if (ahead > 0 && !hasQuery(catalogs.latest(), call) && hasQuery(catalogs.at(data), call)) {
+      throw Rights.beingChanged(caller);
+    }
     try {
       var _ = sources.preparer().query(access.committed(), access, caller, call);
     } catch (TidemarkException e) {
@@ -132,6 +148,10 @@ final class Reads {
         throw e;
       }
     }
+  }
+
+  private static boolean hasQuery(Catalog catalog, Operation.Call call) {
+    return catalog.hasProcedure(call.procedure()) && catalog.procedure(call.procedure()).isQuery();
   }
 
   CompletableFuture<WriteReply> lookUp(Origin origin, LookUpRequest request) {

@@ -1,0 +1,17 @@
+# `sys.hot` at an earlier version showed a member other banks' keys of today
+
+Kind: security. State: fixed.
+
+**Found by** a model testing the fixes of the read path, on real nodes with no fault.
+
+**How it showed.** A member's grant was withdrawn. Afterwards another bank's key was first written, and fought over. The member asked `sys.hot` at a version from before the withdrawal, and got the key's name, its losses and their procedures.
+
+**Cause.** The rule and the grants came from the query's version, while the keys are always the last minute's. The query leaves keys out and never refuses, so the second run at the watermark noticed nothing.
+
+**Fix.** For all who do not read everything, the query runs at the watermark, whichever version it names. Its rule looks grants up in `rights()`, so one that is being changed gives `UNAVAILABLE`.
+
+**Not taken.** `rights()` alone mends the grant, but not a rule that an upgrade has narrowed, or a wider one that is only Pending.
+
+**Test.** `ReadsTest.hotKeysGoByTheCommittedRuleWhicheverVersionIsNamed`, seen to fail without the fix. It changes the rule. The withdrawn grant was rerun by hand.
+
+**Cost.** None.

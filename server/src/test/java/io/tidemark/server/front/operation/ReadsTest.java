@@ -1,0 +1,147 @@
+package io.tidemark.server.front.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.app.HotKeysQuery;
+import io.tidemark.server.front.request.Caller;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import io.tidemark.store.StoredTable;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.watch.CallMonitor;
+import io.tidemark.store.watch.HotKeys;
+import io.tidemark.store.window.WindowLimits;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+/** A member's query across an activation goes by the committed version of the application. */
+class ReadsTest {
+  private static final TxId BEFORE = new TxId(1, 1);
+  private static final TxId ACTIVATION = new TxId(1, 2);
+  private static final Principal NORTH = new Principal("north", Role.MEMBER);
+  private static final Table OWN = Table.of("rows", Table.Layout.SMALL);
+  private static final Table OPEN = OWN.readableBy((_, _, _) -> true);
+  private static final Procedure<?> ASK = Procedure.query("ask", None.class, (_, _) -> "told");
+
+  record None() {}
+
+  private record App(String name, List<Table> tables, List<Procedure<?>> procedures)
+      implements Application {}
+
+  private record Upgrade(Catalog before, Catalog after, Catalog latest) implements Catalogs {
+    Upgrade(Catalog before, Catalog after) {
+      this(before, after, after);
+    }
+
+    @Override
+    public Catalog at(Snapshot snapshot) {
+      return snapshot.version().equals(ACTIVATION) ? after : before;
+    }
+
+    @Override
+    public Catalogs asOf(TxId committed, Supplier<Snapshot> state) {
+      return new Upgrade(before, after, at(state.get()));
+    }
+  }
+
+  private final HotKeys hot = new CallMonitor(() -> 0, (_, _) -> {}, _ -> {}).hotKeys();
+
+  @Test
+  void hotKeysGoByTheCommittedRuleWhicheverVersionIsNamed() {
+    hot.lost(new StoredTable(OWN).key(Bytes.utf8("south/secret")), "bump");
+    var narrowed = new Upgrade(catalog(OPEN), catalog(OWN));
+    var widened = new Upgrade(catalog(OWN), catalog(OPEN));
+
+    assertThat(ask(NORTH, "sys.hot", narrowed, BEFORE, ACTIVATION)).doesNotContain("bump");
+    assertThat(ask(NORTH, "sys.hot", widened, ACTIVATION, BEFORE)).doesNotContain("bump");
+    assertThat(ask(NORTH, "sys.hot", widened, BEFORE, ACTIVATION)).contains("bump");
+  }
+
+  @Test
+  void aQueryThatIsOnlyPendingAnswersNoMember() {
+    var listed = new Catalog.Builder();
+    listed.withholdProcedure("ask", "its version is not active");
+    Catalog noQuery = catalog(OWN, new Procedure<>("ask", None.class, (_, _) -> "called"));
+    for (Catalog before : List.of(catalog(OWN), listed.build(), noQuery)) {
+      var added = new Upgrade(before, catalog(OWN, ASK));
+
+      assertFails(ErrorCode.UNAVAILABLE, () -> ask(NORTH, "ask", added, ACTIVATION, BEFORE));
+      assertFails(ErrorCode.NOT_FOUND, () -> ask(NORTH, "typo", added, ACTIVATION, BEFORE));
+      assertThat(ask(NORTH, "ask", added, ACTIVATION, ACTIVATION)).contains("told");
+      var auditor = new Principal("eve", Role.AUDITOR);
+      assertThat(ask(auditor, "ask", added, ACTIVATION, BEFORE)).contains("told");
+    }
+  }
+
+  @Test
+  void aQueryThatFindsNothingAtTheWatermarkStillAnswers() {
+    Procedure<?> misses =
+        Procedure.query(
+            "ask",
+            None.class,
+            (_, _) -> {
+              throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no such row");
+            });
+    var found = new Upgrade(catalog(OWN, misses), catalog(OWN, ASK));
+
+    assertThat(ask(NORTH, "ask", found, ACTIVATION, BEFORE)).contains("told");
+  }
+
+  private static void assertFails(ErrorCode code, Executable query) {
+    assertThatThrownBy(query::execute)
+        .isInstanceOfSatisfying(TidemarkException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  private Catalog catalog(Table table, Procedure<?>... procedures) {
+    var app = new App("app", List.of(table), List.of(procedures));
+    return Catalog.of(List.of(app, new HotKeysQuery(hot)));
+  }
+
+  /** A query needs no other parts of a node than these. */
+  @SuppressWarnings("NullAway")
+  private static String ask(
+      Principal who, String query, Catalogs catalogs, TxId at, TxId watermark) {
+    var store = new Store(new MemoryEngine(), WindowLimits.defaults());
+    store.apply(Batch.empty(BEFORE));
+    store.apply(Batch.empty(ACTIVATION));
+    var standing =
+        new Standing(1, "n", true, true, ACTIVATION, watermark, TermHistory.EMPTY, ACTIVATION, 0);
+    var replica =
+        (ReplicaService)
+            Proxy.newProxyInstance(
+                ReplicaService.class.getClassLoader(),
+                new Class<?>[] {ReplicaService.class},
+                (_, method, _) -> method.getName().equals("standing") ? standing : null);
+    var preparer = new Preparer(catalogs);
+    var revocations = new Revocations(store, Catalog.of(List.of()));
+    var sources =
+        new Sources(
+            replica, catalogs, null, null, preparer, store, null, null, null, revocations, null);
+    try (Snapshot data = store.snapshotAt(at);
+        var access = Access.to(data, new Caller(who, "01", Long.MAX_VALUE, null), sources)) {
+      var call = new Operation.Call(query, Bytes.utf8("{}"));
+      return new Reads(sources, null).answer(access, data, who, call).json().asUtf8();
+    }
+  }
+}
