@@ -18,3 +18,6 @@ Models that had not written the changes read them, from 3093f77 on. No seed chan
 | `LogArchiveIT` | As strict. It has never asserted that a file was damaged |
 | `RestoreCheckTest`, `MissingEndTest` | Stricter, and only rearranged |
 | The consensus tests, at 5ff2e4a, 78cdd31 and ee895f0 | None is less strict |
+| `MosaicTest`, `ResendsTest`, `StuckRerunsTest`, `ContendedUpdatesTest`, at 57d9843 | As strict, with the same assertions and draws |
+| `ClusterStatusTest`, `LeftoversIT`, at 57d9843 | Stricter |
+| `SetUpIT`, at 42254e0 | As strict. One case made the very slip that is now refused, and gives `--here`; a new one covers the refusal |

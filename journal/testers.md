@@ -29,16 +29,16 @@ Each has its page under [bugs](bugs/README.md).
 | 0b9e599, aimed at the fixes | 5 | 3 | 4 |
 | 55806fe and e81c006, aimed at the fixes | 4 | 4, all embedded | 2 |
 | e81c006 | 4 | 8, two of them the core's first again | 7 |
+| 57d9843, aimed at the fixes | 2 | 4 | 0 |
 
 ## Leads that nobody has tried
 
-- A restore for a rehearsal, beside another archive, cannot read retired rows, and `status` does not say so.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
 - After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after. A later tester did not see it again.
 - By reading: A stopping node that gets the lead may exit before another is warm.
 - By reading, in the log: An unreadable `pins`, `callers`, `revoked` or `pending-N` counts as absent. A damaged newest segment stalls a follower's catch-up until the next write. Pins keep the log beyond `log_disk`.
-- By reading, of members: An interrupted `member add` leaves a member that `member remove` denies. A name that was only just added can still be revoked.
+- By reading, of members: A name that was only just added can still be revoked.
 - By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404. `tidemark feed` prints an ID's odd bytes as `\xNN`, which `tidemark request` takes literally.
 - Seen once, in the embedded store: a run of unthrottled rollbacks did not finish in 100 s.
 - Seen once: with the archive down, a node that returned after `recover` waited for it, so the loss of one other node stopped writes.
