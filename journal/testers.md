@@ -39,12 +39,18 @@ Each has its page under [bugs](bugs/README.md).
 - By reading: A stopping node that gets the lead may exit before another is warm.
 - By reading, in the log: An unreadable `pins`, `callers`, `revoked` or `pending-N` counts as absent. A damaged newest segment stalls a follower's catch-up until the next write. Pins keep the log beyond `log_disk`.
 - By reading, of members: A name that was only just added can still be revoked.
-- By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404. `tidemark feed` prints an ID's odd bytes as `\xNN`, which `tidemark request` takes literally.
+- By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404. `--wait pending` exits with 0, where the manual gives 5 for Pending.
+- A `PUT` ignores `If-Match` and `Content-Range`. One owner's scan with `appended_through` once gave `TOO_OLD`, perhaps for an empty span.
+- A key's history differed from the feed for 91 of 415 keys. The two that were read lacked only a delete of an absent key, which is no revision.
+- By reading, while an activation is Pending: `sys.hot`, sent as a write, goes by its wider rule. A query whose new code shows more is refused only if the old code refuses.
+- In the log: A downgrade or a full disk while a cut is pending. A volume that returns over a `log/` which the node has made anew. A header that was unreadable for 3 s raised a false alarm of lost chunks.
+- By reading, of the archive: A node's finding that nothing is ahead dates from its start, so a majority may overrule a later one without looking again. `restored-state/` of a failed restore stays when a backup's restore takes over.
 - Seen once, in the embedded store: a run of unthrottled rollbacks did not finish in 100 s.
 - Seen once: with the archive down, a node that returned after `recover` waited for it, so the loss of one other node stopped writes.
 - The simulator's links have no handshake, so it cannot show a caller that is missed there. Its `mayServe` ignores the term of the archive's end.
 - After a restore of 0.1.0's backup, the refusal of a forgotten payment names another ID than the payment had.
-- Seen once each: a deposed leader with a slow disk seemed to exit; Netty reported a leaked buffer on a client's thread.
+- Seen once each: a deposed leader with a slow disk seemed to exit; a node with a bad sector in its newest segment was not ready in 40 s while the whole machine stalled, and three later runs passed.
+- Seen twice: Netty reported a leaked buffer on a client's thread. The second was its own buffer of partly read input.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
 
 ## Leads that were no bugs
@@ -64,5 +70,8 @@ Data many times larger than memory, and growth over hours, were not run again ei
 At 0b9e599 the recorded check ran nine times on three nodes and three times on seven, over 966,000 transactions, and caught all of 31 planted faults. It broke [one promise](bugs/notice-names-a-later-write.md).
 It has no upgrade, restore, `recover`, archive, growth, revoked node, auditor, drift of monotonic clocks or embedded store, and its deepest rollback was of 1,702 versions. One at eca52f2 had 70,326.
 Two of its rules are looser than for 0.1.0: a long listing of holds may run again, and under a sped-up clock it allows more slack.
+
+At e81c006 another recorder ran nine times, three of them on seven nodes, over 797,000 transactions and 122,000 Invalid IDs. It had 15 changes of members, 60 rounds of hand-overs, 15 faults during copies of the state, and rollbacks of up to 25,996 versions beside auditors.
+It saw no loss or wrong answer. Two of 12,994 writes timed out in hand-overs, on an overloaded machine. While the members change it does not judge commits without a majority, and no fault was planted for its new rules.
 
 Another tester upgraded a loaded cluster of 0.1.0 there, with two kills on the way. All 21,278 rows, 34,898 statuses and 3,860 resends matched, and that release's backup, client, example and commands worked. Folders of f571b86 and 13a4228 opened whole.
