@@ -39,7 +39,7 @@ Each has its page under [bugs](bugs/README.md).
 - By reading: A stopping node that gets the lead may exit before another is warm.
 - By reading, in the log: An unreadable `pins`, `callers`, `revoked` or `pending-N` counts as absent. A damaged newest segment stalls a follower's catch-up until the next write. Pins keep the log beyond `log_disk`.
 - By reading, of members: A name that was only just added can still be revoked.
-- By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404. `--wait pending` exits with 0, where the manual gives 5 for Pending.
+- By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404.
 - A `PUT` ignores `If-Match` and `Content-Range`. One owner's scan with `appended_through` once gave `TOO_OLD`, perhaps for an empty span.
 - A key's history differed from the feed for 91 of 415 keys. The two that were read lacked only a delete of an absent key, which is no revision.
 - By reading, while an activation is Pending: `sys.hot`, sent as a write, goes by its wider rule. A query whose new code shows more is refused only if the old code refuses.

@@ -1,6 +1,6 @@
 # A node whose log was deleted on a full disk threw away the commits in its memory
 
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** a model that tried to break [the fix for a deleted segment](deleted-open-segment-takes-writes.md), at 57d9843. That fix had caused it, and no release had it.
 
@@ -14,4 +14,12 @@ Kind: loss. State: fixed.
 
 **Cost.** Such a node does not stop on `SIGTERM` until there is room.
 
-**Not tried.** By reading, the wait ends without a flush if RocksDB itself has stopped for good, as it can under a quota. A disk that fills again just after the flush could refuse the small file `flushed`.
+**That fix was too narrow.** I had noted two gaps by reading and left them. Another such model showed both at 2435b1c.
+
+- If the disk filled just after a flush, the small file `flushed` was never saved, and a lone node exited at every start. That is now part of the wait. `FULL_AFTER_THE_FLUSH` was seen to fail before.
+- **Still open:** once a quota has stopped RocksDB, it takes no flush until it is opened again, which drops the commits. `DeletedLogIT.andAfterAQuotaHasStoppedItsEngine` is the known issue.
+
+**Failed try.** Asking for no flush until a probe file can be written. The drain's own flush had met the quota by then, and all 200 writes were lost as before.
+Writing the deleted segment back from its open descriptor might work, and was not tried.
+
+**Wrong guess.** The known issue's test passed at first. The Java client's request IDs go to a file of their own, which meets the quota before RocksDB does. It now writes without them.

@@ -100,23 +100,28 @@ final class DiskThreads implements AutoCloseable {
 
   /** The last commits may be in memory only, so a full disk is waited for. */
   private void flushOnceThereIsRoom() {
-    for (boolean told = false; ; told = true) {
-      try {
-        for (boolean more = true; more; ) {
-          more = store.drain();
-        }
-        var _ = storage.engine().flush();
-        return;
-      } catch (EngineException e) {
-        if (Mishap.of(e) != Mishap.DISK_FULL || room.isMissedByTheEngine(System.nanoTime())) {
-          throw e;
-        }
-        if (!told) {
-          LOG.error(
-              "The disk is full, and the log is gone. Make room, and do not kill this node: its last commits are in memory only");
-        }
-        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(FULL_RETRY_NANOS));
+    for (boolean told = false; !flushAll(); told = true) {
+      if (!told) {
+        LOG.error(
+            "The disk is full, and the log is gone. Make room, and do not kill this node: its last commits are in memory only");
       }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(FULL_RETRY_NANOS));
+    }
+  }
+
+  /** Says whether there was room. Without its position in the log, a state cannot be opened. */
+  private boolean flushAll() {
+    try {
+      for (boolean more = true; more; ) {
+        more = store.drain();
+      }
+      var _ = storage.engine().flush();
+      return storage.savePositionInClosedLog();
+    } catch (EngineException e) {
+      if (Mishap.of(e) != Mishap.DISK_FULL || room.isMissedByTheEngine(System.nanoTime())) {
+        throw e;
+      }
+      return false;
     }
   }
 

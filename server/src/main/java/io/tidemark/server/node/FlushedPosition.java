@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Envelope;
@@ -33,9 +34,11 @@ final class FlushedPosition {
         .filter(position -> position.id().equals(flushed));
   }
 
-  synchronized void save(TxId flushed, LongFunction<LogPosition> positions) {
+  /** Says false if the disk was too full for it. */
+  @CanIgnoreReturnValue
+  synchronized boolean save(TxId flushed, LongFunction<LogPosition> positions) {
     if (flushed.equals(saved)) {
-      return;
+      return true;
     }
     try {
       LogPosition position = positions.apply(flushed.seqno());
@@ -43,11 +46,11 @@ final class FlushedPosition {
         disk.replace(NAME, FORMAT.wrap(ByteBuffer.wrap(position.encode())));
         saved = flushed;
       }
-    } catch (IllegalArgumentException
-        | TrimmedException
-        | DamagedLogException
-        | DiskFullException _) {
+    } catch (IllegalArgumentException | TrimmedException | DamagedLogException _) {
       // The log has yet to follow an install, or the disk is at fault. A later call tries again.
+    } catch (DiskFullException _) {
+      return false;
     }
+    return true;
   }
 }

@@ -191,7 +191,13 @@ record Storage(
   public void close() {
     log.close();
     engine.close();
-    flushedPosition.save(engine.flushed(), this::positionInClosedLog);
+    savePositionInClosedLog();
+  }
+
+  /** Says false if the disk was too full for it. */
+  @CanIgnoreReturnValue
+  boolean savePositionInClosedLog() {
+    return flushedPosition.save(engine.flushed(), this::positionInClosedLog);
   }
 
   /** No other thread uses the entries in memory any more, and they outlast a file that is gone. */

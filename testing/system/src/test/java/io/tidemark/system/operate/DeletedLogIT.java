@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tidemark.api.Bytes;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
+import io.tidemark.known.KnownIssue;
+import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.NodeProcess;
@@ -14,50 +16,94 @@ import io.tidemark.log.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Somebody frees a disk by deleting the segments of a running node. */
 class DeletedLogIT {
   private static final int WRITES = 20;
 
+  enum Room {
+    AMPLE,
+    FULL,
+    FULL_AFTER_THE_FLUSH,
+    OVER_QUOTA
+  }
+
+  @TempDir Path folder;
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLoneNodeKeepsWhatItHadConfirmed(boolean isFull, @TempDir Path folder) throws IOException {
-    assumeTrue(!isFull || FaultyDisk.isAvailable(), "filling a disk takes a C compiler");
-    var options = LocalCluster.options().voters(1).small().faultyDisks(isFull);
+  @EnumSource(names = {"AMPLE", "FULL", "FULL_AFTER_THE_FLUSH"})
+  void aLoneNodeKeepsWhatItHadConfirmed(Room room) throws IOException {
+    assertKeepsAll(room);
+  }
+
+  @Test
+  @KnownIssue("commits are lost if the log is deleted after a quota has stopped the engine")
+  void andAfterAQuotaHasStoppedItsEngine() throws IOException {
+    assertKeepsAll(Room.OVER_QUOTA);
+  }
+
+  private void assertKeepsAll(Room room) throws IOException {
+    boolean isShort = room != Room.AMPLE;
+    assumeTrue(!isShort || FaultyDisk.isAvailable(), "filling a disk takes a C compiler");
+    var options = LocalCluster.options().voters(1).small().faultyDisks(isShort);
     try (var cluster = options.folder(folder.resolve("c")).start();
         var notes = Notes.in(cluster)) {
       var shell = new Shell(folder);
       String node = cluster.file().names().getFirst();
+      NodeProcess process = cluster.process(node);
+      if (room == Room.FULL_AFTER_THE_FLUSH) {
+        process.disk().orElseThrow().fillFor("flushed");
+      }
       for (int i = 0; i < WRITES; i++) {
-        notes.client().write(Write.put("notes", Bytes.ofLong(i), Bytes.EMPTY));
+        if (room == Room.OVER_QUOTA) {
+          putWithoutRequestId(shell, cluster.file(), "k" + i);
+        } else {
+          notes.client().write(Write.put("notes", Bytes.utf8("k" + i), Bytes.EMPTY));
+        }
       }
 
-      NodeProcess process = cluster.process(node);
-      if (isFull) {
+      if (room == Room.FULL) {
         process.disk().orElseThrow().fill();
+      } else if (room == Room.OVER_QUOTA) {
+        process.disk().orElseThrow().exhaustQuota();
+        awaitLog(process, "The disk is full\\. Nothing is lost");
       }
       var log = new FileDisk(notes.data(node, "log"));
       log.list().stream().filter(name -> name.endsWith(".seg")).forEach(log::delete);
-      if (isFull) {
-        await("the node to find its log gone, and then its disk full")
-            .atMost(Notes.PATIENCE)
-            .until(
-                () ->
-                    Files.readString(process.log())
-                        .matches(
-                            "(?s).*opens its storage again.*The disk is full[.,] (The node|and the log).*"));
+      if (isShort) {
+        awaitLog(process, "opens its storage again.*The disk is full[.,] (The node|and the log)");
         process.disk().orElseThrow().mend();
       }
 
       shell.eventually("tidemark status --dir c", "empty or damaged");
       shell.ok("tidemark recover --dir c --accept-risk " + node);
       for (int i = 0; i < WRITES; i++) {
-        assertThat(notes.client().get("notes", Bytes.ofLong(i), View.LINEARIZABLE).value())
+        assertThat(notes.client().get("notes", Bytes.utf8("k" + i), View.LINEARIZABLE).value())
             .isPresent();
       }
     }
+  }
+
+  /** The file of a flush's request IDs would meet the quota first, which RocksDB survives. */
+  private static void putWithoutRequestId(Shell shell, ClusterFile cluster, String key)
+      throws IOException {
+    shell.ok(
+        "curl -fsS --cacert '%s' --cert '%s' --key '%s' -X PUT -d v %s/v1/kv/notes/%s"
+            .formatted(
+                cluster.ca(),
+                cluster.admin().cert(),
+                cluster.admin().key(),
+                cluster.nodes().getFirst().url(),
+                key));
+  }
+
+  private static void awaitLog(NodeProcess process, String pattern) {
+    await(pattern)
+        .atMost(Notes.PATIENCE)
+        .until(() -> Files.readString(process.log()).matches("(?s).*" + pattern + ".*"));
   }
 }
