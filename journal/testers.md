@@ -30,6 +30,7 @@ Each has its page under [bugs](bugs/README.md).
 | 55806fe and e81c006, aimed at the fixes | 4 | 4, all embedded | 2 |
 | e81c006 | 4 | 8, two of them the core's first again | 7 |
 | 57d9843, aimed at the fixes | 2 | 4 | 0 |
+| 2435b1c, aimed at the fixes | 2 | 2 | 4 |
 
 ## Leads that nobody has tried
 
@@ -45,6 +46,8 @@ Each has its page under [bugs](bugs/README.md).
 - By reading, while an activation is Pending: `sys.hot`, sent as a write, goes by its wider rule. A query whose new code shows more is refused only if the old code refuses.
 - In the log: A downgrade or a full disk while a cut is pending. A volume that returns over a `log/` which the node has made anew. A header that was unreadable for 3 s raised a false alarm of lost chunks.
 - By reading, of the archive: A node's finding that nothing is ahead dates from its start, so a majority may overrule a later one without looking again. `restored-state/` of a failed restore stays when a backup's restore takes over.
+- `SIGTERM` cuts off a slow call that was sent to the stopping leader itself. With a hand-over every 1.7 s, 50 calls timed out or got `OVERLOADED`; there was no control. An embedded body can begin after its `update` has thrown, and writes nothing.
+- By reading: A quiet poller in the current view, whose cursor names an undone seal, stays `UNAVAILABLE`. A member that is added may have no gauge of its lag until the leader restarts.
 - Seen once, in the embedded store: a run of unthrottled rollbacks did not finish in 100 s.
 - Seen once: with the archive down, a node that returned after `recover` waited for it, so the loss of one other node stopped writes.
 - The simulator's links have no handshake, so it cannot show a caller that is missed there. Its `mayServe` ignores the term of the archive's end.
@@ -74,4 +77,8 @@ Two of its rules are looser than for 0.1.0: a long listing of holds may run agai
 At e81c006 another recorder ran nine times, three of them on seven nodes, over 797,000 transactions and 122,000 Invalid IDs. It had 15 changes of members, 60 rounds of hand-overs, 15 faults during copies of the state, and rollbacks of up to 25,996 versions beside auditors.
 It saw no loss or wrong answer. Two of 12,994 writes timed out in hand-overs, on an overloaded machine. While the members change it does not judge commits without a majority, and no fault was planted for its new rules.
 
-Another tester upgraded a loaded cluster of 0.1.0 there, with two kills on the way. All 21,278 rows, 34,898 statuses and 3,860 resends matched, and that release's backup, client, example and commands worked. Folders of f571b86 and 13a4228 opened whole.
+It ran again on seven nodes at 2435b1c, and held over 110,000 transactions in 40 terms. That run never lacked a majority and judged no hand-over.
+A second run with hand-overs failed no write in them, but its rule for backups failed once: a read-only call with a long result had been proposed again by a follower, and so read again under a later ID than the backup has for it.
+The tester judged that the checker's mistake, as it allows this only for a client's own resend. The checker was left as it is.
+
+Another tester upgraded a loaded cluster of 0.1.0 at 0b9e599, with two kills on the way. All 21,278 rows, 34,898 statuses and 3,860 resends matched, and that release's backup, client, example and commands worked. Folders of f571b86 and 13a4228 opened whole. Its script held again at 2435b1c, for 0.1.0 and 13a4228.
