@@ -16,3 +16,5 @@ With one bit flipped in the new copy of the state, a restore from the archive ex
 **Test.** `RestorationTest.aSuccessorTakesOnlyABackupOfItsOwnCluster` failed without the fix.
 
 **Cost.** A cluster that is filled from another's backup cannot keep its own certificates. One that was restored so before the fix is not repaired.
+The backup that a cluster was itself filled from is refused too after `init --from` that cluster, whose folder does not know its origin.
+So if it is lost before it has a backup of its own, all its certificates must be issued again. A model testing the operator's tools showed that at 2435b1c.

@@ -9,11 +9,11 @@ Kind: wrong answer. State: fixed.
 
 **Cause.** A status listed the members of `node.toml`, and `member remove` went by `cluster.json` alone.
 
-**Fix.** A status adds the log's other members, with no region or address. The greeting, from which clients take addresses, is unchanged.
+**Fix.** A status gives the log's other members in a field of their own, with no region or address. The greeting, from which clients take addresses, is unchanged.
 `member remove` always asks the leader. It also revokes the certificate that an interrupted `member add` has left.
 
 **Tests.** `MembersIT.aMemberThatOnlyTheLogListsIsShownComparedAndRemoved` and `MemberCommandTest.aMemberWhoseAdditionWasInterruptedIsRemovedAndRevoked`, seen to fail without the fix.
 
 **Cost.** `member remove` of a stranger needs a leader. A folder that lacks a member cannot reach it: `compare` is then incomplete, and no change can be made from there while that member leads.
 
-The `compare` of 0.1.0 waits hours for a replica that answers but is cut off from the leader, and so now for such a member too.
+The `compare` of 0.1.0 waits hours for a replica that answers but is cut off from the leader. So [it is not told of such a member](old-compare-hangs-on-an-unlisted-member.md).

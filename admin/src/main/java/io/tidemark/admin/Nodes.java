@@ -100,6 +100,7 @@ public final class Nodes implements AutoCloseable {
   public Optional<NodeStatus> status(String node) {
     try {
       return Optional.of(stub(node, STATUS_DEADLINE).getStatus(StatusRequest.getDefaultInstance()))
+          .map(Wire::withAllReplicas)
           .filter(status -> status.getIncarnation() == cluster.get().incarnation());
     } catch (StatusRuntimeException e) {
       return Optional.empty();
@@ -224,6 +225,12 @@ public final class Nodes implements AutoCloseable {
             try {
               return Optional.of(order.apply(stub(leader, ADMIN_DEADLINE)));
             } catch (StatusRuntimeException e) {
+              if (e.getStatus().getCode() == Status.Code.UNIMPLEMENTED) {
+                throw new IllegalStateException(
+                    "%s leads, and is too old for %s; finish the upgrade first"
+                        .formatted(leader, what),
+                    e);
+              }
               if (!isRefusal(e)) {
                 inDoubt.set(true);
               }

@@ -59,7 +59,9 @@ public final class Admin {
   public CompletableFuture<NodeStatus> trafficAsync(String node, Duration timeout) {
     var request = Request.newBuilder().setStatus(StatusRequest.newBuilder().setTraffic(true));
     return dispatcher.submit(
-        new Query<>(Route.only(node), request, (reply, from) -> reply.getStatus()), timeout);
+        new Query<>(
+            Route.only(node), request, (reply, from) -> Wire.withAllReplicas(reply.getStatus())),
+        timeout);
   }
 
   /** The keys most fought over on a node in the last minute, as the JSON of {@code sys.hot}. */
@@ -206,7 +208,8 @@ public final class Admin {
   }
 
   private static Query<NodeStatus> statusOf(Route route) {
-    return new Query<>(route, statusRequest(), (reply, from) -> reply.getStatus());
+    return new Query<>(
+        route, statusRequest(), (reply, from) -> Wire.withAllReplicas(reply.getStatus()));
   }
 
   private static Request.Builder statusRequest() {

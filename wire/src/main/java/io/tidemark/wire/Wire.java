@@ -14,6 +14,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.IndexKeys;
 import io.tidemark.wire.v1.KeyName;
+import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -39,6 +40,14 @@ public final class Wire {
   /** What a write takes from its session's credit. */
   public static long writeCost(Request request) {
     return request.getSerializedSize() + 512L;
+  }
+
+  /** A status whose replicas include those that only the log lists, and that have no address. */
+  public static NodeStatus withAllReplicas(NodeStatus status) {
+    return status.toBuilder()
+        .addAllReplicas(status.getUnlistedReplicasList())
+        .clearUnlistedReplicas()
+        .build();
   }
 
   public static Version version(TxId id) {

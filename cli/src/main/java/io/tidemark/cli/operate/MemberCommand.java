@@ -75,13 +75,12 @@ public final class MemberCommand {
   void remove(@Parameters(paramLabel = "NAME") String name) throws IOException {
     Inventory cluster = folder.cluster();
     var files = new MemberFiles(cluster, folder.path());
-    files.drop(name);
+    boolean inFolder = files.drop(name);
     List<String> staying = cluster.names().stream().filter(n -> !n.equals(name)).toList();
     try (var nodes = admin.connect(cluster)) {
       NodeStatus before = leaderAmong(nodes, cluster.names());
       // The log says who is a member, and this folder may disagree.
       String voters = nodes.changeMember(Kind.REMOVE, name).getMessage();
-      boolean inFolder = cluster.names().contains(name);
       Unfinished.after(
           name + " is out and no longer counts",
           () -> {

@@ -62,13 +62,16 @@ final class MemberFiles {
             : likeTheModel(member, listen));
   }
 
-  void drop(String name) {
+  /** Says whether any file had it. After an interrupted addition, only some do. */
+  boolean drop(String name) {
+    boolean listed = configs.values().stream().anyMatch(config -> config.member(name).isPresent());
     configs.remove(name);
     configs.replaceAll(
         (_, config) ->
             config.withAddresses(
                 config.listen(),
                 config.members().stream().filter(m -> !m.name().equals(name)).toList()));
+    return listed;
   }
 
   /** Revokes every certificate of the node: after a rotation it may hold an earlier one. */

@@ -139,6 +139,25 @@ class MemberCommandTest {
     assertThat(done).containsExactly("REMOVE b-1", "revoke " + folder.serial("b-1"));
   }
 
+  @Test
+  void andLeavesTheNodesFilesThoughTheInventoryNeverListedIt() throws IOException {
+    String inventory = Files.readString(folder.clusterFile());
+    assertThat(run("member add b-1 b=b.invalid")).isZero();
+    Files.writeString(folder.clusterFile(), inventory);
+
+    assertThat(run("member remove b-1")).isZero();
+    assertThat(folder.configFile("a-1")).content().doesNotContain("b.invalid");
+    assertThat(folder.configFile("a-2")).content().doesNotContain("b.invalid");
+  }
+
+  @Test
+  void aLeaderThatDoesNotKnowTheOrderHasRefusedIt() {
+    changeFailures.add(Status.UNIMPLEMENTED.asRuntimeException());
+
+    assertThat(run("member add b-1 b=b.invalid")).isEqualTo(1);
+    assertThat(errors.toString()).contains("finish the upgrade");
+  }
+
   private int run(String command) {
     String[] words = (command + " --dir=.").split(" ", -1);
     words[words.length - 1] = "--dir=" + folder.root();

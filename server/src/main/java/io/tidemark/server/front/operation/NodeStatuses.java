@@ -170,7 +170,7 @@ public final class NodeStatuses {
     report.members().stream()
         .filter(member -> node.member(member.name()).isEmpty())
         .map(member -> Replica.newBuilder().setName(member.name()).build())
-        .forEach(member -> status.addReplicas(progress(member, report)));
+        .forEach(member -> status.addUnlistedReplicas(progress(member, report)));
     return status.build();
   }
 

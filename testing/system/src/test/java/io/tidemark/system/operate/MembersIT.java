@@ -2,18 +2,25 @@ package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.StatusRuntimeException;
+import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Nodes;
 import io.tidemark.api.Bytes;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Replica;
+import io.tidemark.wire.v1.StatusRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A running cluster grows and shrinks, and none of its nodes is restarted for that. */
 class MembersIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
   private final List<Shell.Job> nodes = new ArrayList<>();
   @TempDir Path folder;
   private @Nullable TidemarkClient client;
@@ -65,6 +74,14 @@ class MembersIT {
     shell.ok("tidemark member add --dir elsewhere b-1 b=127.0.0.1:" + (port + 3));
 
     shell.eventually("tidemark status --dir c", "b-1");
+    Inventory inventory = Inventory.read(folder.resolve("c"));
+    try (var direct = new Nodes(() -> inventory)) {
+      NodeStatus status = Await.value("a status", PATIENCE, () -> asSent(direct));
+      assertThat(status.getReplicasList())
+          .as("those that the compare of 0.1.0 waits for")
+          .map(Replica::getName)
+          .containsExactly("a-1");
+    }
     Shell.Result compared = shell.run("tidemark compare --dir c");
     assertThat(compared.output()).contains("b-1", "of 2 replicas");
     assertThat(compared.exitCode()).isEqualTo(1);
@@ -72,6 +89,15 @@ class MembersIT {
     assertThat(shell.ok("tidemark member remove --dir c b-1")).contains("b-1 is out");
     assertThat(shell.ok("tidemark member remove --dir c b-1")).contains("not among the members");
     shell.eventually("tidemark compare --dir c", "1 of 1");
+  }
+
+  private static Optional<NodeStatus> asSent(Nodes direct) {
+    try {
+      return Optional.of(
+          direct.stub("a-1", PATIENCE).getStatus(StatusRequest.getDefaultInstance()));
+    } catch (StatusRuntimeException e) {
+      return Optional.empty();
+    }
   }
 
   @Test
