@@ -17,6 +17,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.CreatorProperty;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.deser.std.MapEntryDeserializer;
 import com.fasterxml.jackson.databind.deser.std.StdKeyDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
@@ -57,6 +58,9 @@ final class StrictBinding extends BeanDeserializerModifier {
     }
     if (FRACTIONS.contains(type)) {
       return new Finite(usual);
+    }
+    if (usual instanceof MapEntryDeserializer) {
+      return new KeyedMap(usual); // Or its key would count among those of a map around it.
     }
     return usual instanceof BeanDeserializerBase fields && !primitivesOf(fields).isEmpty()
         ? new WholeObject(usual)

@@ -172,4 +172,15 @@ class JsonTest {
     assertThatThrownBy(() -> Json.read(Bytes.utf8("{\"a\": {\"x\": 1, \"x\": 2}}"), Map.class))
         .isInstanceOf(TidemarkException.class);
   }
+
+  record Pairs(Map<Long, Map.Entry<Long, Long>> pairs) {}
+
+  @Test
+  void entriesThatAreValuesOfAMapMayShareAKey() {
+    var pairs = new Pairs(Map.of(1L, Map.entry(2L, 1L), 2L, Map.entry(2L, 2L)));
+    assertThat(Json.read(Json.write(pairs), Pairs.class)).isEqualTo(pairs);
+
+    Bytes repeated = Bytes.utf8("{\"pairs\": {\"1\": {\"7\": 1}, \"01\": {\"8\": 2}}}");
+    assertThatThrownBy(() -> Json.read(repeated, Pairs.class)).hasMessageContaining("repeats");
+  }
 }
