@@ -69,12 +69,11 @@ final class TimeWaits {
               Instant now = Instant.ofEpochMilli(sources.preparer().wallMillis());
               Duration left = now.until(wanted);
               if (!left.isPositive()) {
-                ReadOptions committed = options.toBuilder().setView(View.VIEW_COMMITTED).build();
                 return catchUp()
                     .thenCompose(
                         done ->
                             done
-                                ? run.with(committed, time -> !time.isAfter(now))
+                                ? run.with(onceCaughtUp(options), time -> !time.isAfter(now))
                                 : completedFuture(reply));
               }
               return Comparators.max(left, pause).compareTo(Preparer.LONGEST_WAIT_FOR_TIME) > 0
@@ -82,6 +81,13 @@ final class TimeWaits {
                   : Tasks.after(Comparators.min(pause, left.plus(SLACK)))
                       .thenCompose(_ -> answer(options, run, pause.multipliedBy(2)));
             });
+  }
+
+  /** The leader need not be asked twice. A current read stays one, as it owes its own writes. */
+  private static ReadOptions onceCaughtUp(ReadOptions options) {
+    return options.getView() == View.VIEW_LINEARIZABLE
+        ? options.toBuilder().setView(View.VIEW_COMMITTED).build()
+        : options;
   }
 
   /** Whether all that a linearizable read has, and all that is Pending here, got committed here. */

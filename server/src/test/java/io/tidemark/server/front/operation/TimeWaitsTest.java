@@ -1,0 +1,126 @@
+package io.tidemark.server.front.operation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.front.admission.ReadingAccount;
+import io.tidemark.server.front.request.Caller;
+import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Store;
+import io.tidemark.store.data.Batch;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.window.WindowLimits;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Call;
+import io.tidemark.wire.v1.QueryRequest;
+import io.tidemark.wire.v1.ReadOptions;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.View;
+import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** The caller's Pending write turns Invalid while the node catches up for a query. */
+class TimeWaitsTest {
+  private static final TxId UNDONE = new TxId(1, 2);
+  private static final TxId HEAD = new TxId(2, 2);
+
+  record None() {}
+
+  private record App(String name, List<Table> tables, List<Procedure<?>> procedures)
+      implements Application {}
+
+  @Test
+  void aCurrentQueryIsToldOfItsOwnUndoneWrite() {
+    assertThatThrownBy(() -> ask(View.VIEW_CURRENT))
+        .cause()
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.ROLLED_BACK));
+  }
+
+  @Test
+  void otherViewsAreOwedNoNotice() {
+    assertThat(ask(View.VIEW_COMMITTED)).isEqualTo("true");
+    assertThat(ask(View.VIEW_LINEARIZABLE)).isEqualTo("true");
+  }
+
+  /** A query needs no other parts of a node than these. */
+  @SuppressWarnings("NullAway")
+  private static String ask(View view) {
+    var store = new Store(new MemoryEngine(), WindowLimits.defaults());
+    store.apply(Batch.empty(new TxId(1, 1)));
+    store.apply(Batch.empty(HEAD));
+    TermHistory terms = TermHistory.EMPTY.with(1, 1).with(2, 2);
+    var standing = new Standing(2, "n", true, true, HEAD, HEAD, terms, HEAD, 0);
+    var replica =
+        (ReplicaService)
+            Proxy.newProxyInstance(
+                ReplicaService.class.getClassLoader(),
+                new Class<?>[] {ReplicaService.class},
+                (_, method, _) ->
+                    switch (method.getName()) {
+                      case "standing" -> standing;
+                      case "prepareRead" -> completedFuture(true);
+                      case "open" -> store.snapshotAt(HEAD);
+                      case "vouch" -> true;
+                      default -> null;
+                    });
+    var hasRun = new AtomicBoolean();
+    Procedure<?> report =
+        Procedure.query(
+            "report",
+            None.class,
+            (tx, _) -> {
+              hasRun.set(true);
+              return tx.reaches(Instant.EPOCH);
+            });
+    Catalog catalog = Catalog.of(List.of(new App("app", List.of(), List.of(report))));
+    var preparer = new Preparer(catalog);
+    var revocations = new Revocations(store, Catalog.of(List.of()));
+    var sources =
+        new Sources(
+            replica, catalog, null, null, preparer, store, null, null, null, revocations, null);
+    try (var reading = new ReadingAccount()) {
+      var admin = new Principal("admin", Role.ADMIN);
+      var origin =
+          new Origin(new Caller(admin, "01", Long.MAX_VALUE, reading.account()), null) {
+            @Override
+            public void reply(Reply reply) {}
+
+            @Override
+            public void requireOwnWrites(TxId version, ReadOptions options) {
+              if (hasRun.get() && options.getView() == View.VIEW_CURRENT) {
+                throw Standing.rolledBack(UNDONE);
+              }
+            }
+          };
+      var request =
+          QueryRequest.newBuilder()
+              .setOptions(ReadOptions.newBuilder().setView(view))
+              .setCall(
+                  Call.newBuilder()
+                      .setProcedure("report")
+                      .setArguments(Wire.bytes(Bytes.utf8("{}"))))
+              .build();
+      var waits = new TimeWaits(sources, new Versions(replica, store));
+      return waits.query(origin, request).join().getResult().toStringUtf8();
+    }
+  }
+}
