@@ -32,6 +32,8 @@ The first start on a folder of 0.1.0 [reads all of its payments](bugs/forgotten-
 
 One key of an embedded store that eight threads contend for takes [a half to a quarter](bugs/embedded-update-never-returns.md) as many updates a second, and [a fifth](bugs/embedded-rows-without-versions.md) if they scan it. Virtual threads that have lost a race there [wait for a carrier](bugs/embedded-rerun-lacks-a-carrier.md), and hold up their key for 250 ms a row. After 20 s [they may be refused](bugs/embedded-pinned-waiter-hangs.md).
 
+An install takes [54 MB more](bugs/release-outgrew-its-size-limit.md) on disk, and its archive 7 MB less.
+
 ## Availability
 
 - A node waits, where it used to go on, if its folder is a copy, if its newest log file is missing, or if it is a lone voter whose other nodes are silent.
@@ -55,6 +57,8 @@ One key of an embedded store that eight threads contend for takes [a half to a q
 - A feed that is too old gets `UNAVAILABLE` from the Java client while a member is down.
 - A follower that needs entries from a bad sector of its leader's log gets a checkpoint 10 s later, or up to 5 minutes later while the archive lacks that segment. A lone node's archive waits as long.
 - Each sync of the log is followed by a look-up of its file's name. A lone node or a majority whose newest log file is deleted, or cannot be read at a start, waits for `recover`.
+- A node whose log is deleted on a full disk does not stop on `SIGTERM` until there is room.
+- While an activation is Pending, a member's read that its two rules differ on, or that needs an index or a query of only one version, gets `UNAVAILABLE`.
 - A node with several log files that cannot be read does not start until they can, or its folder is emptied.
 - A name in any voter's `node.toml` that was never a member's blocks a roll call. So do two non-voters that are down, and one delays it by 1 s.
 - A member's query that only a Pending version has gets `UNAVAILABLE` until the activation is Committed.
