@@ -23,3 +23,4 @@ Models that had not written the changes read them, from 3093f77 on. No seed chan
 | `SetUpIT`, at 42254e0 | As strict. One case made the very slip that is now refused, and gives `--here`; a new one covers the refusal |
 | `day.py`, at 19191e6 | As strict. It accepts `overflow` only where its own replay overflows. That branch has no test |
 | The simulator, `UnbrokenLogTest`, `ModelStore` and `StatementsTest`, at 2435b1c | As strict, with the same random draws |
+| `DeletedLogIT` and `MembersIT`, at d93cfc0 | As strict |

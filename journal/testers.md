@@ -31,6 +31,7 @@ Each has its page under [bugs](bugs/README.md).
 | e81c006 | 4 | 8, two of them the core's first again | 7 |
 | 57d9843, aimed at the fixes | 2 | 4 | 0 |
 | 2435b1c, aimed at the fixes | 2 | 2 | 4 |
+| d93cfc0, aimed at the fixes, briefly | 0 | 1 | 0 |
 
 ## Leads that nobody has tried
 
@@ -80,5 +81,6 @@ It saw no loss or wrong answer. Two of 12,994 writes timed out in hand-overs, on
 It ran again on seven nodes at 2435b1c, and held over 110,000 transactions in 40 terms. That run never lacked a majority and judged no hand-over.
 A second run with hand-overs failed no write in them, but its rule for backups failed once: a read-only call with a long result had been proposed again by a follower, and so read again under a later ID than the backup has for it.
 The tester judged that the checker's mistake, as it allows this only for a client's own resend. The checker was left as it is.
+At d93cfc0 the first of those runs held again, over 164,000 transactions in 26 terms, with rollbacks of up to 21,301 versions.
 
 Another tester upgraded a loaded cluster of 0.1.0 at 0b9e599, with two kills on the way. All 21,278 rows, 34,898 statuses and 3,860 resends matched, and that release's backup, client, example and commands worked. Folders of f571b86 and 13a4228 opened whole. Its script held again at 2435b1c, for 0.1.0 and 13a4228.

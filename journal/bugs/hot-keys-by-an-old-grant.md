@@ -8,10 +8,13 @@ Kind: security. State: fixed.
 
 **Cause.** The rule and the grants came from the query's version, while the keys are always the last minute's. The query leaves keys out and never refuses, so the second run at the watermark noticed nothing.
 
-**Fix.** For all who do not read everything, the query runs at the watermark, whichever version it names. Its rule looks grants up in `rights()`, so one that is being changed gives `UNAVAILABLE`.
+**Fix.** For all who do not read everything, the query runs at the watermark, whichever version it names. Its rule looks grants up there too, as for a committed read.
+
+**A wrong turn.** At first whatever the rule looked up had to be the same at the named version. A model that tried to break that kept a row's owner in the hot row itself, which nearly always has a Pending write,
+and 121 of 150 queries got `UNAVAILABLE`. `hotKeysAreShownThoughTheirRuleReadsARowWithAPendingWrite` was seen to fail then.
 
 **Not taken.** `rights()` alone mends the grant, but not a rule that an upgrade has narrowed, or a wider one that is only Pending.
 
 **Test.** `ReadsTest.hotKeysGoByTheCommittedRuleWhicheverVersionIsNamed`, seen to fail without the fix. It changes the rule. The withdrawn grant was rerun by hand.
 
-**Cost.** None.
+**Cost.** A withdrawal counts here only once it is Committed.

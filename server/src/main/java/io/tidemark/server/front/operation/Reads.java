@@ -118,7 +118,7 @@ final class Reads {
     if (!caller.readsEverything()) {
       if (call.procedure().equals(HotKeysQuery.PROCEDURE)) {
         // Its keys are the last minute's at any version, so that version's rules must not decide.
-        return sources.preparer().query(access.committed(), access.agreed(), caller, call);
+        return sources.preparer().query(access.committed(), access, caller, call);
       }
       requireAllowedAtWatermark(access, data, caller, call);
     }

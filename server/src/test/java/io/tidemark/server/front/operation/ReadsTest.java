@@ -23,6 +23,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Preparer;
@@ -42,6 +43,7 @@ class ReadsTest {
   private static final Principal NORTH = new Principal("north", Role.MEMBER);
   private static final Table OWN = Table.of("rows", Table.Layout.SMALL);
   private static final Table OPEN = OWN.readableBy((_, _, _) -> true);
+  private static final Bytes BUSY = Bytes.utf8("south/busy");
   private static final Procedure<?> ASK = Procedure.query("ask", None.class, (_, _) -> "told");
 
   record None() {}
@@ -76,6 +78,14 @@ class ReadsTest {
     assertThat(ask(NORTH, "sys.hot", narrowed, BEFORE, ACTIVATION)).doesNotContain("bump");
     assertThat(ask(NORTH, "sys.hot", widened, ACTIVATION, BEFORE)).doesNotContain("bump");
     assertThat(ask(NORTH, "sys.hot", widened, BEFORE, ACTIVATION)).contains("bump");
+  }
+
+  @Test
+  void hotKeysAreShownThoughTheirRuleReadsARowWithAPendingWrite() {
+    hot.lost(new StoredTable(OWN).key(BUSY), "bump");
+    Table byRow = OWN.readableBy((_, key, state) -> !Bytes.EMPTY.equals(state.get(OWN, key)));
+
+    assertThat(ask(NORTH, "sys.hot", catalog(byRow), ACTIVATION, BEFORE)).contains("bump");
   }
 
   @Test
@@ -124,7 +134,11 @@ class ReadsTest {
       Principal who, String query, Catalogs catalogs, TxId at, TxId watermark) {
     var store = new Store(new MemoryEngine(), WindowLimits.defaults());
     store.apply(Batch.empty(BEFORE));
-    store.apply(Batch.empty(ACTIVATION));
+    var batch = new BatchWriter();
+    batch.begin(ACTIVATION.term(), ACTIVATION.seqno(), 0);
+    batch.write(new StoredTable(OWN).key(BUSY).bytes(), new byte[] {1});
+    batch.endTransaction();
+    store.apply(batch.seal());
     var standing =
         new Standing(1, "n", true, true, ACTIVATION, watermark, TermHistory.EMPTY, ACTIVATION, 0);
     var replica =
