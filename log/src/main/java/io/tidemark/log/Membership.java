@@ -23,6 +23,12 @@ public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
   /** The version that every cluster starts with, in this release and all later ones. */
   public static final int FIRST_PROTOCOL = 7;
 
+  /**
+   * The version that release 0.3.0 brings in. Until a list with it is Committed, a node may go back
+   * to 0.2.0, so nothing is stored that 0.2.0 cannot read.
+   */
+  public static final int HEADS_PROTOCOL = 8;
+
   /** A member's part in majorities. The ordinal is stored, so only add at the end. */
   public enum Suffrage {
     VOTER,

@@ -5,7 +5,7 @@ import java.net.ProtocolException;
 /** The versions of the peer protocol that a node speaks. Release 0.1.0 spoke only version 3. */
 public record Versions(int oldest, int newest) {
   /** This build's. A release keeps the previous one's newest, so that the upgrade can roll. */
-  public static final Versions SPOKEN = new Versions(7, 7);
+  public static final Versions SPOKEN = new Versions(7, 8);
 
   /** The newest version that both speak. */
   int agreeWith(Versions theirs) throws ProtocolException {
