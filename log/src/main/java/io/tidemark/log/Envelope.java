@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.UnreadableException;
+import io.tidemark.log.meta.Framing;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -16,7 +17,8 @@ import java.util.zip.CRC32C;
  * @param version the one that is written. Earlier ones are read from {@code oldestVersion} on
  * @param what names the structure in errors
  */
-public record Envelope(String magic, int oldestVersion, int version, String what) {
+public record Envelope(String magic, int oldestVersion, int version, String what)
+    implements Framing {
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
   private static final int LENGTH_OFFSET = 2 * Integer.BYTES;
 
@@ -29,6 +31,7 @@ public record Envelope(String magic, int oldestVersion, int version, String what
   }
 
   /** Wraps the remaining bytes of {@code body}. */
+  @Override
   public ByteBuffer wrap(ByteBuffer body) {
     var out = ByteBuffer.allocate(OVERHEAD_BYTES + body.remaining());
     out.putInt(magicNumber()).putInt(version).putInt(body.remaining()).put(body);
@@ -69,6 +72,7 @@ public record Envelope(String magic, int oldestVersion, int version, String what
   }
 
   /** Like {@link #unwrap}, for the envelope that starts a file. */
+  @Override
   public Optional<ByteBuffer> read(Disk.File file) {
     try {
       return readWhole(file);

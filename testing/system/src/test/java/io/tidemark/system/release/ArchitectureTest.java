@@ -39,7 +39,7 @@ class ArchitectureTest {
       resideInAnyPackage(
           "io.tidemark.consensus..",
           "io.tidemark.server.fair",
-          "io.tidemark.server.replica",
+          "io.tidemark.server.replica..",
           "io.tidemark.store",
           "io.tidemark.store.window",
           "io.tidemark.store.txn");
