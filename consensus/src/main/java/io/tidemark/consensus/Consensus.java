@@ -4,6 +4,7 @@ import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host.LogRead;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
@@ -174,6 +175,13 @@ public final class Consensus {
    */
   public int protocol() {
     return log.committedProtocol();
+  }
+
+  /**
+   * This member's history and its ancestors, or null on a disk that waits to be founded or filled.
+   */
+  public @Nullable Ancestry ancestry() {
+    return log.ancestry();
   }
 
   private void requireProtocol() {

@@ -3,12 +3,14 @@ package io.tidemark.consensus;
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.Anchor;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.MemberHistory;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import io.tidemark.log.TermHistory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,16 +23,20 @@ final class ReplicatedLog {
   private final int messageBytes;
   private final Host host;
   private final Membership founders;
+  private final String cluster;
   private TxId committed;
   private TxId knownCommit;
   private TxId incarnation;
   private MemberHistory examined = MemberHistory.EMPTY;
   private boolean outgoingVoter;
+  private TermHistory termsOfAncestry = TermHistory.EMPTY;
+  private @Nullable Ancestry ancestry;
 
   ReplicatedLog(Log log, TxId committed, Settings settings, Host host) {
     this.log = log;
     messageBytes = settings.messageBytes();
     founders = settings.founders();
+    cluster = settings.cluster();
     incarnation = log.terms().incarnation();
     this.host = host;
     Check.that(contains(committed), "the engine's position is in the log", committed, log.last());
@@ -71,6 +77,21 @@ final class ReplicatedLog {
   /** Where this log's history was last restored, or null while it is empty and so fits any. */
   @Nullable TxId incarnation() {
     return last().seqno() == 0 ? null : incarnation;
+  }
+
+  /** Whether a leader has written to this log since it was made or restored. */
+  boolean hasBegun() {
+    return last().term() > incarnation.term();
+  }
+
+  /** See {@link Consensus#ancestry}. */
+  @SuppressWarnings("ReferenceEquality") // It is asked at every step, and the terms seldom change.
+  @Nullable Ancestry ancestry() {
+    if (termsOfAncestry != log.terms()) {
+      termsOfAncestry = log.terms();
+      ancestry = hasBegun() ? Ancestry.of(termsOfAncestry, cluster) : null;
+    }
+    return ancestry;
   }
 
   MemberHistory members() {

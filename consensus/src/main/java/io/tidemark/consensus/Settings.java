@@ -8,6 +8,7 @@ import java.time.Duration;
  * Who this member is, and the two bounds that the rest is derived from. Every member must have the
  * same lease.
  *
+ * @param cluster the cluster's ID
  * @param protocol the newest version of the peer protocol that this build speaks
  * @param founders the members for as long as the log names none
  * @param mayFound whether this node has its founding permit: it has never been confirmed, and so an
@@ -18,6 +19,7 @@ import java.time.Duration;
  * @param hubs whether, as leader, it has its neighbours send entries on to the other regions
  */
 public record Settings(
+    String cluster,
     NodeId self,
     String region,
     int protocol,
@@ -51,9 +53,22 @@ public record Settings(
 
   /** The default lease and bytes in flight. */
   public static Settings of(
-      NodeId self, String region, int protocol, Membership founders, boolean mayFound) {
+      String cluster,
+      NodeId self,
+      String region,
+      int protocol,
+      Membership founders,
+      boolean mayFound) {
     return new Settings(
-        self, region, protocol, founders, mayFound, chosenLease(), DEFAULT_IN_FLIGHT_BYTES, HUBS);
+        cluster,
+        self,
+        region,
+        protocol,
+        founders,
+        mayFound,
+        chosenLease(),
+        DEFAULT_IN_FLIGHT_BYTES,
+        HUBS);
   }
 
   /** The default, unless this process was started with {@link #LEASE_PROPERTY}. */

@@ -59,7 +59,8 @@ class FollowerTest {
     var members = Membership.founders(List.of("a", "b", "c", "d", "e"));
     var consensus =
         new Consensus(
-            Settings.of(new NodeId("a", 0), "east", Membership.FIRST_PROTOCOL, members, false),
+            Settings.of(
+                "test", new NodeId("a", 0), "east", Membership.FIRST_PROTOCOL, members, false),
             log,
             TxId.ZERO,
             new WitnessState(1, vote, TxId.ZERO),

@@ -1,6 +1,7 @@
 package io.tidemark.log;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.HistoryId;
 import java.nio.ByteBuffer;
 
 /**
@@ -37,15 +38,30 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     next = mix(next, entry.lastSeqno());
     next = mix(next, (long) entry.payload().length << Byte.SIZE | entry.kind().code());
     next = mix(next, entry.checksum());
-    return new LogPosition(
-        entry.lastId(),
-        next,
+    TermHistory termsAfter =
         entry.kind() == Entry.Kind.RECOVERY
             ? terms.afterRecovery(entry.term(), entry.firstSeqno(), committedTermIn(entry))
-            : terms.with(entry.term(), entry.firstSeqno()),
-        entry.kind() == Entry.Kind.MEMBERS
-            ? members.with(entry.lastSeqno(), Membership.decode(ByteBuffer.wrap(entry.payload())))
-            : members);
+            : terms.with(entry.term(), entry.firstSeqno());
+    MemberHistory membersAfter = members;
+    if (entry.kind() == Entry.Kind.MEMBERS) {
+      var payload = ByteBuffer.wrap(entry.payload());
+      membersAfter = members.with(entry.lastSeqno(), Membership.decode(payload));
+      if (payload.remaining() == HistoryId.BYTES) {
+        byte[] founded = new byte[HistoryId.BYTES];
+        payload.get(founded);
+        termsAfter = termsAfter.withFounding(entry.lastSeqno(), HistoryId.of(founded));
+      }
+    }
+    return new LogPosition(entry.lastId(), next, termsAfter, membersAfter);
+  }
+
+  /** The payload of a history's first {@code MEMBERS} entry: the members, and then its ID. */
+  public static byte[] foundingPayload(Membership founders, HistoryId history) {
+    byte[] list = founders.encode();
+    return ByteBuffer.allocate(list.length + HistoryId.BYTES)
+        .put(list)
+        .put(history.bytes())
+        .array();
   }
 
   /** An entry that names none reaches back over no term. */

@@ -1,10 +1,16 @@
 package io.tidemark.log;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.HistoryId;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The first sequence number of every term that has entries in a log, trimmed entries included.
@@ -14,10 +20,13 @@ import java.util.StringJoiner;
  * and that term may have been Committed in a history that is gone, so it is lost and not Invalid. A
  * recovery also reaches back over the terms that were not known to have committed anything: that
  * such a term follows an ID does not show that the ID was undone.
+ *
+ * <p>It also keeps the ID of each history that an order founded, from which {@link Ancestry} is
+ * read. So that survives wherever the terms do: in trimmed logs, checkpoints, backups and archives.
  */
 public final class TermHistory {
   public static final TermHistory EMPTY =
-      new TermHistory(new long[0], new long[0], new Gap[0], new int[0]);
+      new TermHistory(new long[0], new long[0], new Gap[0], new int[0], List.of());
 
   /** Why the log may lack commits that were made just before a term. */
   public enum Gap {
@@ -34,7 +43,14 @@ public final class TermHistory {
   /** Set in the stored count if each term is stored with its reach. */
   private static final int HAS_REACHES = Integer.MIN_VALUE;
 
+  /** Set in the stored count if foundings follow the terms. Releases before 0.3.0 store none. */
+  private static final int HAS_FOUNDINGS = 1 << 30;
+
   private static final int BYTES_PER_TERM = 2 * Long.BYTES;
+  private static final int BYTES_PER_FOUNDING = Long.BYTES + HistoryId.BYTES;
+
+  /** The entry at {@code seqno} gave its history this ID. */
+  private record Founding(long seqno, HistoryId id) {}
 
   // Both strictly increasing.
   private final long[] terms;
@@ -45,7 +61,11 @@ public final class TermHistory {
   /** Over how many terms before it each term's gap reaches back. */
   private final int[] reaches;
 
-  private TermHistory(long[] terms, long[] firstSeqnos, Gap[] gaps, int[] reaches) {
+  private final List<Founding> foundings;
+
+  private TermHistory(
+      long[] terms, long[] firstSeqnos, Gap[] gaps, int[] reaches, List<Founding> foundings) {
+    this.foundings = foundings;
     this.reaches = reaches;
     this.gaps = gaps;
     this.terms = terms;
@@ -106,10 +126,31 @@ public final class TermHistory {
     return longer;
   }
 
+  /** This history after the entry at {@code seqno}, which names the history that it begins. */
+  public TermHistory withFounding(long seqno, HistoryId id) {
+    return withFoundings(
+        Stream.concat(foundings.stream(), Stream.of(new Founding(seqno, id))).toList());
+  }
+
+  private TermHistory withFoundings(List<Founding> all) {
+    return new TermHistory(terms, firstSeqnos, gaps, reaches, all);
+  }
+
+  /** The ID that an entry in this range gave its history, if one did. */
+  Optional<HistoryId> foundingIn(long firstSeqno, long lastSeqno) {
+    return foundings.stream()
+        .filter(founding -> firstSeqno <= founding.seqno() && founding.seqno() <= lastSeqno)
+        .map(Founding::id)
+        .findAny();
+  }
+
   /** This history without the terms that start after {@code seqno}. */
   public TermHistory truncateAfter(long seqno) {
     int kept = countAtOrBelow(firstSeqnos, seqno);
-    return kept == terms.length ? this : resized(kept);
+    TermHistory shorter = kept == terms.length ? this : resized(kept);
+    return foundings.isEmpty() || foundings.getLast().seqno() <= seqno
+        ? shorter
+        : shorter.withFoundings(foundings.stream().filter(f -> f.seqno() <= seqno).toList());
   }
 
   /** Whether the ID falls into a gap, so that this history cannot say what became of it. */
@@ -143,6 +184,14 @@ public final class TermHistory {
     return index < 0 ? TxId.ZERO : new TxId(terms[index], firstSeqnos[index]);
   }
 
+  /** The ID at which each restore resumed, oldest first. */
+  List<TxId> restores() {
+    return IntStream.range(0, terms.length)
+        .filter(i -> gaps[i] == Gap.RESTORE)
+        .mapToObj(i -> new TxId(terms[i], firstSeqnos[i]))
+        .toList();
+  }
+
   /** The term that the last recovery began, or 0. */
   public long recoveryTerm() {
     int index = Arrays.asList(gaps).lastIndexOf(Gap.RECOVERY);
@@ -154,11 +203,13 @@ public final class TermHistory {
         Arrays.copyOf(terms, size),
         Arrays.copyOf(firstSeqnos, size),
         Arrays.copyOf(gaps, size),
-        Arrays.copyOf(reaches, size));
+        Arrays.copyOf(reaches, size),
+        foundings);
   }
 
   public int encodedBytes() {
-    return Integer.BYTES + terms.length * bytesPerTerm(hasReaches());
+    int tail = foundings.isEmpty() ? 0 : Integer.BYTES + foundings.size() * BYTES_PER_FOUNDING;
+    return Integer.BYTES + terms.length * bytesPerTerm(hasReaches()) + tail;
   }
 
   private boolean hasReaches() {
@@ -171,7 +222,8 @@ public final class TermHistory {
 
   public void encode(ByteBuffer out) {
     boolean withReaches = hasReaches();
-    out.putInt(terms.length | (withReaches ? HAS_REACHES : 0));
+    out.putInt(
+        terms.length | (withReaches ? HAS_REACHES : 0) | (foundings.isEmpty() ? 0 : HAS_FOUNDINGS));
     for (int i = 0; i < terms.length; i++) {
       out.putLong(terms[i] | (gaps[i] == Gap.RESTORE ? GAP_BIT : 0));
       out.putLong(firstSeqnos[i] | (gaps[i] == Gap.RECOVERY ? GAP_BIT : 0));
@@ -179,13 +231,17 @@ public final class TermHistory {
         out.putInt(reaches[i]);
       }
     }
+    if (!foundings.isEmpty()) {
+      out.putInt(foundings.size());
+      foundings.forEach(founding -> out.putLong(founding.seqno()).put(founding.id().bytes()));
+    }
   }
 
   /** Reads what {@link #encode} wrote, or throws {@link IllegalArgumentException}. */
   public static TermHistory decode(ByteBuffer in) {
     int count = in.remaining() < Integer.BYTES ? Integer.MAX_VALUE : in.getInt();
     boolean withReaches = count < 0;
-    int size = count & ~HAS_REACHES;
+    int size = count & ~(HAS_REACHES | HAS_FOUNDINGS);
     if (size > in.remaining() / bytesPerTerm(withReaches)) {
       throw new IllegalArgumentException("term history is cut short");
     }
@@ -202,7 +258,22 @@ public final class TermHistory {
         throw new IllegalArgumentException("term history is out of order at " + i);
       }
     }
-    return history;
+    return (count & HAS_FOUNDINGS) == 0 ? history : history.withFoundings(decodeFoundings(in));
+  }
+
+  private static List<Founding> decodeFoundings(ByteBuffer in) {
+    int count = in.remaining() < Integer.BYTES ? 0 : in.getInt();
+    if (count < 1 || count > in.remaining() / BYTES_PER_FOUNDING) {
+      throw new IllegalArgumentException("term history is cut short");
+    }
+    var foundings = new ArrayList<Founding>();
+    for (int i = 0; i < count; i++) {
+      long seqno = in.getLong();
+      byte[] id = new byte[HistoryId.BYTES];
+      in.get(id);
+      foundings.add(new Founding(seqno, HistoryId.of(id)));
+    }
+    return List.copyOf(foundings);
   }
 
   private static int countAtOrBelow(long[] sorted, long value) {
@@ -216,7 +287,8 @@ public final class TermHistory {
         && Arrays.equals(terms, that.terms)
         && Arrays.equals(firstSeqnos, that.firstSeqnos)
         && Arrays.equals(gaps, that.gaps)
-        && Arrays.equals(reaches, that.reaches);
+        && Arrays.equals(reaches, that.reaches)
+        && foundings.equals(that.foundings);
   }
 
   @Override

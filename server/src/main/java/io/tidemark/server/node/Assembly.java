@@ -236,6 +236,7 @@ final class Assembly implements AutoCloseable {
 
   private Settings settings(NodeTls tls) throws IOException {
     return Settings.of(
+        config.cluster(),
         new NodeId(config.name(), tls.identity().generation()),
         config.self().region(),
         Versions.SPOKEN.newest(),

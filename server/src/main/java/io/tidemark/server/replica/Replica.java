@@ -264,7 +264,8 @@ public final class Replica {
         applier.committed(),
         log.terms(),
         applier.newest(),
-        partial ? Long.MIN_VALUE : leaseEndNanos);
+        partial ? Long.MIN_VALUE : leaseEndNanos,
+        consensus.ancestry());
   }
 
   private void sendLater(String to, ReadIndex message) {

@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.TermHistory;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param terms the term history of the log, which reaches at least to {@code applied}
  * @param newest the highest ID ever applied; above {@code applied} just after a rollback
  * @param leaseEndNanos when the lease runs out; {@link Long#MIN_VALUE} if there is none
+ * @param ancestry the node's history; null on a disk that waits to be founded or filled
  */
 public record Standing(
     long term,
@@ -32,7 +34,8 @@ public record Standing(
     TxId committed,
     TermHistory terms,
     TxId newest,
-    long leaseEndNanos) {
+    long leaseEndNanos,
+    @Nullable Ancestry ancestry) {
 
   /** That of a node that is trusted only if it serves. */
   public Standing(
@@ -45,7 +48,18 @@ public record Standing(
       TermHistory terms,
       TxId newest,
       long leaseEndNanos) {
-    this(term, leader, leading, serving, serving, applied, committed, terms, newest, leaseEndNanos);
+    this(
+        term,
+        leader,
+        leading,
+        serving,
+        serving,
+        applied,
+        committed,
+        terms,
+        newest,
+        leaseEndNanos,
+        null);
   }
 
   public boolean hasLease(long nowNanos) {

@@ -74,6 +74,7 @@ final class Node implements Core {
     configured = cluster.configured();
     var settings =
         new Settings(
+            "sim",
             machine.id(),
             Profile.regionOf(machine.name()),
             machine.protocol(),

@@ -7,6 +7,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.ArchiveWarning;
 import io.tidemark.consensus.Overview;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.PendingAge;
@@ -171,6 +172,16 @@ public final class NodeStatuses {
         .filter(member -> node.member(member.name()).isEmpty())
         .map(member -> Replica.newBuilder().setName(member.name()).build())
         .forEach(member -> status.addUnlistedReplicas(progress(member, report)));
+    Ancestry ancestry = standing.ancestry();
+    if (ancestry != null) {
+      status.setHistory(ancestry.id().hex());
+      for (Ancestry.Ancestor each : ancestry.ancestors()) {
+        status
+            .addAncestorsBuilder()
+            .setHistory(each.id().hex())
+            .setCutAt(Wire.version(each.cutAt()));
+      }
+    }
     return status.build();
   }
 
