@@ -84,6 +84,13 @@ public interface Transaction extends Reader {
   @Nullable Object call(String procedure, Object arguments);
 
   /**
+   * Runs a step after the outermost procedure has returned, with the rights to tables of the
+   * procedure that gives it. Use it for a rule that must hold whatever a caller does later in the
+   * transaction. Steps run in the order given, and may decline.
+   */
+  void atEnd(Runnable step);
+
+  /**
    * Writes a line to the log of the node that runs this, if an operator has turned that on. The
    * message is not asked for otherwise. A run that is repeated or undone logs all the same.
    */

@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import java.util.ArrayList;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -87,6 +88,11 @@ final class Draft implements StoredTransaction {
 
   private int depth;
   private int appended;
+
+  /** What {@link #atEnd} was given. Few transactions have any. */
+  private @Nullable List<LastStep> lastSteps;
+
+  private record LastStep(@Nullable Procedure<?> givenBy, boolean onlyReads, Runnable body) {}
 
   Draft(
       Catalogs catalogs,
@@ -345,6 +351,30 @@ final class Draft implements StoredTransaction {
     A bound =
         type.isInstance(arguments) ? type.cast(arguments) : Json.read(Json.write(arguments), type);
     return procedure.body().run(this, bound);
+  }
+
+  @Override
+  public void atEnd(Runnable step) {
+    requireUsable();
+    if (lastSteps == null) {
+      lastSteps = new ArrayList<>();
+    }
+    try {
+      Limits.require("the number of steps at the end", lastSteps.size() + 1, Limits.TRANSACTION_KEYS);
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+    lastSteps.add(new LastStep(called, onlyReads, step));
+  }
+
+  /** Runs the steps of {@link #atEnd}, and any that those add. */
+  void runLastSteps() {
+    for (int i = 0; lastSteps != null && i < lastSteps.size(); i++) {
+      LastStep last = lastSteps.get(i);
+      called = last.givenBy();
+      onlyReads = last.onlyReads();
+      last.body().run();
+    }
   }
 
   @Override

@@ -355,6 +355,7 @@ public final class Preparer {
         case Operation.Cancel _ -> {}
         case Operation.Shipped _ -> throw new IllegalStateException("a shipped run is run again");
       }
+      draft.runLastSteps();
     } catch (RuntimeException e) {
       draft.requireIntact();
       throw e;

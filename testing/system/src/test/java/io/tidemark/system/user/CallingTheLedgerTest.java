@@ -1,5 +1,8 @@
 package io.tidemark.system.user;
 
+import io.tidemark.ledger.Limit;
+import io.tidemark.ledger.Fund;
+import io.tidemark.ledger.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,12 +64,18 @@ class CallingTheLedgerTest {
           new Procedure<>("shop.loop", Transfer.class, (tx, pay) -> tx.call("shop.loop", pay)),
           new Procedure<>("shop.ask", Map.class, (tx, which) -> tx.call(Ledger.ACCOUNT, which)),
           new Procedure<>("shop.dawdle", Capture.class, this::dawdle),
+          new Procedure<>("shop.each", Batch.class, Shop::callEach),
           Procedure.query("shop.peek", Transfer.class, Shop::buy));
     }
 
     private Object dawdle(Transaction tx, Capture capture) {
       tx.call(Ledger.CAPTURE, capture);
       millis.addAndGet(300);
+      return null;
+    }
+
+    private static Object callEach(Transaction tx, Batch calls) {
+      calls.calls().forEach(call -> tx.call(call.procedure(), call.arguments()));
       return null;
     }
 
@@ -141,6 +150,33 @@ class CallingTheLedgerTest {
         .hasMessageContaining("may only read");
     assertThatThrownBy(() -> store.call(NORTH, "shop.loop", pay(5)))
         .hasMessageContaining("depth of calls");
+  }
+
+  @Test
+  void creditThatIsGivenAfterADefundingCannotLeaveWithIt() {
+    var raise = new Batch.Call(Ledger.LIMIT, new Limit("north/1", 1000));
+    var inBatch = new Batch.Call(Ledger.BATCH, new Batch(List.of(defund(101))));
+
+    assertThat(callEach(defund(101), raise)).contains("insufficient_funds");
+    assertThat(callEach(inBatch, raise)).contains("insufficient_funds");
+    assertThat(callEach(defund(100), raise)).isEmpty();
+  }
+
+  @Test
+  void anAccountsOwnMoneyLeavesThoughItsCreditIsCutAfterwards() {
+    store.call(EmbeddedStore.OWNER, Ledger.LIMIT, new Limit("north/1", 1000));
+    var cut = new Batch.Call(Ledger.LIMIT, new Limit("north/1", 0));
+
+    assertThat(callEach(defund(100), cut)).isEmpty();
+  }
+
+  private String callEach(Batch.Call... calls) {
+    Result result = store.call(EmbeddedStore.OWNER, "shop.each", new Batch(List.of(calls))).result();
+    return result.json().asUtf8();
+  }
+
+  private static Batch.Call defund(long amount) {
+    return new Batch.Call(Ledger.DEFUND, new Fund("north/1", amount, "EUR", null));
   }
 
   private static Transfer pay(long amount) {
