@@ -69,7 +69,7 @@ final class StatementPrinter {
       out.println(Json.write(entry).asUtf8());
     } else {
       line(
-          entry.txid(),
+          text(entry.txid().toString()),
           Instant.ofEpochMilli(entry.atMs()),
           entry.kind(),
           text(entry.account()),
@@ -101,16 +101,13 @@ final class StatementPrinter {
     }
   }
 
-  /**
-   * Another bank chose this text. A spreadsheet would run it as a formula or turn it into a number
-   * or a date, unless it starts with a letter or an apostrophe.
-   */
+  /** An identifier, or text that another bank chose. */
   private String text(@Nullable String text) {
     if (text == null || text.isEmpty()) {
       return "";
     }
     String printable = Text.printable(text);
-    return csv && !Character.isLetter(printable.codePointAt(0)) ? "'" + printable : printable;
+    return csv ? SpreadsheetText.guarded(printable) : printable;
   }
 
   private void line(@Nullable Object... cells) {

@@ -1,5 +1,7 @@
 package io.tidemark.cli.ledger;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
@@ -40,5 +42,19 @@ class StatementPrinterTest {
     assertThat(rows)
         .map(row -> row.get("balance"))
         .containsExactly("10", "7", "4", "1", "-2", "-5", "-5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"north/1,north/1", "12/3,'12/3", "mar/1,'mar/1", "Okt-27,'Okt-27", "true,'true"})
+  void anIdentifierThatASpreadsheetWouldConvertGetsAnApostrophe(String name, String cell) {
+    var text = new StringWriter();
+    new StatementPrinter(new PrintWriter(text), false, true, false)
+        .entry(new Entry(new TxId(2, 190), name, 3, null, "EUR", "transfer", name, 0, name, name, null));
+
+    assertThat(text.toString().lines())
+        .last()
+        .isEqualTo("'2.190,1970-01-01T00:00:00Z,transfer,%1$s,%1$s,3,,EUR,%1$s,%1$s,".formatted(cell));
   }
 }
