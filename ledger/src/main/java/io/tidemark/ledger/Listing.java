@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
@@ -237,14 +238,14 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
 
   /**
    * Refuses a cursor that rests on a row which this version has from another transaction, or lacks.
+   * Only the node knows whether that ID may yet arrive. It makes the error final if not.
    */
   static void requireVersion(
       Reader reader, Table table, Bytes key, TxId txid, Predicate<Row> shown) {
     if (reader.scan(table, new KeyRange(key, key.successor()), 1).stream()
         .noneMatch(row -> row.version().equals(txid) && shown.test(row))) {
-      throw TidemarkException.unavailable(
-          "the cursor follows %s, which is not here yet or is Invalid; ask with after=%s to learn which"
-              .formatted(txid, txid));
+      throw TidemarkException.about(
+          ErrorCode.UNAVAILABLE, txid, "the cursor follows %s, which is not here yet".formatted(txid));
     }
   }
 

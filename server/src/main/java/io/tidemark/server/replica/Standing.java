@@ -106,6 +106,19 @@ public record Standing(
     }
   }
 
+  /**
+   * The final error in place of one that says to wait for an ID which will never arrive, such as
+   * that of a cursor after a lost payment. Any other error is returned as it is.
+   */
+  public TidemarkException finalForm(TidemarkException error) {
+    TxId awaited = error.code() == ErrorCode.UNAVAILABLE ? error.version().orElse(null) : null;
+    if (awaited == null || !trusted || statusInThisHistory(awaited) != TxStatus.INVALID) {
+      return error;
+    }
+    TidemarkException ofAnotherHistory = unanswerable(awaited);
+    return ofAnotherHistory != null ? ofAnotherHistory : rolledBack(awaited);
+  }
+
   private @Nullable TxStatus statusInThisHistory(TxId id) {
     if (id.term() > committed.term()) {
       return null; // Whatever its sequence number, it may simply not have been issued.

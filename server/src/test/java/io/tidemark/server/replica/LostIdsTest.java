@@ -1,5 +1,7 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,5 +86,13 @@ class LostIdsTest {
       assertThat(stored.isLost(TxId.parse(id))).as(id).isFalse();
     }
     assertThat(stored.truncateAfter(42).isLost(TxId.parse("2002.41"))).isFalse();
+  }
+
+  @Test
+  void aCursorIsToldToRetryOnlyWhileItsIdCanStillArrive() {
+    assertThat(List.of("3.21", "900.26", "2001.31", "2002.40", "2002.41", "2003.9"))
+        .map(id -> TidemarkException.about(ErrorCode.UNAVAILABLE, TxId.parse(id), "not here yet"))
+        .map(error -> standing.finalForm(error).code().name())
+        .containsExactly("LOST", "LOST", "ROLLED_BACK", "UNAVAILABLE", "UNAVAILABLE", "UNAVAILABLE");
   }
 }

@@ -280,8 +280,16 @@ public final class EmbeddedStore implements AutoCloseable {
     }
     return switch (current.sequence(prepared)) {
       case Outcome.Applied applied -> applied;
-      case Outcome.Refused refused -> throw refused.error();
+      case Outcome.Refused refused -> throw finalForm(refused.error());
     };
+  }
+
+  /** A procedure that waits for a version which was undone would wait for ever. */
+  private TidemarkException finalForm(TidemarkException error) {
+    TxId awaited = error.code() == ErrorCode.UNAVAILABLE ? error.version().orElse(null) : null;
+    return awaited != null && readHead(head -> Terms.isUndone(awaited, head))
+        ? Terms.rolledBack(awaited)
+        : error;
   }
 
   /** The state with all that is pending. Close it. */

@@ -27,15 +27,25 @@ final class Terms {
   /** Refuses an ID that is not in the history of the state at {@code head}. */
   static void requireKept(TxId id, TxId head, Reader state) {
     Bytes end = state.get(ENDS, Bytes.ofLong(id.term()));
-    Bytes start = state.get(ENDS, Bytes.ofLong(id.term() - 1));
     if (end == null && id.term() < head.term()) {
       throw TidemarkException.about(
           ErrorCode.TOO_OLD, id, "release 0.1.0 did not record whether " + id + " was undone");
     }
-    if ((end != null && id.seqno() > end.asLong())
-        || (start != null && id.seqno() <= start.asLong())) {
-      throw TidemarkException.about(
-          ErrorCode.ROLLED_BACK, id, "version " + id + " is not in this store's history");
+    if (isUndone(id, state)) {
+      throw rolledBack(id);
     }
+  }
+
+  /** Whether the ID lies outside what its term is known to have kept. */
+  static boolean isUndone(TxId id, Reader state) {
+    Bytes end = state.get(ENDS, Bytes.ofLong(id.term()));
+    Bytes start = state.get(ENDS, Bytes.ofLong(id.term() - 1));
+    return (end != null && id.seqno() > end.asLong())
+        || (start != null && id.seqno() <= start.asLong());
+  }
+
+  static TidemarkException rolledBack(TxId id) {
+    return TidemarkException.about(
+        ErrorCode.ROLLED_BACK, id, "version " + id + " is not in this store's history");
   }
 }

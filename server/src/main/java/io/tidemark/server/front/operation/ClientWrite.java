@@ -1,5 +1,6 @@
 package io.tidemark.server.front.operation;
 
+import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -33,6 +34,7 @@ final class ClientWrite implements Write {
   private final boolean untracked;
 
   private final long bytes;
+  private final ReplicaService replica;
   private final Tally tally;
   private final ProcedureMeters meters;
   private final long arrivalNanos = System.nanoTime();
@@ -43,6 +45,7 @@ final class ClientWrite implements Write {
       Origin origin,
       io.tidemark.wire.v1.Request message,
       long bytes,
+      ReplicaService replica,
       Tally tally,
       ProcedureMeters meters) {
     WriteRequest write = message.getWrite();
@@ -52,6 +55,7 @@ final class ClientWrite implements Write {
         WriteRequests.parse(origin.caller().principal(), write).certified(origin.caller().serial());
     this.untracked = write.getUntracked();
     this.bytes = bytes;
+    this.replica = replica;
     this.tally = tally;
     this.meters = meters;
     if (write.getWait() == io.tidemark.wire.v1.Wait.WAIT_PENDING) {
@@ -116,7 +120,7 @@ final class ClientWrite implements Write {
 
   @Override
   public void refused(TidemarkException reason) {
-    origin.mailbox().post(() -> finish(reason));
+    origin.mailbox().post(() -> finish(replica.standing().finalForm(reason)));
   }
 
   /** A large result counts as an untaken reply already while it waits for the loop. */

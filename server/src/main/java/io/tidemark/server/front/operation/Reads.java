@@ -270,7 +270,7 @@ final class Reads {
   /** The store's rollback is local: what it undid may yet commit, so it is not called Invalid. */
   private TidemarkException vouched(TidemarkException error) {
     if (error.code() != ErrorCode.ROLLED_BACK) {
-      return error;
+      return replica.standing().finalForm(error);
     }
     TxId version = error.version().orElse(TxId.ZERO);
     return replica.standing().finalStatus(version) == TxStatus.INVALID

@@ -20,7 +20,7 @@ final class Writes {
 
   /** Throws if the write is refused at once, and otherwise answers it later. */
   void admit(Origin origin, Request request, long bytes) {
-    var write = new ClientWrite(origin, request, bytes, tally, meters);
+    var write = new ClientWrite(origin, request, bytes, replica, tally, meters);
     replica.requireKeepingUp();
     if (!origin.caller().account().writeBytes().tryTake(bytes)) {
       throw Tasks.overloaded("writes");

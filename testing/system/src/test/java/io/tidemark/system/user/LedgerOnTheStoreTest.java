@@ -1,5 +1,6 @@
 package io.tidemark.system.user;
 
+import io.tidemark.api.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +160,20 @@ class LedgerOnTheStoreTest {
       now.set(until.plusSeconds(5));
       assertThat(page.get()).contains("closing").doesNotContain("provisional");
     }
+  }
+
+  @Test
+  void aCursorAfterAPaymentThatWasRolledBackGetsAFinalError() {
+    store.commit();
+    answer(Ledger.TRANSFER, new Transfer("east/1", "east/2", 1, "EUR", null));
+    var query = new Statements.Query("east/1", null, null, null, null, null, null);
+    Result first = store.call(EAST, Ledger.STATEMENT, query).result();
+    Statements.Query rest = query.at(Json.read(first.json(), Statements.Page.class).next());
+    store.rollback();
+
+    assertThatThrownBy(() -> answer(Ledger.STATEMENT, rest))
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.ROLLED_BACK));
   }
 
   private static Open inCurrencies(String bank, int count) {
