@@ -18,19 +18,18 @@ includes the later change of credit.
 
 ## The fix
 
-A batch sets the bounds of its `defund` calls after its last call.
+`defund` sets its bound in `Transaction.atEnd`, after the outermost procedure has returned.
+
+At first only `ledger.batch` put the bound off, so an application that called `ledger.defund` and then `ledger.limit`
+could still take credit out. The rule belongs to the transaction, and the batch's special case is gone.
 
 ## The test
 
-`LedgerOnTheStoreTest.creditCannotBeDefundedWhereverInABatchItIsSet`. It failed without the fix.
+`LedgerOnTheStoreTest.creditCannotBeDefundedWhereverInABatchItIsSet`. It failed without the first fix.
+`CallingTheLedgerTest.creditThatIsGivenAfterADefundingCannotLeaveWithIt` failed without the second.
 
 ## Failed tries and wrong guesses
 
 While looking for more of the kind, it seemed that paying from an account earlier in the batch that opens it would make
 money, as a put drops earlier adds. It does not: `Footprint.set` checks their bounds first. The test that was written
 for it passed on the old code, and stays.
-
-## What is left
-
-An application's procedure that calls `ledger.defund` and later `ledger.limit` on one account, for an operator, has the
-old behaviour. It can pass both in one `ledger.batch`.

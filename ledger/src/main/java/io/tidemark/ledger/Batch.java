@@ -15,7 +15,6 @@ import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Transaction;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -55,7 +54,6 @@ public record Batch(List<Call> calls) {
   }
 
   void run(Transaction tx, List<Procedure<?>> allowed) {
-    List<Fund> defunded = new ArrayList<>();
     var debits = new NetDebits();
     // A limit records how far beyond it the account is, and no later debit may take it further.
     boolean setsCredit = calls.stream().anyMatch(call -> call.procedure().equals(Ledger.LIMIT));
@@ -68,11 +66,6 @@ public record Batch(List<Call> calls) {
           case Ledger.TRANSFER ->
               Settlement.transfer(tx, Json.read(arguments, Transfer.class), funds);
           case Ledger.NET -> Settlement.net(tx, Json.read(arguments, Netting.class), funds);
-          case Ledger.DEFUND -> {
-            Fund fund = Json.read(arguments, Fund.class);
-            Settlement.takeOut(tx, fund);
-            defunded.add(fund);
-          }
           default -> run(tx, procedure, arguments);
         }
       } catch (TidemarkException refusal) {
@@ -80,7 +73,6 @@ public record Batch(List<Call> calls) {
       }
     }
     debits.requireCovered(tx);
-    defunded.forEach(fund -> Settlement.requireOwnMoney(tx, fund));
   }
 
   private static <A> void run(Transaction tx, Procedure<A> procedure, Bytes arguments) {

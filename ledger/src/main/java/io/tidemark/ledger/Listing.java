@@ -1,7 +1,7 @@
 package io.tidemark.ledger;
 
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
 import io.tidemark.api.Row;
@@ -245,7 +245,9 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     if (reader.scan(table, new KeyRange(key, key.successor()), 1).stream()
         .noneMatch(row -> row.version().equals(txid) && shown.test(row))) {
       throw TidemarkException.about(
-          ErrorCode.UNAVAILABLE, txid, "the cursor follows %s, which is not here yet".formatted(txid));
+          ErrorCode.UNAVAILABLE,
+          txid,
+          "the cursor follows %s, which is not here yet".formatted(txid));
     }
   }
 

@@ -160,23 +160,18 @@ final class Settlement {
   }
 
   static void defund(Transaction tx, Fund fund) {
-    takeOut(tx, fund);
-    requireOwnMoney(tx, fund);
-  }
-
-  /** The first half of {@link #defund}. */
-  static void takeOut(Transaction tx, Fund fund) {
     Access.requireRunsNetwork(tx, "take money out");
     Banks.requireMayPay(tx, Keys.bankOf(fund.account()));
     addAvailable(tx, fund.account(), fund.currency(), -fund.amount());
     changeSupply(tx, fund, -fund.amount());
+    tx.atEnd(() -> requireOwnMoney(tx, fund));
   }
 
   /**
    * Only an account's own money can leave: neither its credit nor what is held. The bound applies
    * to the transaction's sum, so it must be set after the last change of that credit.
    */
-  static void requireOwnMoney(Transaction tx, Fund fund) {
+  private static void requireOwnMoney(Transaction tx, Fund fund) {
     Bytes key = Keys.balance(fund.account(), fund.currency());
     tx.add(Tables.AVAILABLE, key, 0, atLeast(Credit.decode(tx.get(Tables.CREDIT, key)).credit()));
   }

@@ -53,6 +53,7 @@ final class ModelStore {
     Tx tx = new Tx(caller);
     try {
       Object result = run(procedure, tx, arguments);
+      tx.lastSteps.forEach(Runnable::run);
       tx.applyAdds();
       tables = tx.state;
       if (result == null) {
@@ -126,6 +127,7 @@ final class ModelStore {
   private final class Tx implements Transaction {
     final Map<String, TreeMap<Bytes, Bytes>> state = new HashMap<>();
     final List<Add> adds = new ArrayList<>();
+    final List<Runnable> lastSteps = new ArrayList<>();
     final Principal caller;
     final long seqno = ++requests;
     final Bytes requestId = requestIdPrefix.concat(Bytes.utf8(Long.toString(seqno)));
@@ -210,6 +212,11 @@ final class ModelStore {
     @Override
     public void append(Table table, Bytes owner, Bytes value) {
       put(table, RecordKey.of(owner, seqno, appends++), value);
+    }
+
+    @Override
+    public void atEnd(Runnable step) {
+      lastSteps.add(step);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.tidemark.cli.ledger;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
@@ -15,6 +13,8 @@ import java.util.Map;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatementPrinterTest {
   @Test
@@ -51,10 +51,13 @@ class StatementPrinterTest {
   void anIdentifierThatASpreadsheetWouldConvertGetsAnApostrophe(String name, String cell) {
     var text = new StringWriter();
     new StatementPrinter(new PrintWriter(text), false, true, false)
-        .entry(new Entry(new TxId(2, 190), name, 3, null, "EUR", "transfer", name, 0, name, name, null));
+        .entry(
+            new Entry(
+                new TxId(2, 190), name, 3, null, "EUR", "transfer", name, 0, name, name, null));
 
     assertThat(text.toString().lines())
         .last()
-        .isEqualTo("'2.190,1970-01-01T00:00:00Z,transfer,%1$s,%1$s,3,,EUR,%1$s,%1$s,".formatted(cell));
+        .isEqualTo(
+            "'2.190,1970-01-01T00:00:00Z,transfer,%1$s,%1$s,3,,EUR,%1$s,%1$s,".formatted(cell));
   }
 }

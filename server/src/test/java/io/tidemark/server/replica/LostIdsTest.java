@@ -1,10 +1,10 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.api.TidemarkException;
-import io.tidemark.api.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.log.TermHistory;
@@ -93,6 +93,7 @@ class LostIdsTest {
     assertThat(List.of("3.21", "900.26", "2001.31", "2002.40", "2002.41", "2003.9"))
         .map(id -> TidemarkException.about(ErrorCode.UNAVAILABLE, TxId.parse(id), "not here yet"))
         .map(error -> standing.finalForm(error).code().name())
-        .containsExactly("LOST", "LOST", "ROLLED_BACK", "UNAVAILABLE", "UNAVAILABLE", "UNAVAILABLE");
+        .containsExactly(
+            "LOST", "LOST", "ROLLED_BACK", "UNAVAILABLE", "UNAVAILABLE", "UNAVAILABLE");
   }
 }

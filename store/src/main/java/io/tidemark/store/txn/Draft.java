@@ -1,6 +1,5 @@
 package io.tidemark.store.txn;
 
-import java.util.ArrayList;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -32,6 +31,7 @@ import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -360,7 +360,8 @@ final class Draft implements StoredTransaction {
       lastSteps = new ArrayList<>();
     }
     try {
-      Limits.require("the number of steps at the end", lastSteps.size() + 1, Limits.TRANSACTION_KEYS);
+      Limits.require(
+          "the number of steps at the end", lastSteps.size() + 1, Limits.TRANSACTION_KEYS);
     } catch (RuntimeException e) {
       throw failed(e);
     }

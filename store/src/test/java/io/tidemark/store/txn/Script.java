@@ -109,6 +109,11 @@ record Script(long seed) {
     }
 
     @Override
+    public void atEnd(Runnable step) {
+      throw new UnsupportedOperationException("no script has a last step");
+    }
+
+    @Override
     public Object call(String procedure, Object arguments) {
       throw new UnsupportedOperationException("no script calls a procedure");
     }

@@ -1,6 +1,5 @@
 package io.tidemark.server.front.operation;
 
-import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -8,6 +7,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.server.front.admission.Contention;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.metrics.ProcedureMeters;
+import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Write;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;

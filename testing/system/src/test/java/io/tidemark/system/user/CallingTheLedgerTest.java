@@ -1,8 +1,5 @@
 package io.tidemark.system.user;
 
-import io.tidemark.ledger.Limit;
-import io.tidemark.ledger.Fund;
-import io.tidemark.ledger.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,11 +11,14 @@ import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Capture;
 import io.tidemark.ledger.Freeze;
+import io.tidemark.ledger.Fund;
 import io.tidemark.ledger.Hold;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.Limit;
 import io.tidemark.ledger.Open;
 import io.tidemark.ledger.Tables;
 import io.tidemark.ledger.Transfer;
@@ -171,7 +171,8 @@ class CallingTheLedgerTest {
   }
 
   private String callEach(Batch.Call... calls) {
-    Result result = store.call(EmbeddedStore.OWNER, "shop.each", new Batch(List.of(calls))).result();
+    Result result =
+        store.call(EmbeddedStore.OWNER, "shop.each", new Batch(List.of(calls))).result();
     return result.json().asUtf8();
   }
 
