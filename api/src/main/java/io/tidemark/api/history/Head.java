@@ -8,5 +8,13 @@ import io.tidemark.api.TxId;
  * @param id the last ID of a log entry
  * @param logHash the log's running hash at the end of that entry. A cluster that has gone back can
  *     issue the same ID again, so only this tells the two apart
+ * @param termStart the first sequence number of that ID's term
+ * @param termHash the running hash after that term's first entry, which outlives trimming. Each of
+ *     the last three is 0 if it is not known
  */
-public record Head(Epoch epoch, TxId id, long logHash) {}
+public record Head(Epoch epoch, TxId id, long logHash, long termStart, long termHash) {
+  /** A head that says nothing about how its term began. */
+  public Head(Epoch epoch, TxId id, long logHash) {
+    this(epoch, id, logHash, 0, 0);
+  }
+}

@@ -8,4 +8,10 @@ import io.tidemark.api.Bytes;
  * @param signer the name of that node, whose own disk held the commit when it signed
  * @param note the signed text, with all that is needed to verify it against the cluster's authority
  */
-public record SignedHead(Head head, String signer, Bytes note) {}
+public record SignedHead(Head head, String signer, Bytes note) {
+  /** Reads what a note claims, without verifying it. Refuses damage with {@code BAD_REQUEST}. */
+  public static SignedHead parse(Bytes note) {
+    HeadNote parsed = HeadNote.parse(note);
+    return new SignedHead(parsed.head(), parsed.signer(), note);
+  }
+}

@@ -12,7 +12,8 @@ import java.util.List;
 
 /** A certificate and the private key that belongs to it. */
 public record Credential(X509Certificate certificate, PrivateKey key) {
-  static final String SIGNATURE = "SHA256withECDSA";
+  /** The algorithm with which every key of a cluster signs. */
+  public static final String SIGNATURE = "SHA256withECDSA";
 
   /** Reads two PEM files, and refuses a key that is not the certificate's. */
   public static Credential read(Path certFile, Path keyFile) throws IOException {

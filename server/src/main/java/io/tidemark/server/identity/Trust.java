@@ -36,7 +36,8 @@ public final class Trust {
     }
   }
 
-  private static boolean signed(X509Certificate certificate, X509Certificate authority) {
+  /** Whether the authority issued the certificate, whatever its dates. */
+  public static boolean signed(X509Certificate certificate, X509Certificate authority) {
     try {
       certificate.verify(authority.getPublicKey());
       return true;
