@@ -64,7 +64,7 @@ public record Overview(
 
     /** Whether it can be one of a majority now. */
     public boolean counts() {
-      return suffrage == Suffrage.VOTER && reachable && confirmed && !stalled;
+      return suffrage.votes() && reachable && confirmed && !stalled;
     }
   }
 

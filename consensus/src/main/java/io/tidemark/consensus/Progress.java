@@ -126,7 +126,7 @@ final class Progress {
   }
 
   boolean isVoter() {
-    return suffrage == Suffrage.VOTER;
+    return suffrage.votes();
   }
 
   Contact contact() {

@@ -6,6 +6,7 @@ import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's changes of the members. Each entry adds or removes at most one voter, so any majority
@@ -14,6 +15,10 @@ import java.util.Optional;
  * <p>A node is first staged, and becomes a voter by a later entry. A roll call asks staged nodes
  * too, so it cannot miss a promotion that only the promoted node and a lost disk knew of. It votes
  * only once its own disk has the list that stages it, so its answer shows whether it may.
+ *
+ * <p>An even number of voters first marks the one that it will lose as leaving. Say that the voters
+ * are a and b, and b is removed. The removal is Committed on a alone, as are all later writes. If a
+ * then loses its disk, only the mark in b's log shows that the lost disk may have been a majority.
  */
 final class Reconfiguration {
   private final NodeId self;
@@ -25,6 +30,9 @@ final class Reconfiguration {
   private final Followers followers;
   private final Heartbeats heartbeats;
   private final Host host;
+
+  /** The list that is to follow the leaving mark. Null for a mark that an earlier leader made. */
+  private @Nullable Membership afterLeaving;
 
   Reconfiguration(
       Settings settings,
@@ -58,6 +66,13 @@ final class Reconfiguration {
       }
       return;
     }
+    Optional<NodeId> leaving = log.membership().leaving();
+    if (leaving.isPresent()) {
+      if (mayChange()) {
+        endLeaving(leaving.get(), now);
+      }
+      return;
+    }
     if (protocol > log.membership().protocol()) {
       markProtocol(now);
     }
@@ -66,13 +81,24 @@ final class Reconfiguration {
           switch (follower.suffrage()) {
             case JOINING -> Suffrage.STAGING;
             case STAGING -> follower.durable() >= log.members().changedAt() ? Suffrage.VOTER : null;
-            case VOTER, NONVOTER -> null;
+            case VOTER, NONVOTER, LEAVING -> null;
           };
       if (step != null && follower.hasCaughtUp(now) && mayChange()) {
         append(log.membership().with(follower.node(), step), now);
         return;
       }
     }
+  }
+
+  /** Lets the marked voter go, or keeps it if the mark is stale or the others now need it. */
+  private void endLeaving(NodeId leaving, long now) {
+    Membership next = afterLeaving;
+    afterLeaving = null;
+    append(
+        next != null && hasMajorityWithin(timing.lease(), next, now)
+            ? next
+            : log.membership().with(leaving, Suffrage.VOTER),
+        now);
   }
 
   /** Records a newer version once every member speaks it, non-voters included. */
@@ -89,7 +115,7 @@ final class Reconfiguration {
 
   /** See {@link Consensus#change}. */
   boolean request(MemberChange change, long now) {
-    if (!mayChange() || log.hasOutgoingVoter()) {
+    if (!mayChange() || log.hasOutgoingVoter() || log.membership().leaving().isPresent()) {
       return false;
     }
     Membership next = after(change, now);
@@ -100,9 +126,21 @@ final class Reconfiguration {
           && !hasMajorityWithin(timing.lease(), next, now)) {
         return false;
       }
-      append(next, now);
+      append(firstStepTo(next), now);
     }
     return true;
+  }
+
+  /** A change that makes the majority smaller begins with a mark, which the old majority holds. */
+  private Membership firstStepTo(Membership next) {
+    Membership present = log.membership();
+    if (next.quorum() >= present.quorum() || present.protocol() < Membership.HEADS_PROTOCOL) {
+      return next;
+    }
+    afterLeaving = next;
+    NodeId leaving =
+        present.voters().stream().filter(node -> !next.isVoter(node)).findAny().orElseThrow();
+    return present.with(leaving, Suffrage.LEAVING);
   }
 
   /**

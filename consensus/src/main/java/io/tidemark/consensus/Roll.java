@@ -280,8 +280,10 @@ final class Roll {
         && answers.values().stream().noneMatch(report -> report.disk() == DiskState.LOST);
   }
 
+  /** Judges the voters of this list, and those of any list that may have followed it unseen. */
   private boolean mayHaveLostACommit(Membership list) {
-    return isMostlyLost(list.voters()) || isMostlyLost(list.votersAndStaging());
+    return Stream.of(list.voters(), list.votersAndStaging(), list.stayingVoters())
+        .anyMatch(this::isMostlyLost);
   }
 
   private boolean isMostlyLost(List<NodeId> nodes) {

@@ -37,7 +37,16 @@ public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
     /** Takes the log and serves reads, and counts for nothing. */
     NONVOTER,
     /** A non-voter that replaces a voter. The leader stages it once it has caught up. */
-    JOINING
+    JOINING,
+    /**
+     * A voter that the leader removes or replaces next. It still votes, and a roll call counts lost
+     * disks both with and without it. Listed only from {@link #HEADS_PROTOCOL} on.
+     */
+    LEAVING;
+
+    public boolean votes() {
+      return this == VOTER || this == LEAVING;
+    }
   }
 
   private static final List<Suffrage> SUFFRAGES = List.of(Suffrage.values());
@@ -74,7 +83,8 @@ public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
   }
 
   public boolean isVoter(NodeId node) {
-    return members.get(node) == Suffrage.VOTER;
+    Suffrage suffrage = members.get(node);
+    return suffrage != null && suffrage.votes();
   }
 
   public List<NodeId> voters() {
@@ -86,6 +96,19 @@ public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
     return members.keySet().stream()
         .filter(n -> isVoter(n) || members.get(n) == Suffrage.STAGING)
         .toList();
+  }
+
+  /** The voter that is about to be removed or replaced. */
+  public Optional<NodeId> leaving() {
+    // A leader asks at every step, so the usual answer allocates no stream.
+    return members.containsValue(Suffrage.LEAVING)
+        ? members.keySet().stream().filter(n -> members.get(n) == Suffrage.LEAVING).findAny()
+        : Optional.empty();
+  }
+
+  /** The voters that are not {@link #leaving()}. */
+  public List<NodeId> stayingVoters() {
+    return members.keySet().stream().filter(n -> members.get(n) == Suffrage.VOTER).toList();
   }
 
   /** The size of a majority of the voters. */

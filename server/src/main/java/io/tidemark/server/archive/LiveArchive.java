@@ -10,7 +10,6 @@ import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.ArchiveView.State;
 import io.tidemark.log.LogReader;
-import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.ArchiveConfig;
@@ -433,7 +432,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   private List<String> voters() {
     return members().stream()
-        .filter(member -> member.suffrage() == Suffrage.VOTER)
+        .filter(member -> member.suffrage().votes())
         .map(Overview.Member::name)
         .toList();
   }

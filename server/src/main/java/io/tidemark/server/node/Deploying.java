@@ -2,7 +2,6 @@ package io.tidemark.server.node;
 
 import com.google.common.collect.Maps;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.log.Membership;
 import io.tidemark.server.app.ApplicationStatuses;
 import io.tidemark.server.app.Deployer;
 import io.tidemark.server.app.Suspects;
@@ -104,7 +103,7 @@ final class Deploying implements AutoCloseable {
   private void noteVoters(Report report) {
     voters =
         report.members().stream()
-            .filter(member -> member.suffrage() == Membership.Suffrage.VOTER)
+            .filter(member -> member.suffrage().votes())
             .map(member -> member.node().name())
             .toList();
   }

@@ -4,7 +4,6 @@ import io.tidemark.consensus.Overview;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
-import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Report;
@@ -179,7 +178,7 @@ final class Repair implements Transfers.Installer {
         && intoTurn < BEGIN_WITHIN_SECONDS
         && report.members().stream().anyMatch(other -> other.counts() && !other.name().equals(self))
         && report.members().stream()
-            .filter(other -> other.suffrage() == Suffrage.VOTER && !other.name().equals(self))
+            .filter(other -> other.suffrage().votes() && !other.name().equals(self))
             .allMatch(other -> other.reachable() && other.confirmed());
   }
 

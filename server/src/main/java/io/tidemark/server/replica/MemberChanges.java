@@ -14,7 +14,11 @@ final class MemberChanges {
   private static final long DEADLINE_NANOS = 10_000_000_000L;
 
   private record Running(
-      MemberChange change, long term, long deadlineNanos, CompletableFuture<Membership> result) {}
+      MemberChange change,
+      Membership before,
+      long term,
+      long deadlineNanos,
+      CompletableFuture<Membership> result) {}
 
   private final Consensus consensus;
   private final LongSupplier clock;
@@ -26,6 +30,7 @@ final class MemberChanges {
   }
 
   CompletableFuture<Membership> begin(MemberChange change) {
+    Membership before = consensus.membership();
     try {
       if (running != null || !consensus.change(change)) {
         throw TidemarkException.unavailable(
@@ -35,7 +40,7 @@ final class MemberChanges {
       throw TidemarkException.badRequest(String.valueOf(refused.getMessage()));
     }
     long deadline = clock.getAsLong() + DEADLINE_NANOS;
-    running = new Running(change, consensus.term(), deadline, new CompletableFuture<>());
+    running = new Running(change, before, consensus.term(), deadline, new CompletableFuture<>());
     return running.result();
   }
 
@@ -47,7 +52,7 @@ final class MemberChanges {
     }
     boolean leads = consensus.isLeader() && consensus.term() == now.term();
     Membership settled = consensus.settledMembership().orElse(null);
-    if (leads && settled != null && isDone(now.change(), settled)) {
+    if (leads && settled != null && isDone(now.change(), now.before(), settled)) {
       running = null;
       now.result().complete(settled);
     } else if (!leads || clock.getAsLong() > now.deadlineNanos()) {
@@ -59,8 +64,11 @@ final class MemberChanges {
     }
   }
 
-  private static boolean isDone(MemberChange change, Membership settled) {
-    return change.kind() != MemberChange.Kind.PROMOTE
-        || settled.named(change.name()).filter(settled::isVoter).isPresent();
+  private static boolean isDone(MemberChange change, Membership before, Membership settled) {
+    return switch (change.kind()) {
+      case ADD -> true;
+      case PROMOTE -> settled.named(change.name()).filter(settled::isVoter).isPresent();
+      case REMOVE, REPLACE -> before.named(change.name()).filter(settled::contains).isEmpty();
+    };
   }
 }

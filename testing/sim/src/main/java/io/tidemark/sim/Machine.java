@@ -57,7 +57,7 @@ final class Machine {
   private boolean forgetful;
   private boolean permit;
   private ArchiveView archive = ArchiveView.NONE;
-  private int protocol = Membership.FIRST_PROTOCOL;
+  private int protocol = Membership.HEADS_PROTOCOL;
 
   Machine(Cluster cluster, NodeId id, int index) {
     this.cluster = cluster;

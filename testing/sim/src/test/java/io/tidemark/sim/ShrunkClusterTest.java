@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Voters are removed. The last one never holds its own removal, and its log still lists it. */
@@ -34,7 +35,7 @@ class ShrunkClusterTest {
   }
 
   @Test
-  void norIfThatOneHadBeenRemovedBeforeAndCameBackWithItsFolder() {
+  void aLoneVoterWaitsThoughTheRemovedOneHadOnceComeBackWithItsFolder() {
     remove(b);
     s.run(ofSeconds(1));
     b.powerOff();
@@ -54,7 +55,7 @@ class ShrunkClusterTest {
   }
 
   @Test
-  void norOneWithAnEmptyFolderIfTheOtherNeverHeardOfItsRemoval() {
+  void aLoneVoterWithAnEmptyFolderWaitsAndRecoverNamesTheRisk() {
     removeBothUnheard();
     a.toTheDataOnly(Machine::wipe);
 
@@ -63,12 +64,53 @@ class ShrunkClusterTest {
   }
 
   @Test
-  @KnownIssue("an empty machine for a lone voter goes on from a removed one that was never told")
-  void norOneOnAnEmptyMachineIfTheOtherNeverHeard() {
+  void aLoneVoterOnAnEmptyMachineWaitsThoughTheRemovedOneSawOnlyTheLeavingMark() {
     removeBothUnheard();
     a.wipe();
 
     assertThatItWaits();
+  }
+
+  @Test
+  void noCommitIsLostAtWhicheverMomentOfTheRemovalTheLinkIsCut() {
+    List<Boolean> removed =
+        IntStream.rangeClosed(0, 100)
+            .parallel()
+            .mapToObj(step -> new ShrunkClusterTest().removeAndCutAfter(Duration.ofMillis(step)))
+            .toList();
+
+    assertThat(removed).as("the sweep spans the removal").contains(false, true);
+  }
+
+  /** Returns whether the removal took effect. If it did, the lone voter commits and is lost. */
+  private boolean removeAndCutAfter(Duration delay) {
+    remove(c);
+    var removal = Operator.ask(a.running(), REMOVE, b.name());
+    s.run(delay);
+    s.isolate(a);
+    s.await("an answer", removal::isDone);
+    if (removal.isCompletedExceptionally()) {
+      s.healAndSettle();
+      return false;
+    }
+    s.commit(a);
+    a.powerOff();
+    a.wipe();
+    assertThatItWaits();
+    return true;
+  }
+
+  @Test
+  void aNewLeaderClearsALeavingMarkThatWasNotFollowedByTheRemoval() {
+    remove(c);
+    var removal = Operator.ask(a.running(), REMOVE, b.name());
+    s.await("the mark", () -> b.running().replica().membership().leaving().isPresent());
+    a.kill();
+    s.healAndSettle();
+
+    assertThat(removal).isNotCompleted();
+    assertThat(s.cluster.history().members().stayingVoters())
+        .containsExactlyInAnyOrder(a.id(), b.id());
   }
 
   @Test
@@ -85,8 +127,12 @@ class ShrunkClusterTest {
 
   private void removeBothUnheard() {
     remove(c);
+    var removal = Operator.ask(a.running(), REMOVE, b.name());
+    s.await("the removal", () -> !a.running().replica().membership().contains(b.id()));
     s.isolate(a);
-    remove(b);
+    s.await("its commit", removal::isDone);
+    assertThat(removal).isCompleted();
+    assertThat(b.running().replica().membership().isVoter(b.id())).isTrue();
     s.commit(a);
     s.run(ofSeconds(1));
     a.powerOff();
@@ -108,6 +154,6 @@ class ShrunkClusterTest {
     s.run(ofSeconds(5));
 
     assertThat(s.cluster.leaders()).isEmpty();
-    assertThat(s.limitedBy(a)).contains("no disk that answers has");
+    assertThat(s.limitedBy(a)).contains("Committed writes may be lost");
   }
 }

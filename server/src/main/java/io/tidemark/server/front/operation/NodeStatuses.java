@@ -8,7 +8,6 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.ArchiveWarning;
 import io.tidemark.consensus.Overview;
 import io.tidemark.log.Ancestry;
-import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.PendingAge;
 import io.tidemark.server.metrics.ProcessUsage;
@@ -217,7 +216,7 @@ public final class NodeStatuses {
       if (seen.name().equals(member.getName())) {
         replica.setReachable(seen.reachable()).setConfirmed(seen.confirmed()).setLag(seen.lag());
         replica.setStalled(seen.stalled()).setGeneration(seen.node().generation());
-        replica.setNonVoter(seen.suffrage() != Suffrage.VOTER);
+        replica.setNonVoter(!seen.suffrage().votes());
       }
     }
     return replica.build();
