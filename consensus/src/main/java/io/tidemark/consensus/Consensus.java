@@ -48,7 +48,8 @@ public final class Consensus {
    * Starts a member on a log that has just been recovered, and is all on disk.
    *
    * @param committed a position in the log known to be committed: what the engine has flushed
-   * @param witness what {@link Host#witness} was last given, if that has survived
+   * @param witness what {@link Host#witness} was last given, but only if the disk is known to hold
+   *     all of that. The member then resumes that boot, confirmed
    * @param clock monotonic nanoseconds that count suspended time, with one origin for as long as
    *     the witness survives. All members' clocks must run within 1% of the true rate
    * @param random draws the boot ID, so it must not repeat across starts

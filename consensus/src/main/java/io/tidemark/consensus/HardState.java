@@ -56,11 +56,11 @@ final class HardState {
     startedAt = now;
     hasWitness = witness != null;
     promiseNanos = settings.timing().promise();
-    confirmed = witness != null && keeps(witness, disk.vote(), log);
-    boot = witness != null && confirmed ? boots.resume(witness.bootId()) : boots.next(random);
+    confirmed = witness != null;
+    boot = witness != null ? boots.resume(witness.bootId()) : boots.next(random);
     origin = new Origin(settings.self(), boot, log.incarnation());
     boots.hear(origin);
-    if (witness != null && confirmed && log.contains(witness.committed())) {
+    if (witness != null && log.contains(witness.committed())) {
       log.commit(witness.committed().seqno());
     }
     witnessed = new WitnessState(boot, disk.durableVote(), disk.durable(), log.committed());
@@ -68,38 +68,9 @@ final class HardState {
       // The last process may have synced more than it lived to tell the witness.
       host.witness(witnessed);
     }
-    if (witness != null && showsLoss(witness, disk.vote(), log)) {
-      disk.saveVote(disk.vote().withIntact(false));
-    }
     if (disk.last().term() > disk.vote().term()) {
       disk.saveVote(disk.vote().withBallot(disk.last().term(), settings.self().toString()));
     }
-    host.note(
-        confirmed
-            ? "resumes: the disk holds all that the witness saw"
-            : "starts unconfirmed: "
-                + (witness == null ? "no witness" : "the disk is behind the witness"));
-  }
-
-  private static boolean keeps(WitnessState witness, Vote vote, ReplicatedLog log) {
-    return vote.intact() && keepsVote(witness.vote(), vote) && keepsLog(witness.durable(), log);
-  }
-
-  /** Entries may have been truncated just before the crash, but not those of the present term. */
-  private static boolean showsLoss(WitnessState witness, Vote vote, ReplicatedLog log) {
-    return !keepsVote(witness.vote(), vote)
-        || (witness.durable().term() == vote.term() && !keepsLog(witness.durable(), log));
-  }
-
-  private static boolean keepsVote(Vote seen, Vote vote) {
-    return vote.term() > seen.term()
-        || (vote.term() == seen.term()
-            && (seen.votedFor() == null || seen.votedFor().equals(vote.votedFor())));
-  }
-
-  /** A fork below the watermark was replaced by a checkpoint, and can never be committed. */
-  private static boolean keepsLog(TxId seen, ReplicatedLog log) {
-    return log.contains(seen) || seen.seqno() <= log.committed().seqno();
   }
 
   /** How this member signs its messages. */
@@ -132,7 +103,7 @@ final class HardState {
       return false;
     }
     if (lacks) {
-      disk.saveVote(disk.vote().withIntact(false));
+      disk.saveVote(disk.vote().distrusted("its peers have seen it hold more than it does"));
     }
     if (confirmed) {
       host.note(
@@ -223,7 +194,7 @@ final class HardState {
    */
   void abstain() {
     voteFor(settings.self());
-    disk.saveVote(disk.vote().withIntact(true));
+    disk.saveVote(disk.vote().trusted());
   }
 
   void confirm(String how) {
@@ -237,7 +208,7 @@ final class HardState {
   /** Stops counting and serving, for good: this log can never follow the cluster's. */
   void withdraw() {
     if (disk.vote().intact()) {
-      disk.saveVote(disk.vote().withIntact(false));
+      disk.saveVote(disk.vote().distrusted("it holds commits that a recovery gave up"));
       host.note("is unconfirmed: it holds commits that a recovery gave up");
     }
     confirmed = false;

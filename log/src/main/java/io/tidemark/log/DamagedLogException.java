@@ -4,7 +4,7 @@ package io.tidemark.log;
 public final class DamagedLogException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  DamagedLogException(String message) {
+  public DamagedLogException(String message) {
     super(message);
   }
 }

@@ -1,11 +1,12 @@
 package io.tidemark.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.log.meta.MetaFile;
+import io.tidemark.log.meta.Stored;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -13,7 +14,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -36,7 +36,7 @@ public final class DataFolder implements AutoCloseable {
   public static final class RefusedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    RefusedException(Path folder, String reason) {
+    public RefusedException(Path folder, String reason) {
       super("the data folder %s %s".formatted(folder, reason));
     }
   }
@@ -160,8 +160,11 @@ public final class DataFolder implements AutoCloseable {
     if (!names.contains(IDENTITY_FILE) && !ALLOWED_WHEN_NEW.containsAll(names)) {
       throw new RefusedException(path, "is not empty and has no identity file; use an empty one");
     }
-    // A damaged one is left for requireIdentity, whose caller can set the data aside.
-    String found = recordOnce(disk, IDENTITY_FILE, IDENTITY, owner).orElse(owner);
+    if (!names.contains(IDENTITY_FILE)) {
+      identity().write(owner);
+    }
+    // A damaged one is left to the start decision, after which the data can be set aside.
+    String found = identity().read().ifSound().orElse(owner);
     if (!found.equals(owner)) {
       String advice = holdsAFailedRestore() ? ". Its restore did not finish, so empty it" : "";
       throw new RefusedException(
@@ -169,63 +172,33 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** Throws {@link DamagedLogException} if nothing shows any more that the data is this node's. */
-  public void requireIdentity() {
-    if (recordOnce(new FileDisk(path), IDENTITY_FILE, IDENTITY, owner).isEmpty()) {
-      throw damaged(IDENTITY_FILE);
+  /** False if nothing shows any more that the data is this node's. */
+  public boolean identityIsSound() {
+    Stored<String> found = identity().read();
+    if (found.isAbsent()) {
+      identity().write(owner); // It was deleted while this process held the folder.
     }
+    return !found.isDamaged();
   }
 
   /** Makes the folder this node's again. Call it only when it holds no log and no engine. */
   public void claimAfresh() {
-    var disk = new FileDisk(path);
-    if (disk.list().contains(MEMBERS_FILE)) {
-      disk.delete(MEMBERS_FILE);
-    }
-    disk.replace(IDENTITY_FILE, IDENTITY.wrap(UTF_8.encode(owner)));
+    members().delete();
+    identity().write(owner);
   }
 
-  /** Records the member list of a folder that has never counted, and holds no entry. */
-  public void recordMembers(List<String> sortedNames) {
-    new FileDisk(path)
-        .replace(MEMBERS_FILE, MEMBERS.wrap(UTF_8.encode(String.join(", ", sortedNames))));
+  private MetaFile<String> identity() {
+    return MetaFile.ofText(new FileDisk(path), IDENTITY_FILE, IDENTITY, text -> text, text -> text);
   }
 
-  /**
-   * Refuses any member list but the recorded one. A majority of other members could lack Committed
-   * writes, or elect a second leader.
-   *
-   * @param confirmed whether the node has counted on this folder, which must then have a record
-   */
-  public void requireMembers(List<String> sortedNames, boolean confirmed) {
-    if (confirmed && !Files.exists(path.resolve(MEMBERS_FILE))) {
-      throw new RefusedException(
-          path, "has lost its members file; copy that from another node, or use an empty folder");
-    }
-    String given = String.join(", ", sortedNames);
-    String found =
-        recordOnce(new FileDisk(path), MEMBERS_FILE, MEMBERS, given)
-            .orElseThrow(() -> damaged(MEMBERS_FILE));
-    if (!found.equals(given)) {
-      throw new RefusedException(
-          path,
-          "belongs to a cluster of %s, and the configuration lists %s; keep the list until the upgraded cluster has had a leader"
-              .formatted(found, given));
-    }
-  }
-
-  /** What the file says, which is {@code text} if it did not exist; empty if it is damaged. */
-  private Optional<String> recordOnce(Disk disk, String name, Envelope format, String text) {
-    if (!disk.list().contains(name)) {
-      disk.replace(name, format.wrap(UTF_8.encode(text)));
-    }
-    try (Disk.File file = disk.open(name)) {
-      return format.read(file).map(body -> UTF_8.decode(body).toString());
-    }
-  }
-
-  private DamagedLogException damaged(String name) {
-    return new DamagedLogException(path.resolve(name) + " is damaged");
+  /** The sorted names of the members, which count for as long as the log names none. */
+  public MetaFile<List<String>> members() {
+    return MetaFile.ofText(
+        new FileDisk(path),
+        MEMBERS_FILE,
+        MEMBERS,
+        names -> String.join(", ", names),
+        text -> List.of(text.split(", ", -1)));
   }
 
   public Path path() {

@@ -3,6 +3,7 @@ package io.tidemark.log;
 import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.log.meta.Stored;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -54,17 +55,9 @@ public final class Logbook {
     return noted == null;
   }
 
-  /** The noted commit, if the log lacks it. One of a later term has it, or has given it up. */
-  Optional<TxId> missingFrom(Log log) {
-    if (noted == null || noted.compareTo(log.last()) <= 0) {
-      return Optional.empty();
-    }
-    LOG.warn(
-        "The data folder ends at {}, and this machine has seen it hold {}. It counts as lost until"
-            + " it has caught up",
-        log.last(),
-        noted);
-    return Optional.of(noted);
+  /** The last commit that was noted. */
+  public Stored<TxId> held() {
+    return noted == null ? new Stored.Absent<>() : new Stored.Present<>(noted);
   }
 
   /** Notes durably what {@link #heldIn} gave, unless that is no news. */

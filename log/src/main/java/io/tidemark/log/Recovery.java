@@ -164,7 +164,7 @@ final class Recovery {
     }
     damage.add(what);
     if (vote.intact()) {
-      vote = vote.withIntact(false);
+      vote = vote.distrusted(what);
       VoteFile.write(disk, vote);
     }
   }

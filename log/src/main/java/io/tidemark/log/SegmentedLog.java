@@ -4,8 +4,6 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** An open log folder, with one face for each kind of thread. */
@@ -75,26 +73,17 @@ public final class SegmentedLog implements AutoCloseable {
   }
 
   /**
-   * Makes sure that the log continues from the engine, before any other thread uses it. If a crash
-   * came between the engine's taking a checkpoint and the log's, this finishes the install.
-   *
-   * @param installed the position of the last checkpoint that was handed to the engine
-   * @throws DamagedLogException if it cannot. The log or the engine is then damaged or was restored
-   *     alone, and the node must start empty
+   * Has the log go on from a checkpoint that the engine holds, unless it does already. A crash may
+   * have come between the engine's taking it and the log's. Call it before any other thread uses
+   * the log.
    */
-  public void continueFrom(TxId engine, Supplier<Optional<LogPosition>> installed) {
-    if (tail.base().seqno() <= engine.seqno()
-        && engine.seqno() <= tail.last().seqno()
-        && tail.terms().termAt(engine.seqno()) == engine.term()) {
-      return;
+  public void finishInstall(LogPosition checkpoint) {
+    TxId id = checkpoint.id();
+    boolean isContained =
+        id.seqno() <= tail.last().seqno() && tail.terms().termAt(id.seqno()) == id.term();
+    if (!isContained && id.seqno() >= tail.base().seqno()) {
+      restartAt(checkpoint);
     }
-    Optional<LogPosition> unfinished = installed.get().filter(at -> at.id().equals(engine));
-    if (unfinished.isEmpty()) {
-      throw new DamagedLogException(
-          "the log, from %s to %s, does not continue from the engine's position, %s"
-              .formatted(tail.base(), tail.last(), engine));
-    }
-    restartAt(unfinished.get());
   }
 
   /**
@@ -104,7 +93,11 @@ public final class SegmentedLog implements AutoCloseable {
    */
   public void skipLostThrough(LogPosition engine) {
     if (tail.last().seqno() < engine.seqno()) {
-      Vote vote = tail.vote().withIntact(false);
+      Vote vote =
+          tail.vote()
+              .distrusted(
+                  "the log ended at %s, and had reached %s before"
+                      .formatted(tail.last(), engine.id()));
       long term = engine.id().term();
       tail.saveVote(vote.term() < term ? vote.withBallot(term, null) : vote);
       restartAt(engine);
@@ -117,20 +110,16 @@ public final class SegmentedLog implements AutoCloseable {
   }
 
   /** Records that the log may lack what its node once held, before any other thread uses it. */
-  public void distrust() {
+  public void distrust(String reason) {
     if (tail.vote().intact()) {
-      tail.saveVote(tail.vote().withIntact(false));
+      tail.saveVote(tail.vote().distrusted(reason));
       writeNow();
     }
   }
 
-  /** Does so if this machine has seen it hold more. */
-  public void distrustIfBehind(Logbook logbook) {
-    Optional<TxId> lost = logbook.missingFrom(tail);
-    if (lost.isPresent()) {
-      tail.heldEarlier(lost.get());
-      distrust();
-    }
+  /** Sets {@link Log#heldEarlier}, before any other thread uses the log. */
+  public void heldEarlier(TxId commit) {
+    tail.heldEarlier(commit);
   }
 
   private void writeNow() {

@@ -14,12 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param intact whether the node has been confirmed on this disk, and no loss has been found since
  * @param boots the latest boot of each member that the node has heard of
  * @param missed a commit from after the node's removal, which it will never get; or 0.0
+ * @param loss why the disk ceased to be intact; empty if it is intact, or never was
  */
 public record Vote(
-    long term, @Nullable String votedFor, boolean intact, Map<NodeId, Long> boots, TxId missed) {
+    long term,
+    @Nullable String votedFor,
+    boolean intact,
+    Map<NodeId, Long> boots,
+    TxId missed,
+    String loss) {
   public static final Vote NONE = new Vote(0, null);
 
   private static final int NOBODY = -1;
+  private static final int MAX_LOSS_CHARS = 500;
 
   public Vote {
     if (term < 0) {
@@ -29,7 +36,7 @@ public record Vote(
   }
 
   public Vote(long term, @Nullable String votedFor, boolean intact) {
-    this(term, votedFor, intact, Map.of(), TxId.ZERO);
+    this(term, votedFor, intact, Map.of(), TxId.ZERO, "");
   }
 
   /** A vote on a disk that is not known to be intact. */
@@ -37,20 +44,35 @@ public record Vote(
     this(term, votedFor, false);
   }
 
-  public Vote withIntact(boolean isIntact) {
-    return new Vote(term, votedFor, isIntact, boots, missed);
+  /** This vote, on a disk that is now known to lack nothing. */
+  public Vote trusted() {
+    return new Vote(term, votedFor, true, boots, missed, "");
+  }
+
+  /**
+   * This vote, on a disk that may lack something that it once held. Nothing else clears {@link
+   * #intact}. The first reason is kept until the disk is {@link #trusted} again.
+   */
+  public Vote distrusted(String reason) {
+    String kept = reason.substring(0, Math.min(reason.length(), MAX_LOSS_CHARS));
+    return intact ? new Vote(term, votedFor, false, boots, missed, kept) : this;
+  }
+
+  /** Words for the operator. Ask only if the disk is not intact. */
+  public String whyNotIntact() {
+    return loss.isEmpty() ? "the disk is empty, or has no record of having been confirmed" : loss;
   }
 
   public Vote withBallot(long inTerm, @Nullable String node) {
-    return new Vote(inTerm, node, intact, boots, missed);
+    return new Vote(inTerm, node, intact, boots, missed, loss);
   }
 
   public Vote withBoots(Map<NodeId, Long> latest) {
-    return new Vote(term, votedFor, intact, latest, missed);
+    return new Vote(term, votedFor, intact, latest, missed, loss);
   }
 
   public Vote withMissed(TxId commit) {
-    return new Vote(term, votedFor, intact, boots, commit);
+    return new Vote(term, votedFor, intact, boots, commit, loss);
   }
 
   /** Only the term and the vote. The rest is in the vote file alone. */

@@ -9,7 +9,6 @@ import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.log.disk.UnreadableException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -223,9 +222,13 @@ class DamageTest {
     SegmentedLog.open(disk, LogOptions.DEFAULT, random, flushed).skipLostThrough(engine);
 
     var after = SegmentedLog.open(disk, LogOptions.DEFAULT, random, flushed);
-    after.continueFrom(engine.id(), Optional::empty);
+    assertThat(after.log().base()).isEqualTo(engine.id());
+    assertThat(after.log().vote().loss()).isNotEmpty();
     assertThat(after.log().positionAt(flushed)).contains(engine);
-    assertThat(after.log().vote()).isEqualTo(new Vote(2, null, false));
+    assertThat(after.log().vote())
+        .usingRecursiveComparison()
+        .ignoringFields("loss")
+        .isEqualTo(new Vote(2, null, false));
   }
 
   @Property(tries = 200)
@@ -262,7 +265,10 @@ class DamageTest {
     var again = SegmentedLog.open(disk, TINY, random, 0);
 
     assertThat(again.damage()).isEmpty();
-    assertThat(again.log().vote()).isEqualTo(new Vote(1, "a", false));
+    assertThat(again.log().vote())
+        .usingRecursiveComparison()
+        .ignoringFields("loss")
+        .isEqualTo(new Vote(1, "a", false));
   }
 
   @Example

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,30 +38,6 @@ class DataFolderTest {
         .hasMessageContaining("belongs to node n1 of cluster c1");
     assertThatThrownBy(() -> DataFolder.open(folder, "c1", "n2"))
         .hasMessageContaining("this is node n2");
-  }
-
-  @Test
-  void aNodeDoesNotStartWithOtherMembersThanItHadBefore() {
-    try (var first = DataFolder.open(folder, "c1", "n1")) {
-      first.recordMembers(List.of("n1", "n2", "n3"));
-    }
-    try (var again = DataFolder.open(folder, "c1", "n1")) {
-      again.requireMembers(List.of("n1", "n2", "n3"), true);
-      assertThatThrownBy(() -> again.requireMembers(List.of("n1"), true))
-          .hasMessageContaining("a cluster of n1, n2, n3");
-    }
-  }
-
-  @Test
-  void aMembersFileThatIsGoneIsNotWrittenAnewFromTheConfiguration() throws IOException {
-    try (var data = DataFolder.open(folder, "c1", "n1")) {
-      data.recordMembers(List.of("n1", "n2", "n3"));
-      Files.delete(folder.resolve("members"));
-
-      assertThatThrownBy(() -> data.requireMembers(List.of("n1"), true))
-          .hasMessageContaining("has lost its members file");
-      assertThat(folder.resolve("members")).doesNotExist();
-    }
   }
 
   @Test

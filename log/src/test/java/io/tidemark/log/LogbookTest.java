@@ -40,7 +40,7 @@ class LogbookTest {
     files.writer().step();
     assertThat(Logbook.heldIn(log)).isEmpty();
 
-    log.saveVote(log.vote().withIntact(true));
+    log.saveVote(log.vote().trusted());
     files.writer().step();
     assertThat(Logbook.heldIn(log)).contains(new TxId(1, 1));
 
@@ -50,17 +50,14 @@ class LogbookTest {
   }
 
   @Test
-  void theNextProcessFindsItAheadOfALogUntilThatHasTheCommitOrALaterTerm() {
-    append(1);
+  void theNextProcessFindsTheHighestCommitThatWasNoted() {
     Logbook logbook = open();
     logbook.note(new TxId(1, 1));
-    assertThat(open().missingFrom(log)).isEmpty();
+    assertThat(open().held().ifSound()).contains(new TxId(1, 1));
+
     logbook.note(new TxId(1, 5));
     logbook.note(new TxId(1, 1));
-    assertThat(open().missingFrom(log)).contains(new TxId(1, 5));
-
-    append(1001);
-    assertThat(open().missingFrom(log)).isEmpty();
+    assertThat(open().held().ifSound()).contains(new TxId(1, 5));
   }
 
   @Test
@@ -95,7 +92,7 @@ class LogbookTest {
             Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, refusing);
 
-    assertThat(new Logbook(() -> readOnly, "a").missingFrom(log)).contains(new TxId(1, 5));
+    assertThat(new Logbook(() -> readOnly, "a").held().ifSound()).contains(new TxId(1, 5));
     try (Disk.File file = folder.openToRead("a")) {
       assertThatThrownBy(() -> file.write(0, ByteBuffer.allocate(1)))
           .isInstanceOf(NonWritableChannelException.class);

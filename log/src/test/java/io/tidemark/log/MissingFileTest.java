@@ -67,7 +67,7 @@ class MissingFileTest {
 
   @Test
   void aStartDistrustsALogThatLacksAnUnflushedSegment() {
-    log.log().saveVote(log.log().vote().withIntact(true));
+    log.log().saveVote(log.log().vote().trusted());
     var _ = log.writer().step();
     assertThat(log.isIntact()).isTrue();
     disk.delete(segmentsOf(disk).get(1));

@@ -41,7 +41,10 @@ class PassingErrorTest {
     for (int start = 0; start < 2; start++) {
       SegmentedLog after = node.open(0);
       assertThat(Entries.readAll(after.reader())).isEqualTo(node.written);
-      assertThat(after.log().vote()).isEqualTo(new Vote(7, null, false));
+      assertThat(after.log().vote())
+          .usingRecursiveComparison()
+          .ignoringFields("loss")
+          .isEqualTo(new Vote(7, null, false));
     }
   }
 
@@ -69,7 +72,7 @@ class PassingErrorTest {
     if (isConfirmed) {
       cut.log().saveVote(new Vote(2, "a", true));
       cut.writer().step();
-      cut.distrust();
+      cut.distrust("it is a copy");
     } else {
       Entries.fill(cut, 2, 1, node.random);
     }

@@ -14,7 +14,6 @@ import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.app.Suspects;
 import io.tidemark.server.archive.ArchiveService;
-import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.Front;
 import io.tidemark.server.front.operation.Revocations;
@@ -29,6 +28,7 @@ import io.tidemark.server.replica.Reception;
 import io.tidemark.server.replica.Rehearsal;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.start.StartDecision;
 import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.Store;
@@ -234,14 +234,14 @@ final class Assembly implements AutoCloseable {
         transfers.logNeededAfter(), repair.logNeededAfter(), history.oldestPinnedSeqno());
   }
 
-  private Settings settings(NodeTls tls) throws IOException {
+  private Settings settings(NodeTls tls) {
     return Settings.of(
         config.cluster(),
         new NodeId(config.name(), tls.identity().generation()),
         config.self().region(),
         Versions.SPOKEN.newest(),
         Membership.founders(config.memberNames()),
-        storage.permit().isValidFor(config, Logbooks.here()));
+        storage.decision() instanceof StartDecision.AwaitFounding);
   }
 
   private ReplicaService startReplica(
@@ -271,7 +271,7 @@ final class Assembly implements AutoCloseable {
             settings,
             storage.log().log(),
             store,
-            storage.witness().read().orElse(null),
+            storage.decision().resumed(),
             environment,
             BootClock::nowNanos,
             new SecureRandom());

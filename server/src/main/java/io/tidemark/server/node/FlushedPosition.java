@@ -8,6 +8,7 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.log.meta.MetaFile;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -18,20 +19,19 @@ import java.util.function.LongFunction;
  */
 final class FlushedPosition {
   private static final Envelope FORMAT = new Envelope("TMFP", 1, "flushed position");
-  private static final String NAME = "flushed";
 
-  private final Disk disk;
+  private final MetaFile<LogPosition> file;
   private TxId saved = TxId.ZERO;
 
   FlushedPosition(Disk disk) {
-    this.disk = disk;
+    file =
+        new MetaFile<>(
+            disk, "flushed", FORMAT, at -> ByteBuffer.wrap(at.encode()), LogPosition::decode);
   }
 
-  Optional<LogPosition> at(TxId flushed) {
-    return FORMAT
-        .readIfPresent(disk, NAME)
-        .map(LogPosition::decode)
-        .filter(position -> position.id().equals(flushed));
+  /** Empty if it is damaged, too. A start that needs it is then refused. */
+  Optional<LogPosition> read() {
+    return file.read().ifSound();
   }
 
   /** Says false if the disk was too full for it. */
@@ -43,7 +43,7 @@ final class FlushedPosition {
     try {
       LogPosition position = positions.apply(flushed.seqno());
       if (position.id().equals(flushed)) {
-        disk.replace(NAME, FORMAT.wrap(ByteBuffer.wrap(position.encode())));
+        file.write(position);
         saved = flushed;
       }
     } catch (IllegalArgumentException | TrimmedException | DamagedLogException _) {

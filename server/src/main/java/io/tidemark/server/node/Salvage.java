@@ -1,10 +1,10 @@
 package io.tidemark.server.node;
 
 import io.tidemark.log.DataFolder;
-import io.tidemark.log.Log;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.server.replica.start.StateRepair;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,17 +80,15 @@ record Salvage(DataFolder folder, Witness witness, boolean hasPeers, Parts parts
       return startEmpty(cause);
     }
     Storage storage = parts.open(false);
-    Log log = storage.log().log();
-    boolean isEmpty = log.last().seqno() == 0;
-    // Opening it for an empty engine has checked every record.
-    if (!isEmpty && log.base().seqno() == 0 && storage.log().isIntact()) {
+    StateRepair repair = StateRepair.choose(storage.log().log(), hasPeers);
+    if (repair == StateRepair.REBUILD_FROM_LOG) {
       storage.close();
       LOG.warn("The state is being rebuilt from the log, which reaches back to the start");
       deleteState(folder);
       Trees.delete(Storage.standInPath(folder));
       return parts.startOn(parts.open(true));
     }
-    if (isEmpty || !hasPeers) {
+    if (repair == StateRepair.GIVE_UP_DATA) {
       storage.close();
       return startEmpty(cause);
     }

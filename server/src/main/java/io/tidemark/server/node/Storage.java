@@ -1,7 +1,6 @@
 package io.tidemark.server.node;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.api.TxId;
 import io.tidemark.log.BirthMark;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.DataFolder;
@@ -15,6 +14,13 @@ import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.start.DiskEvidence.FolderFacts;
+import io.tidemark.server.replica.start.DiskEvidence.MachineFacts;
+import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
+import io.tidemark.server.replica.start.Start;
+import io.tidemark.server.replica.start.StartDecision;
+import io.tidemark.server.replica.start.StartDecision.Refuse;
+import io.tidemark.server.replica.start.StartDecision.Rejoin;
 import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.transfer.InstalledPosition;
 import io.tidemark.store.engine.EngineException;
@@ -29,12 +35,14 @@ import java.security.SecureRandom;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * A node's engine and log, known to belong together.
  *
  * @param clock by which the engine dates and expires its history
  * @param hasState false if the engine is an empty one, which stands in for a state that is lost
+ * @param decision never a refusal
  */
 record Storage(
     DataFolder folder,
@@ -45,7 +53,8 @@ record Storage(
     Logbook logbook,
     FoundingPermit permit,
     MajorityClock clock,
-    boolean hasState)
+    boolean hasState,
+    StartDecision decision)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
   private static final String SET_ASIDE = "damaged";
@@ -57,7 +66,6 @@ record Storage(
       FoundingPermit permit,
       MajorityClock clock,
       boolean hasState) {
-    folder.requireIdentity();
     NodeConfig.Budget budget = config.budget();
     Memory memory = Memory.given();
     LOG.info(
@@ -86,24 +94,29 @@ record Storage(
         LOG.warn("The log is damaged, and its peers will repair it: {}", damage);
       }
       var flushed = new FlushedPosition(new FileDisk(folder.path()));
-      if (hasState) {
-        flushed.at(engine.position()).ifPresent(log::skipLostThrough);
-        requireWithinReach(engine.position(), log.log().base());
-        log.continueFrom(engine.position(), () -> InstalledPosition.read(folder.path()));
-      }
-      // Until the log names the members, the configuration does, and so must not change.
-      if (log.log().last().seqno() == 0 && !log.isIntact()) {
-        folder.recordMembers(config.memberNames());
-      } else if (log.log().members().latest().isEmpty()) {
-        folder.requireMembers(config.memberNames(), log.isIntact());
-      }
       Logbook logbook = Logbooks.here().open(config);
-      var storage =
-          new Storage(folder, engine, log, flushed, witness, logbook, permit, clock, hasState);
-      storage.spendPermitIfConfirmed();
-      log.distrustIfBehind(logbook);
-      storage.distrustACopy();
-      return storage;
+      var birthMark = new BirthMark(folder.logPath());
+      var state =
+          new StateFacts(engine.position(), flushed.read(), InstalledPosition.read(folder.path()));
+      StartDecision decision =
+          Start.on(
+              log,
+              hasState ? state : null,
+              new FolderFacts(
+                  folder.identityIsSound(),
+                  birthMark.showsACopy(),
+                  folder.members().read(),
+                  !spendIfConfirmed(permit, log) && mayFound(permit, config)),
+              new MachineFacts(config.memberNames(), witness.read().orElse(null), logbook.held()),
+              folder.members()::write);
+      if (decision instanceof Refuse refusal) {
+        throw failureFor(refusal, folder.path());
+      }
+      boolean isLost = decision instanceof Rejoin rejoin && rejoin.diskIsLost();
+      LOG.atLevel(isLost ? Level.WARN : Level.INFO).log("{}", decision.describe());
+      birthMark.renew();
+      return new Storage(
+          folder, engine, log, flushed, witness, logbook, permit, clock, hasState, decision);
     } catch (RuntimeException e) {
       if (log != null) {
         log.close();
@@ -113,24 +126,22 @@ record Storage(
     }
   }
 
-  private static void requireWithinReach(TxId state, TxId logBase) {
-    if (state.seqno() < logBase.seqno()) {
-      throw new EngineException(
-          EngineException.Kind.DAMAGED,
-          "it ends at %s, and the log begins only after %s".formatted(state, logBase),
-          null);
-    }
+  /** {@link Mishap} sorts these, and {@link Salvage} applies the remedy. */
+  private static RuntimeException failureFor(Refuse refusal, Path folder) {
+    return switch (refusal.fault()) {
+      case STATE -> new EngineException(EngineException.Kind.DAMAGED, refusal.reason(), null);
+      case LOG -> new DamagedLogException(folder + ": " + refusal.reason());
+      case CONFIGURATION ->
+          new DataFolder.RefusedException(folder, "cannot be used: " + refusal.reason());
+    };
   }
 
-  /** A copy may be of any age. A witness can tell whether it lacks anything, and is left to. */
-  private void distrustACopy() {
-    var mark = new BirthMark(folder.logPath());
-    if (mark.showsACopy() && witness.read().isEmpty()) {
-      LOG.warn(
-          "The data folder is a copy, and may be old. It counts as lost until it has caught up");
-      log.distrust();
+  private static boolean mayFound(FoundingPermit permit, NodeConfig config) {
+    try {
+      return permit.isValidFor(config, Logbooks.here());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
     }
-    mark.renew();
   }
 
   static Path standInPath(DataFolder folder) {
@@ -149,6 +160,10 @@ record Storage(
   /** Says whether the node has been confirmed, so that the permit is now spent. */
   @CanIgnoreReturnValue
   boolean spendPermitIfConfirmed() {
+    return spendIfConfirmed(permit, log);
+  }
+
+  private static boolean spendIfConfirmed(FoundingPermit permit, SegmentedLog log) {
     if (!log.isIntact()) {
       return false;
     }

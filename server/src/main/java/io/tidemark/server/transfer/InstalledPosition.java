@@ -3,6 +3,7 @@ package io.tidemark.server.transfer;
 import io.tidemark.log.Envelope;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.log.meta.MetaFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -13,17 +14,27 @@ import java.util.Optional;
  */
 public final class InstalledPosition {
   private static final Envelope FORMAT = new Envelope("TMIP", 1, 2, "installed position");
-  private static final String NAME = "installed";
 
   private InstalledPosition() {}
 
-  /** It is of use only if its ID is the engine's position and the log does not have that. */
+  /**
+   * It is of use only if its ID is the engine's position and the log does not have that. It is
+   * empty if damaged, too, and a start that needs it is then refused.
+   */
   public static Optional<LogPosition> read(Path dataFolder) {
-    var disk = new FileDisk(new Folders(dataFolder).root());
-    return FORMAT.readIfPresent(disk, NAME).map(LogPosition::decode);
+    return file(new Folders(dataFolder)).read().ifSound();
   }
 
   static void write(Folders folders, LogPosition position) {
-    new FileDisk(folders.root()).replace(NAME, FORMAT.wrap(ByteBuffer.wrap(position.encode())));
+    file(folders).write(position);
+  }
+
+  private static MetaFile<LogPosition> file(Folders folders) {
+    return new MetaFile<>(
+        new FileDisk(folders.root()),
+        "installed",
+        FORMAT,
+        at -> ByteBuffer.wrap(at.encode()),
+        LogPosition::decode);
   }
 }

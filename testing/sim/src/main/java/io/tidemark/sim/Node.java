@@ -79,7 +79,7 @@ final class Node implements Core {
             Profile.regionOf(machine.name()),
             machine.protocol(),
             Membership.founders(configured.stream().map(NodeId::name).toList()),
-            machine.mayFound(),
+            storage.mayFound(),
             Settings.DEFAULT_LEASE,
             profile.inFlightBytes(),
             profile.hubs());
@@ -97,7 +97,7 @@ final class Node implements Core {
             settings,
             storage.log(),
             storage.store(),
-            machine.witness(),
+            storage.decision().resumed(),
             new NodeEnvironment(),
             this::coreClock,
             world.random());

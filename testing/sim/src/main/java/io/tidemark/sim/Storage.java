@@ -12,7 +12,14 @@ import io.tidemark.log.Logbook;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.log.meta.Stored;
 import io.tidemark.server.replica.CheckpointInstall;
+import io.tidemark.server.replica.start.DiskEvidence.FolderFacts;
+import io.tidemark.server.replica.start.DiskEvidence.MachineFacts;
+import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
+import io.tidemark.server.replica.start.Start;
+import io.tidemark.server.replica.start.StartDecision;
+import io.tidemark.server.replica.start.StartDecision.Refuse;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.engine.MemoryEngine;
@@ -29,6 +36,7 @@ final class Storage {
   private final Machine machine;
   private final Node node;
   private final SegmentedLog files;
+  private final StartDecision decision;
   private final Store store;
   private LongSupplier archivedSeqno = () -> Long.MAX_VALUE;
   private boolean writing;
@@ -40,7 +48,9 @@ final class Storage {
     this.machine = machine;
     this.node = node;
     world = cluster.world();
-    files = open();
+    Opened opened = open();
+    files = opened.files();
+    decision = opened.decision();
     if (files.isIntact()) {
       machine.spendPermit();
     }
@@ -49,24 +59,51 @@ final class Storage {
   }
 
   /** A real node waits for space if it must write, and sets data aside that it cannot use. */
-  private SegmentedLog open() {
-    Machine.Folder folder = machine.folder();
-    TxId position = engine().position();
+  private Opened open() {
     try {
-      var opened =
-          SegmentedLog.open(
-              folder.disk(), cluster.profile().log(), world.random(), position.seqno());
-      opened.continueFrom(position, () -> Optional.of(folder.checkpoint()));
-      opened.distrustIfBehind(machine.logbook());
-      return opened;
+      Opened opened = decide();
+      cluster.note(machine, opened.decision().describe());
+      if (!(opened.decision() instanceof Refuse refusal)) {
+        return opened;
+      }
+      setAside(refusal);
     } catch (DiskFullException full) {
       machine.fillDisk(false);
     } catch (DamagedLogException unusable) {
-      Violation.unless(machine.forgetful(), Violation.Rule.NODE_STOPPED, machine, unusable);
-      machine.clearWitness();
-      machine.wipe();
+      setAside(unusable);
     }
     return open();
+  }
+
+  private record Opened(SegmentedLog files, StartDecision decision) {}
+
+  private Opened decide() {
+    Machine.Folder folder = machine.folder();
+    TxId position = engine().position();
+    var log =
+        SegmentedLog.open(folder.disk(), cluster.profile().log(), world.random(), position.seqno());
+    return new Opened(
+        log,
+        Start.on(
+            log,
+            new StateFacts(position, Optional.empty(), Optional.of(folder.checkpoint())),
+            new FolderFacts(true, false, new Stored.Present<>(List.of()), machine.mayFound()),
+            new MachineFacts(List.of(), machine.witness(), machine.logbook().held()),
+            _ -> {}));
+  }
+
+  private void setAside(Object why) {
+    Violation.unless(machine.forgetful(), Violation.Rule.NODE_STOPPED, machine, why);
+    machine.clearWitness();
+    machine.wipe();
+  }
+
+  StartDecision decision() {
+    return decision;
+  }
+
+  boolean mayFound() {
+    return decision instanceof StartDecision.AwaitFounding;
   }
 
   Log log() {

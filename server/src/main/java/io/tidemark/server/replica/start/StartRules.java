@@ -1,0 +1,155 @@
+package io.tidemark.server.replica.start;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.Vote;
+import io.tidemark.log.WitnessState;
+import io.tidemark.log.meta.Stored;
+import io.tidemark.server.replica.start.DiskEvidence.LogFacts;
+import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
+import io.tidemark.server.replica.start.StartDecision.AwaitFounding;
+import io.tidemark.server.replica.start.StartDecision.Fault;
+import io.tidemark.server.replica.start.StartDecision.Refuse;
+import io.tidemark.server.replica.start.StartDecision.Rejoin;
+import io.tidemark.server.replica.start.StartDecision.Resume;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The one function that decides a start. {@code docs/architecture.md} has its rules as a table. */
+public final class StartRules {
+  private StartRules() {}
+
+  /** The first rule that applies decides. */
+  public static StartDecision decide(DiskEvidence evidence) {
+    Optional<Refuse> refusal = refusal(evidence);
+    if (refusal.isPresent()) {
+      return refusal.get();
+    }
+    Optional<String> loss = lossSeenFromOutside(evidence);
+    if (loss.isPresent()) {
+      return new Rejoin(loss.get(), true);
+    }
+    Vote vote = evidence.log().vote();
+    if (!vote.intact()) {
+      return isNew(evidence) ? new AwaitFounding() : new Rejoin(vote.whyNotIntact(), true);
+    }
+    WitnessState witness = evidence.machine().witness();
+    if (witness == null) {
+      return new Rejoin("there is no witness, as after a reboot", false);
+    }
+    return keepsLog(witness, evidence.log())
+        ? new Resume(witness)
+        : new Rejoin("the log was being truncated when the last process ended", false);
+  }
+
+  private static Optional<Refuse> refusal(DiskEvidence evidence) {
+    if (!evidence.folder().identityIsSound()) {
+      return refuse(Fault.LOG, "the record of its identity is damaged");
+    }
+    return mismatch(evidence.log(), evidence.state()).or(() -> otherMembers(evidence));
+  }
+
+  /** The log must continue from the state. Otherwise one is damaged, or was restored alone. */
+  private static Optional<Refuse> mismatch(LogFacts log, @Nullable StateFacts state) {
+    if (state == null) {
+      return Optional.empty();
+    }
+    TxId position = state.position();
+    if (position.seqno() < log.base().seqno()) {
+      return refuse(
+          Fault.STATE,
+          "the state ends at %s, and the log begins only after %s".formatted(position, log.base()));
+    }
+    if (!log.contains(position)) {
+      return refuse(
+          Fault.LOG,
+          "the log, from %s to %s, does not continue from the engine's position, %s"
+              .formatted(log.base(), log.last(), position));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Until the log names the members, the configuration does, and so must not change. A majority of
+   * other members could lack Committed writes, or elect a second leader.
+   */
+  private static Optional<Refuse> otherMembers(DiskEvidence evidence) {
+    LogFacts log = evidence.log();
+    if (log.namesMembers() || log.isUnused()) {
+      return Optional.empty();
+    }
+    List<String> configured = evidence.machine().members();
+    return switch (evidence.folder().members()) {
+      case Stored.Damaged<?> _ -> refuse(Fault.LOG, "its members file is damaged");
+      case Stored.Absent<?> _ when log.vote().intact() ->
+          refuse(
+              Fault.CONFIGURATION,
+              "it has lost its members file; copy that from another node, or use an empty folder");
+      case Stored.Present<List<String>>(var recorded) when !recorded.equals(configured) ->
+          refuse(
+              Fault.CONFIGURATION,
+              "it belongs to a cluster of %s, and the configuration lists %s; keep the list until the upgraded cluster has had a leader"
+                  .formatted(String.join(", ", recorded), String.join(", ", configured)));
+      default -> Optional.empty();
+    };
+  }
+
+  /** An old disk looks sound from within. Only the logbook, birth mark and witness can tell. */
+  private static Optional<String> lossSeenFromOutside(DiskEvidence evidence) {
+    LogFacts log = evidence.log();
+    Optional<TxId> missing = missingCommit(evidence);
+    if (missing.isPresent()) {
+      return Optional.of(
+          "the data folder ends at %s, and this machine has seen it hold %s"
+              .formatted(log.last(), missing.get()));
+    }
+    WitnessState witness = evidence.machine().witness();
+    if (witness != null) {
+      // The witness is exact, so it settles what a birth mark or a damaged logbook leaves in doubt.
+      return showsLoss(witness, log)
+          ? Optional.of("the disk is behind the witness, which saw it hold " + witness.durable())
+          : Optional.empty();
+    }
+    if (evidence.folder().isCopy()) {
+      return Optional.of("the data folder is a copy, and may be old");
+    }
+    if (evidence.machine().logbook().isDamaged()) {
+      return Optional.of("the logbook is damaged, so the data folder may be an old one");
+    }
+    return Optional.empty();
+  }
+
+  /** The logbook's commit, if the log lacks it. A log of a later term has it, or gave it up. */
+  static Optional<TxId> missingCommit(DiskEvidence evidence) {
+    TxId last = evidence.log().last();
+    return evidence.machine().logbook().ifSound().filter(held -> held.compareTo(last) > 0);
+  }
+
+  /** Only a confirmed node leaves a witness or a logbook, so beside either no disk is new. */
+  private static boolean isNew(DiskEvidence evidence) {
+    return evidence.folder().mayFound()
+        && evidence.machine().witness() == null
+        && evidence.machine().logbook().isAbsent();
+  }
+
+  /** Entries may have been truncated just before the crash, but not those of the present term. */
+  private static boolean showsLoss(WitnessState witness, LogFacts log) {
+    return !keepsVote(witness.vote(), log.vote())
+        || (witness.durable().term() == log.vote().term() && !keepsLog(witness, log));
+  }
+
+  private static boolean keepsVote(Vote seen, Vote vote) {
+    return vote.term() > seen.term()
+        || (vote.term() == seen.term()
+            && (seen.votedFor() == null || seen.votedFor().equals(vote.votedFor())));
+  }
+
+  /** A fork below the watermark was replaced by a checkpoint, and can never be committed. */
+  private static boolean keepsLog(WitnessState witness, LogFacts log) {
+    return log.contains(witness.durable()) || witness.durable().seqno() <= log.committedSeqno();
+  }
+
+  private static Optional<Refuse> refuse(Fault fault, String reason) {
+    return Optional.of(new Refuse(fault, reason));
+  }
+}

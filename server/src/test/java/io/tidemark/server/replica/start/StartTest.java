@@ -1,0 +1,219 @@
+package io.tidemark.server.replica.start;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.Entry;
+import io.tidemark.log.LogOptions;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.SegmentedLog;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.Vote;
+import io.tidemark.log.WitnessState;
+import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.log.meta.Stored;
+import io.tidemark.server.replica.start.DiskEvidence.FolderFacts;
+import io.tidemark.server.replica.start.DiskEvidence.MachineFacts;
+import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
+import io.tidemark.server.replica.start.StartDecision.AwaitFounding;
+import io.tidemark.server.replica.start.StartDecision.Fault;
+import io.tidemark.server.replica.start.StartDecision.Refuse;
+import io.tidemark.server.replica.start.StartDecision.Rejoin;
+import io.tidemark.server.replica.start.StartDecision.Resume;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Each test changes a few facts about a sound node that has just been rebooted. */
+class StartTest {
+  private static final Vote VOTE = new Vote(2, "a", true);
+  private static final TxId LAST = new TxId(2, 3);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private SimulatedDisk disk = new SimulatedDisk(random);
+  private StateFacts state = stateAt(TxId.ZERO);
+  private boolean identityIsSound = true;
+  private boolean isCopy;
+  private boolean mayFound;
+  private List<String> configured = List.of("n1", "n2", "n3");
+  private Stored<List<String>> recorded = new Stored.Present<>(configured);
+  private @Nullable WitnessState witness;
+  private Stored<TxId> logbook = new Stored.Present<>(LAST);
+
+  StartTest() {
+    try (SegmentedLog log = open()) {
+      log.log().saveVote(VOTE);
+      for (int seqno = 1; seqno <= LAST.seqno(); seqno++) {
+        log.log().append(new Entry(LAST.term(), seqno, 1, Entry.Kind.DATA, new byte[1]));
+      }
+      log.writer().step();
+    }
+  }
+
+  @Test
+  void afterARebootTheNodeRejoinsWithAnIntactDisk() {
+    assertRejoinsIntact();
+  }
+
+  @Test
+  void aWitnessThatMatchesTheDiskLetsTheNodeResumeEvenFromACopyOrWithADamagedLogbook() {
+    var seen = new WitnessState(7, VOTE, LAST);
+    witness = seen;
+    isCopy = true;
+    logbook = new Stored.Damaged<>();
+    assertThat(start()).isEqualTo(new Resume(seen));
+  }
+
+  @Test
+  void aDiskThatLacksAnEntryWhichTheWitnessSawIsLost() {
+    witness = new WitnessState(7, VOTE, new TxId(2, 4));
+    assertLost("behind the witness");
+  }
+
+  @Test
+  void aDiskThatLacksAVoteWhichTheWitnessSawIsLost() {
+    witness = new WitnessState(7, new Vote(2, "b", true), LAST);
+    assertLost("behind the witness");
+  }
+
+  @Test
+  void entriesOfAnEarlierTermMayHaveBeenTruncatedJustBeforeTheCrash() {
+    witness = new WitnessState(7, VOTE, new TxId(1, 4));
+    assertRejoinsIntact();
+  }
+
+  @Test
+  void aLogbookThatIsAheadOverrulesTheWitness() {
+    witness = new WitnessState(7, VOTE, LAST);
+    logbook = new Stored.Present<>(new TxId(2, 5));
+    assertLost("ends at 2.3, and this machine has seen it hold 2.5");
+  }
+
+  @Test
+  void aLogOfALaterTermThanTheLogbooksLacksNothing() {
+    logbook = new Stored.Present<>(new TxId(1, 5));
+    assertRejoinsIntact();
+  }
+
+  @Test
+  void aDamagedLogbookIsNotTakenForAMissingOne() {
+    logbook = new Stored.Absent<>();
+    assertRejoinsIntact();
+    logbook = new Stored.Damaged<>();
+    assertLost("the logbook is damaged");
+  }
+
+  @Test
+  void theReasonForALossIsKeptAfterItsEvidenceIsGone() {
+    isCopy = true;
+    assertLost("is a copy");
+    isCopy = false;
+    assertLost("is a copy");
+  }
+
+  @Test
+  void anEmptyDiskAwaitsFoundingOnlyOnAMachineThatHasNeverRunTheNode() {
+    disk = new SimulatedDisk(random);
+    logbook = new Stored.Absent<>();
+    assertLost("is empty");
+    mayFound = true;
+    assertThat(start()).isEqualTo(new AwaitFounding());
+    witness = new WitnessState(7, Vote.NONE, TxId.ZERO);
+    assertLost("is empty");
+    witness = null;
+    logbook = new Stored.Present<>(LAST);
+    assertLost("has seen it hold");
+  }
+
+  @Test
+  void aDamagedIdentityRefusesTheData() {
+    identityIsSound = false;
+    assertRefused(Fault.LOG, "identity is damaged");
+  }
+
+  @Test
+  void aStateAheadOfTheLogIsRefusedUnlessItsPositionInTheLogWasKept() {
+    LogPosition ahead = positionAt(9);
+    state = stateAt(ahead.id());
+    assertRefused(Fault.LOG, "does not continue");
+    state = new StateFacts(ahead.id(), Optional.of(ahead), Optional.empty());
+    assertLost("had reached 2.9");
+  }
+
+  @Test
+  void anInterruptedInstallIsFinishedAndAnOlderStateIsThenRefused() {
+    LogPosition checkpoint = positionAt(9);
+    state = new StateFacts(checkpoint.id(), Optional.empty(), Optional.of(checkpoint));
+    assertRejoinsIntact();
+    state = stateAt(LAST);
+    assertRefused(Fault.STATE, "begins only after 2.9");
+  }
+
+  @Test
+  void aNodeDoesNotStartWithOtherMembersThanItHadBefore() {
+    configured = List.of("n1");
+    assertRefused(Fault.CONFIGURATION, "a cluster of n1, n2, n3");
+  }
+
+  @Test
+  void aMembersFileThatIsGoneOrDamagedIsNotWrittenAnewFromTheConfiguration() {
+    recorded = new Stored.Absent<>();
+    assertRefused(Fault.CONFIGURATION, "has lost its members file");
+    assertThat(recorded.isAbsent()).isTrue();
+    recorded = new Stored.Damaged<>();
+    assertRefused(Fault.LOG, "members file is damaged");
+  }
+
+  @Test
+  void anUnusedDiskTakesItsMembersFromTheConfiguration() {
+    disk = new SimulatedDisk(random);
+    configured = List.of("n1");
+    assertThat(start()).isNotInstanceOf(Refuse.class);
+    assertThat(recorded.ifSound()).contains(configured);
+  }
+
+  private void assertRejoinsIntact() {
+    assertThat(start())
+        .isInstanceOfSatisfying(Rejoin.class, it -> assertThat(it.diskIsLost()).isFalse());
+    assertThat(open().isIntact()).isTrue();
+  }
+
+  private void assertLost(String reason) {
+    StartDecision decision = start();
+    assertThat(decision).isEqualTo(new Rejoin(decision.reason(), true));
+    assertThat(decision.reason()).contains(reason);
+    assertThat(open().isIntact()).isFalse();
+  }
+
+  private void assertRefused(Fault fault, String reason) {
+    StartDecision decision = start();
+    assertThat(decision).isEqualTo(new Refuse(fault, decision.reason()));
+    assertThat(decision.reason()).contains(reason);
+  }
+
+  private StartDecision start() {
+    try (SegmentedLog log = open()) {
+      return Start.on(
+          log,
+          state,
+          new FolderFacts(identityIsSound, isCopy, recorded, mayFound),
+          new MachineFacts(configured, witness, logbook),
+          names -> recorded = new Stored.Present<>(names));
+    }
+  }
+
+  private SegmentedLog open() {
+    disk.crash();
+    return SegmentedLog.open(disk, LogOptions.DEFAULT, random, state.position().seqno());
+  }
+
+  private static StateFacts stateAt(TxId position) {
+    return new StateFacts(position, Optional.empty(), Optional.empty());
+  }
+
+  private static LogPosition positionAt(long seqno) {
+    return new LogPosition(new TxId(2, seqno), 1, TermHistory.EMPTY.with(2, 1));
+  }
+}
