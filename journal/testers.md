@@ -44,7 +44,7 @@ Each has its page under [bugs](bugs/README.md).
 - By reading, in the clients: `withRequestId` turns half a surrogate pair into `?`. `HEAD` of a key gets 404.
 - A `PUT` ignores `If-Match` and `Content-Range`. One owner's scan with `appended_through` once gave `TOO_OLD`, perhaps for an empty span.
 - A key's history differed from the feed for 91 of 415 keys. The two that were read lacked only a delete of an absent key, which is no revision.
-- By reading, while an activation is Pending: `sys.hot`, sent as a write, goes by its wider rule. A query whose new code shows more is refused only if the old code refuses.
+- By reading, while an activation is Pending: a query whose new code shows more is refused only if the old code refuses.
 - In the log: A downgrade or a full disk while a cut is pending. A volume that returns over a `log/` which the node has made anew. A header that was unreadable for 3 s raised a false alarm of lost chunks.
 - By reading, of the archive: A node's finding that nothing is ahead dates from its start, so a majority may overrule a later one without looking again. `restored-state/` of a failed restore stays when a backup's restore takes over.
 - `SIGTERM` cuts off a slow call that was sent to the stopping leader itself. With a hand-over every 1.7 s, 50 calls timed out or got `OVERLOADED`; there was no control. An embedded body can begin after its `update` has thrown, and writes nothing.

@@ -17,4 +17,6 @@ and 121 of 150 queries got `UNAVAILABLE`. `hotKeysAreShownThoughTheirRuleReadsAR
 
 **Test.** `ReadsTest.hotKeysGoByTheCommittedRuleWhicheverVersionIsNamed`, seen to fail without the fix. It changes the rule. The withdrawn grant was rerun by hand.
 
-**Cost.** A withdrawal counts here only once it is Committed.
+**Two more holes.** A withdrawal that was only Pending did not count, though keys that were fought over after it were listed. And a rule that refuses by throwing failed the whole query, with a message that named the key.
+Now each key's rule is asked twice, at the watermark and at the newest version, each time with that version's own rule. Both must allow it, and a rule that throws has refused. Only the two verdicts are compared, not the rows that the rule read, so the wrong turn above does not return.
+`ReadsTest.aHotKeyIsHiddenWhileTheWithdrawalOfItsGrantIsOnlyPending` and `aHotKeyWhoseRuleRefusesByThrowingIsLeftOut` were seen to fail without this.

@@ -1,9 +1,9 @@
 package io.tidemark.server.app;
 
+import io.tidemark.store.RuleReader;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.ReadRule;
@@ -52,7 +52,7 @@ public record HotKeysQuery(HotKeys hotKeys) implements Application {
     }
   }
 
-  /** Worst first. A member is told only of keys that it may read. */
+  /** Worst first. A member is told only of keys that it may read, with the Pending writes and without. */
   public record Answer(List<HotKey> keys) {
     /** Several nodes' answers as one. Keys that are not shown cannot be matched, and stay apart. */
     public static Answer sum(List<Answer> answers) {
@@ -103,19 +103,22 @@ public record HotKeysQuery(HotKeys hotKeys) implements Application {
     Principal caller = tx.caller();
     boolean mayRead =
         caller.readsEverything()
-            || ruleOf(table, index, tx.catalog()).allows(caller, key, tx.rights());
+            || tx.ruleStates().stream().allMatch(state -> allows(state, caller, table, index, key));
     return mayRead || caller.role() == Role.OPERATOR
         ? new HotKey(table, index, mayRead ? key : null, fight.losses(), fight.losers())
         : null;
   }
 
-  private static ReadRule ruleOf(String table, @Nullable String index, Catalog catalog) {
+  /** A rule that throws has refused. Its message may name the key, so the caller never gets it. */
+  private static boolean allows(
+      RuleReader state, Principal caller, String table, @Nullable String index, Bytes key) {
+    Catalog catalog = state.catalogs().at(state.snapshot());
     try {
-      return index == null
-          ? catalog.table(table).readRule()
-          : catalog.index(table, index).readRule();
-    } catch (TidemarkException goneSince) {
-      return (_, _, _) -> false;
+      ReadRule rule =
+          index == null ? catalog.table(table).readRule() : catalog.index(table, index).readRule();
+      return rule.allows(caller, key, state);
+    } catch (RuntimeException refusedOrDropped) {
+      return false;
     }
   }
 }

@@ -132,6 +132,12 @@ final class Draft implements StoredTransaction {
     return rights;
   }
 
+  @Override
+  public List<RuleReader> ruleStates() {
+    var own = new RuleReader(catalogs, snapshot);
+    return List.of(own, rights instanceof RuleReader given ? given : own.committed());
+  }
+
   Footprint footprint() {
     return footprint;
   }

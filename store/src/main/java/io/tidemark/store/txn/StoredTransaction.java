@@ -1,5 +1,7 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.store.RuleReader;
+import java.util.List;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.StoredReader;
@@ -16,6 +18,12 @@ public interface StoredTransaction extends Transaction {
 
   /** Reads stored keys and ranges, on which the transaction then depends. */
   StoredReader stored();
+
+  /**
+   * This run's version, and the one that bounds it on the other side of the Pending writes. Unlike
+   * {@link #rights}, they let a read rule be asked once in each. The run depends on neither.
+   */
+  List<RuleReader> ruleStates();
 
   /** Puts a value, or deletes the key if it is null. */
   void set(StoredKey key, byte @Nullable [] value);

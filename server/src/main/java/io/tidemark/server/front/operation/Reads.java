@@ -1,5 +1,6 @@
 package io.tidemark.server.front.operation;
 
+import io.tidemark.store.RuleReader;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -118,7 +119,10 @@ final class Reads {
     if (!caller.readsEverything()) {
       if (call.procedure().equals(HotKeysQuery.PROCEDURE)) {
         // Its keys are the last minute's at any version, so that version's rules must not decide.
-        return sources.preparer().query(access.committed(), access, caller, call);
+        try (Snapshot head = sources.store().snapshot()) {
+          var newest = new RuleReader(sources.catalog(), head);
+          return sources.preparer().query(access.committed(), newest, caller, call);
+        }
       }
       requireAllowedAtWatermark(access, data, caller, call);
     }

@@ -89,6 +89,36 @@ class ReadsTest {
   }
 
   @Test
+  void aHotKeyIsHiddenWhileTheWithdrawalOfItsGrantIsOnlyPending() {
+    hot.lost(new StoredTable(OWN).key(Bytes.utf8("south/secret")), "bump");
+    Catalog untilBusy = catalog(OWN.readableBy((_, _, state) -> state.get(OWN, BUSY) == null));
+    var narrowed = new Upgrade(catalog(OPEN), catalog(OWN));
+
+    for (TxId at : List.of(BEFORE, ACTIVATION)) {
+      assertThat(ask(NORTH, "sys.hot", untilBusy, at, BEFORE)).doesNotContain("bump");
+      assertThat(ask(NORTH, "sys.hot", narrowed, at, BEFORE)).doesNotContain("bump");
+    }
+  }
+
+  @Test
+  void aHotKeyWhoseRuleRefusesByThrowingIsLeftOut() {
+    hot.lost(new StoredTable(OWN).key(Bytes.utf8("south/secret")), "theirs");
+    hot.lost(new StoredTable(OWN).key(Bytes.utf8("north/1")), "ours");
+    Table throwing =
+        OWN.readableBy(
+            (who, key, _) -> {
+              if (!who.owns(key)) {
+                throw TidemarkException.forbidden(key + " is not yours");
+              }
+              return true;
+            });
+
+    assertThat(ask(NORTH, "sys.hot", catalog(throwing), ACTIVATION, ACTIVATION))
+        .contains("ours")
+        .doesNotContain("theirs");
+  }
+
+  @Test
   void aQueryThatIsOnlyPendingAnswersNoMember() {
     var listed = new Catalog.Builder();
     listed.withholdProcedure("ask", "its version is not active");
