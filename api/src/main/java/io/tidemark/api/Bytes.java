@@ -31,8 +31,27 @@ public final class Bytes implements Comparable<Bytes> {
     return new Bytes(data.clone());
   }
 
+  /**
+   * Encodes text. Half of a surrogate pair is {@code BAD_REQUEST}: it has no encoding, and Java's
+   * question mark in its place would make one key of two texts.
+   */
   public static Bytes utf8(String text) {
+    if (!isWellFormed(text)) {
+      throw TidemarkException.badRequest(
+          "the text " + new Bytes(text.getBytes(UTF_8)) + " has half of a surrogate pair");
+    }
     return new Bytes(text.getBytes(UTF_8));
+  }
+
+  /** Whether UTF-8 can store the text unchanged. */
+  public static boolean isWellFormed(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A counter's value: eight bytes, big-endian. */

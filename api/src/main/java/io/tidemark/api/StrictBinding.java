@@ -113,11 +113,8 @@ final class StrictBinding extends BeanDeserializerModifier {
         return (String) context.handleUnexpectedToken(String.class, parser);
       }
       String text = parser.getText();
-      for (int i = 0; i < text.length(); i++) {
-        if (Character.isSurrogate(text.charAt(i))
-            && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
-          throw JsonMappingException.from(parser, "the text has half of a surrogate pair");
-        }
+      if (!Bytes.isWellFormed(text)) {
+        throw JsonMappingException.from(parser, "the text has half of a surrogate pair");
       }
       return text;
     }

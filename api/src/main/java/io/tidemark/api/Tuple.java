@@ -1,7 +1,5 @@
 package io.tidemark.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -86,7 +84,7 @@ public final class Tuple {
 
   /** Adds any text, in order of its code points. */
   public Tuple text(String text) {
-    if (!UTF_8.newEncoder().canEncode(text)) {
+    if (!Bytes.isWellFormed(text)) {
       throw TidemarkException.badRequest("text in a key may not hold half of a surrogate pair");
     }
     var longer = new StringBuilder(encoded);

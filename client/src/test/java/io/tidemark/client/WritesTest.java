@@ -28,6 +28,19 @@ import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 
 class WritesTest extends ClientFixture {
+  /** Java would encode either half as a question mark, and so make one ID or key of three. */
+  @Test
+  void halfOfASurrogatePairIsRefusedInAnIdOrAKey() {
+    client = builder(identity).node("n1", n1.url()).build();
+    for (String text : List.of("ref-\uD83D", "ref-\uDE00", "\uDE00\uD83D")) {
+      assertThatThrownBy(() -> put().withRequestId(text)).hasMessageContaining("surrogate");
+      assertThatThrownBy(() -> client.lookUp(text)).hasMessageContaining("surrogate");
+      assertThatThrownBy(() -> client.cancel(text)).hasMessageContaining("surrogate");
+      assertThatThrownBy(() -> Bytes.utf8(text)).hasMessageContaining("surrogate");
+    }
+    assertThat(put().withRequestId("ref-?😀").requestId()).isEqualTo("ref-?😀");
+  }
+
   @Test
   void aWriteUnderTheCallersOwnIdKeepsItsDateThroughEveryAttempt() throws Exception {
     client = builder(identity).node("n1", n1.url()).build();

@@ -100,7 +100,9 @@ final class JsonInput {
 
   private static String text(String name, JsonParser in) throws IOException {
     require(in.hasToken(JsonToken.VALUE_STRING), name, "a string");
-    return in.getText();
+    String text = in.getText();
+    require(Bytes.isWellFormed(text), name, "text with no half of a surrogate pair");
+    return text;
   }
 
   private static ByteString base64(String name, String text) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.front.http;
 
+import com.linecorp.armeria.common.HttpMethod;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
@@ -53,6 +55,7 @@ final class Routes {
           "current", View.VIEW_CURRENT,
           "committed", View.VIEW_COMMITTED,
           "linearizable", View.VIEW_LINEARIZABLE);
+  private static final Set<String> POSTED_READS = Set.of("POST /v1/query", "POST /v1/get");
 
   private final Target target;
   private final RequestHeaders headers;
@@ -73,6 +76,9 @@ final class Routes {
 
   private Message.Builder route() {
     String route = headers.method() + " /" + target.segment() + "/" + target.segment();
+    if (headers.method() != HttpMethod.GET && !POSTED_READS.contains(route)) {
+      UnsupportedHeaders.refuse(headers);
+    }
     Request.Builder request = Request.newBuilder();
     return switch (route) {
       case "PUT /v1/kv" -> request.setWrite(change(Mutation.newBuilder().setPut(body)));

@@ -1,5 +1,6 @@
 package io.tidemark.server.front.http;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +120,7 @@ class RoutesTest {
           POST | /v1/commit                     | {"mutations": [{"put": "", "delete": true}]}   | only
           POST | /v1/commit                     | {"mutations": [{"add": {"delta": 1.5}}]}       | integer
           POST | /v1/commit                     | {"mutations": [{"key": "not base64"}]}         | Base64
+          POST | /v1/commit                     | {"mutations": [{"table": "t\\ud83d"}]}         | surrogate
           POST | /v1/status                     |                                                | there is no
           """)
   void aMistakeIsRefusedByName(HttpMethod method, String target, String body, String named) {
@@ -134,5 +136,48 @@ class RoutesTest {
     String endless = "{\"mutations\":[" + "{},".repeat(Limits.TRANSACTION_KEYS + 1) + "not JSON";
     assertThatThrownBy(() -> parse(HttpMethod.POST, "/v1/commit", endless))
         .hasMessageContaining("over the limit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, /v1/kv/t/k",
+    "DELETE, /v1/kv/t/k",
+    "POST, /v1/call/p",
+    "POST, /v1/commit",
+    "POST, /v1/request/r/cancel",
+    "DELETE, /v1/pins/1",
+    "POST, /v1/revoke?name=north",
+    "POST, /v1/transfer-leader"
+  })
+  void aHeaderThatWouldQualifyAChangeIsRefusedByName(HttpMethod method, String target) {
+    for (String name :
+        List.of(
+            "if-match",
+            "if-none-match",
+            "if-unmodified-since",
+            "if",
+            "content-range",
+            "content-encoding",
+            "x-http-method-override")) {
+      var headers = RequestHeaders.of(method, "/", name, "*");
+      assertThatThrownBy(
+              () -> Routes.parse(new Target(target), headers, ByteString.copyFromUtf8("{}")))
+          .isInstanceOf(TidemarkException.class)
+          .hasMessageContaining('"' + name + '"');
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET, /v1/kv/t/k, if-modified-since, 0",
+    "POST, /v1/query/q, if-none-match, *",
+    "PUT, /v1/kv/t/k, content-encoding, identity"
+  })
+  void aConditionOnAReadAndAnUnencodedBodyPass(
+      HttpMethod method, String target, String name, String value) {
+    var headers = RequestHeaders.of(method, "/", name, value);
+
+    assertThat(Routes.parse(new Target(target), headers, ByteString.EMPTY))
+        .isEqualTo(parse(method, target, ""));
   }
 }
