@@ -1,6 +1,5 @@
 package io.tidemark.store.txn;
 
-import com.google.common.base.Utf8;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
@@ -26,8 +25,11 @@ record RequestAge(Duration retention) {
   void requireNew(Attempt<?> attempt, Bytes id, Snapshot snapshot) {
     Request request = attempt.request;
     long nowMillis = attempt.millis;
-    requireUnpadded(id);
+    RequestSpelling.requireSingle(id);
     boolean cancels = request.operation() instanceof Operation.Cancel;
+    if (cancels) {
+      RequestSpelling.requireNoQuotedTwin(request.caller(), id, snapshot);
+    }
     ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
     long dateMillis = RequestId.dateMillis(id);
     // The stated time proves nothing, as a resend may state another. But it is all that speaks for
@@ -54,7 +56,8 @@ record RequestAge(Duration retention) {
 
   /** Throws unless the store would still have this ID if it had run. */
   void requireRemembered(Principal caller, Bytes id, long nowMillis, Snapshot snapshot) {
-    requireUnpadded(id);
+    RequestSpelling.requireSingle(id);
+    RequestSpelling.requireNoQuotedTwin(caller, id, snapshot);
     long dateMillis = RequestId.dateMillis(id);
     if (dateMillis != RequestId.UNDATED) {
       requireKept(dateMillis, nowMillis, snapshot, ErrorCode.TOO_OLD);
@@ -79,25 +82,8 @@ record RequestAge(Duration retention) {
     }
   }
 
-  /**
-   * HTTP/1.1 strips the blanks around a header, so such a request may have run under the shorter
-   * ID. An ID that is not text is refused as a header.
-   */
-  private static void requireUnpadded(Bytes id) {
-    if ((isBlank(id.byteAt(0)) || isBlank(id.byteAt(id.length() - 1)))
-        && Utf8.isWellFormed(id.array())
-        && id.asUtf8().chars().noneMatch(c -> c != '\t' && Character.isISOControl(c))) {
-      throw TidemarkException.badRequest(
-          "a request ID cannot start or end with a blank. If it was sent as a header, it may have taken effect without its blanks");
-    }
-  }
-
   private static boolean isUuid7(Bytes id) {
     return RequestId.dateMillis(id) != RequestId.UNDATED && !id.asUtf8().contains("/");
-  }
-
-  private static boolean isBlank(int character) {
-    return character == ' ' || character == '\t';
   }
 
   private static void requireNotForgotten(Principal caller, Snapshot snapshot, ErrorCode code) {

@@ -1,5 +1,8 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.Envelope;
+import io.tidemark.store.window.StoredKey;
 import static io.tidemark.store.txn.Leader.call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -292,6 +295,40 @@ class ResendsTest {
     send("INV 2", 1);
     send("\0\0\0 ", 1);
     assertThat(paid()).isEqualTo(3);
+  }
+
+  @Test
+  void anIdInQuotesIsNeitherRunNorCalledAbsentOrCancelled() {
+    String quoted = "\"pay-1\"";
+
+    assertThat(send(quoted, 1).outcome).isInstanceOf(Outcome.Refused.class);
+    assertThat(code(cancel(quoted))).isEqualTo(ErrorCode.BAD_REQUEST);
+    assertThat(lookUpError(quoted)).isEqualTo(ErrorCode.BAD_REQUEST);
+
+    List.of("pay-1", "pipe 5\"", "\"\0\0\"").forEach(id -> send(id, 1));
+    assertThat(paid()).isEqualTo(3);
+  }
+
+  @Test
+  void aRequestThatRanInQuotesIsFoundWithThemAndNotCalledAbsentWithout() {
+    String quoted = "\"pay-1\"";
+    Request old = request(quoted, call("pay", 1));
+    TxId ran = storeAsAnEarlierReleaseDid(old);
+
+    assertThat(lookUp(ANN, quoted).id()).isEqualTo(ran);
+    for (Reply reply : List.of(leader.execute(old), cancel(quoted))) {
+      assertThat(reply.outcome).isEqualTo(new Outcome.Applied(ran, Result.NONE, true));
+    }
+    assertThat(lookUpError("pay-1")).isEqualTo(ErrorCode.BAD_REQUEST);
+    assertThat(((Outcome.Refused) cancel("pay-1").outcome).error().version()).contains(ran);
+  }
+
+  private TxId storeAsAnEarlierReleaseDid(Request request) {
+    var key = new StoredKey(RequestKeys.of(ANN.name(), RequestId.pack(request.requestId())));
+    var envelope = new Envelope(0, ANN, "pay", Bytes.EMPTY, Fingerprints.of(request));
+    byte[] row = RequestRow.of(envelope, Verdict.RETURNED, Bytes.EMPTY, 0).value().array();
+    Reply stored = leader.execute(new Operation.Inline(tx -> ((StoredTransaction) tx).set(key, row)));
+    return ((Outcome.Applied) stored.outcome).id();
   }
 
   @Test
