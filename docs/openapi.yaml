@@ -546,7 +546,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: The request ID, in UTF-8. Sent twice under one ID, a write takes effect once.
+      description: The request ID, in UTF-8 and without quotes. Sent twice under one ID, a write takes effect once.
       schema: {type: string, minLength: 1, maxLength: 128}
     FirstAttempt:
       name: Tidemark-First-Attempt-Ms

@@ -1,6 +1,5 @@
 package io.tidemark.server.app;
 
-import io.tidemark.store.RuleReader;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -10,6 +9,7 @@ import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.IndexSpace;
+import io.tidemark.store.RuleReader;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.watch.HotKeys;
@@ -52,7 +52,10 @@ public record HotKeysQuery(HotKeys hotKeys) implements Application {
     }
   }
 
-  /** Worst first. A member is told only of keys that it may read, with the Pending writes and without. */
+  /**
+   * Worst first. A member is told only of keys that it may read, with the Pending writes and
+   * without.
+   */
   public record Answer(List<HotKey> keys) {
     /** Several nodes' answers as one. Keys that are not shown cannot be matched, and stay apart. */
     public static Answer sum(List<Answer> answers) {

@@ -1,11 +1,11 @@
 package io.tidemark.store.txn;
 
-import io.tidemark.store.RuleReader;
-import java.util.List;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.RuleReader;
 import io.tidemark.store.StoredReader;
 import io.tidemark.store.window.StoredKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,5 @@
 package io.tidemark.store.txn;
 
-import io.tidemark.store.data.Verdict;
-import io.tidemark.store.data.Envelope;
-import io.tidemark.store.window.StoredKey;
 import static io.tidemark.store.txn.Leader.call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -22,13 +19,16 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
+import io.tidemark.store.data.Verdict;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.txn.Leader.Reply;
+import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowLimits;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -327,7 +327,8 @@ class ResendsTest {
     var key = new StoredKey(RequestKeys.of(ANN.name(), RequestId.pack(request.requestId())));
     var envelope = new Envelope(0, ANN, "pay", Bytes.EMPTY, Fingerprints.of(request));
     byte[] row = RequestRow.of(envelope, Verdict.RETURNED, Bytes.EMPTY, 0).value().array();
-    Reply stored = leader.execute(new Operation.Inline(tx -> ((StoredTransaction) tx).set(key, row)));
+    Reply stored =
+        leader.execute(new Operation.Inline(tx -> ((StoredTransaction) tx).set(key, row)));
     return ((Outcome.Applied) stored.outcome).id();
   }
 

@@ -1,12 +1,11 @@
 package io.tidemark.server.front.http;
 
-import com.linecorp.armeria.common.HttpMethod;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -45,6 +44,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Turns an HTTP request into the protobuf message that means the same. */
 final class Routes {

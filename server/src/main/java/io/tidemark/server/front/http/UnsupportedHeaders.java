@@ -18,7 +18,8 @@ final class UnsupportedHeaders {
           String remedy = remedy(name.toString(), value);
           if (remedy != null) {
             throw TidemarkException.badRequest(
-                "the header %s is not supported; %s".formatted(Bytes.utf8(name.toString()), remedy));
+                "the header %s is not supported; %s"
+                    .formatted(Bytes.utf8(name.toString()), remedy));
           }
         });
   }
@@ -30,8 +31,10 @@ final class UnsupportedHeaders {
     }
     return switch (name) {
       case "content-range" -> "send the whole value";
-      case "content-encoding" -> value.equalsIgnoreCase("identity") ? null : "send the body as it is to be read or stored";
-      case "x-http-method-override", "x-http-method", "x-method-override" -> "use that method itself";
+      case "content-encoding" ->
+          value.equalsIgnoreCase("identity") ? null : "send the body as it is to be read or stored";
+      case "x-http-method-override", "x-http-method", "x-method-override" ->
+          "use that method itself";
       default -> null;
     };
   }

@@ -1,6 +1,5 @@
 package io.tidemark.server.front.operation;
 
-import io.tidemark.store.RuleReader;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -23,6 +22,7 @@ import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Rights;
+import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.txn.Operation;

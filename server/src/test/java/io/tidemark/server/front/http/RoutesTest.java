@@ -1,6 +1,5 @@
 package io.tidemark.server.front.http;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Commit;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Request;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
