@@ -504,6 +504,7 @@ paths:
         - {name: accept_risk, in: query, required: true, schema: {type: boolean, enum: [true]}}
         - {name: nodes, in: query, description: "The voters to go on with, with commas between. Without it, all.", schema: {type: string}}
         - {name: revoked, in: query, description: "Revocations that must outlast the loss, with commas between: serial numbers, and name/NAME.", schema: {type: string}}
+        - {name: give_up, in: query, description: "The proved commits to lose, with commas between: the last missing ID in each term.", schema: {type: string}}
       responses: *done
 
   /v1/transfer-leader:

@@ -152,11 +152,26 @@ public final class Admin {
    * @param revoked serial numbers in hexadecimal, and {@code name/NAME} for a whole identity
    */
   public String recover(String node, Collection<String> survivors, Collection<String> revoked) {
+    return recover(node, survivors, revoked, List.of());
+  }
+
+  /**
+   * As {@link #recover(String, Collection, Collection)}, for a cluster that has stopped because it
+   * lacks commits that a head proves.
+   *
+   * @param giveUp those commits, by the last ID in each term, as the node's refusal lists them
+   */
+  public String recover(
+      String node,
+      Collection<String> survivors,
+      Collection<String> revoked,
+      Collection<TxId> giveUp) {
     var request =
         RecoverRequest.newBuilder()
             .setAcceptRisk(true)
             .addAllNodes(survivors)
-            .addAllRevoked(revoked);
+            .addAllRevoked(revoked)
+            .addAllGiveUp(giveUp.stream().map(Wire::version).toList());
     return command(Route.only(node), Request.newBuilder().setRecover(request));
   }
 

@@ -33,9 +33,12 @@ final class Ballots {
         : state.mayVote(now);
   }
 
-  /** Grants a request that it listens to, if the candidate's log is at least as advanced. */
+  /** Grants a request that it listens to, if the candidate's log may have every commit. */
   boolean grant(VoteRequest request) {
-    if (request.last().compareTo(log.last()) < 0) {
+    Floors floors = state.floors();
+    boolean isBehind = request.last().compareTo(log.last()) < 0;
+    if (floors.isAbove(request.last())
+        || (isBehind && !floors.isRefutedBy(request.last(), request.from().termHash()))) {
       return false;
     }
     if (request.poll() == Poll.PRE_VOTE) {
@@ -69,7 +72,8 @@ final class Ballots {
             request.from().boot(),
             request.term(),
             request.poll(),
-            state.sightings());
+            state.sightings(),
+            state.floors().proofs());
     host.send(request.from().member(), vote);
   }
 }

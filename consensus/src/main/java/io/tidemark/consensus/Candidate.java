@@ -99,7 +99,9 @@ final class Candidate implements Role {
     // Asking again covers both a lost message and a voter whose promise had not quite run out.
     if (now - askedAt >= timing.heartbeat() / 2) {
       askedAt = now;
-      var request = new VoteRequest(state.origin(), term, poll, last, state.sightings());
+      var request =
+          new VoteRequest(
+              state.origin(), term, poll, last, state.sightings(), state.floors().proofs());
       for (Contact other : roster.otherVoters()) {
         if (!backers.containsKey(other.node())) {
           host.send(other.name(), request);

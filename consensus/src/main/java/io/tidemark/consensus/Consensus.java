@@ -2,10 +2,15 @@ package io.tidemark.consensus;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.Host.LogRead;
+import io.tidemark.consensus.history.HashCheck;
+import io.tidemark.consensus.history.Stop;
+import io.tidemark.consensus.history.Verdict;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.Entry;
+import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
@@ -95,15 +100,48 @@ public final class Consensus {
 
   /**
    * Whether a transaction may be given an ID now: this node leads, holds its lease, is not handing
-   * over, its disk is keeping up, and the archive is not in the way.
+   * over, and its disk is keeping up.
    */
   public boolean canPropose() {
     return roles.current() instanceof Leader leader && leader.canPropose(clock.getAsLong());
   }
 
-  /** Whether a leader is known to lack commits that some member has found in the archive. */
-  public boolean isBehindArchive() {
-    return roles.isBehindArchive();
+  /** Why this node must serve nothing, if a proved commit is the cause. */
+  public @Nullable Stop stop() {
+    return roles.current().stop();
+  }
+
+  /** Whether the node must keep its disk as it is, so that no checkpoint may be installed. */
+  public boolean isHalted() {
+    return state.floors().halts();
+  }
+
+  /**
+   * The newest head that this node may sign: it is Committed, and on this node's disk. Null until
+   * the cluster has moved to {@link Membership#HEADS_PROTOCOL}, and while the node is unconfirmed
+   * or stopped.
+   */
+  public @Nullable Head head() {
+    return log.keepsHeads() && confirmed() && stop() == null ? state.floors().ownHead() : null;
+  }
+
+  /** The head at the end of a committed entry, or null if that has left memory. */
+  public @Nullable Head headAt(TxId committed) {
+    return log.headAt(committed.seqno());
+  }
+
+  /**
+   * Judges a head against the committed log. It changes nothing.
+   *
+   * @param onDisk what a reader of the log on disk found, after {@link Verdict#TOO_OLD}
+   */
+  public Verdict judge(Head head, HashCheck onDisk) {
+    return log.judge(head, log.committed(), onDisk);
+  }
+
+  /** Takes a head whose signature has been verified, which counts as an input. */
+  public void show(Floor proved, HashCheck onDisk) {
+    roles.show(proved, onDisk);
   }
 
   /**
@@ -211,18 +249,20 @@ public final class Consensus {
    * again, and the next leader marks the gap.
    *
    * @param named empty for all members
+   * @param lost the proved commits that the operator gives up, by the last ID in each term
    * @param date now, on the wall clock
    * @return empty if this node is not calling the roll
    * @throws IllegalArgumentException with nothing changed, unless the named ones are those that
-   *     answer, are a majority, and have something to go on from
+   *     answer, are a majority, and have something to go on from; or if it would lose a commit that
+   *     must be named
    */
-  public Optional<RecoveryPlan> recover(Set<String> named, Instant date) {
-    return rollCall().map(rollCall -> rollCall.recover(named, clock.getAsLong(), date));
+  public Optional<RecoveryPlan> recover(Set<String> named, List<TxId> lost, Instant date) {
+    return rollCall().map(rollCall -> rollCall.recover(named, lost, clock.getAsLong(), date));
   }
 
   /** What {@link #recover} would return or throw. It changes nothing. */
-  public Optional<RecoveryPlan> planRecovery(Set<String> named) {
-    return rollCall().map(rollCall -> rollCall.planRecovery(named, clock.getAsLong()));
+  public Optional<RecoveryPlan> planRecovery(Set<String> named, List<TxId> lost) {
+    return rollCall().map(rollCall -> rollCall.planRecovery(named, lost, clock.getAsLong()));
   }
 
   private Optional<RollCall> rollCall() {

@@ -3,13 +3,22 @@ package io.tidemark.consensus;
 import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.api.Check;
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.history.HashCheck;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Append;
+import io.tidemark.consensus.message.Message.Archived;
 import io.tidemark.consensus.message.Message.Gap;
 import io.tidemark.consensus.message.Message.GapRequest;
 import io.tidemark.consensus.message.Message.Grant;
 import io.tidemark.consensus.message.Message.Heartbeat;
+import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.log.Entry;
+import io.tidemark.log.Floor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +37,11 @@ final class Follower implements Role {
   private final ReplicatedLog log;
   private final Roster roster;
   private final Health health;
-  private final ArchiveWarning warning;
+
   private final Host host;
   private final Transitions next;
   private final String leader;
+  private final long termHash;
   private final EarlyEntries early;
   private final Borrowing borrowing;
   private final CheckpointNeed checkpoint;
@@ -39,6 +49,7 @@ final class Follower implements Role {
 
   private boolean aligned;
   private boolean backlogged;
+  private boolean givenUp;
   private long round = NEVER;
   private long heardAt;
   private int rank;
@@ -58,10 +69,9 @@ final class Follower implements Role {
       ReplicatedLog log,
       Roster roster,
       Health health,
-      ArchiveWarning warning,
       Host host,
       Transitions next,
-      String leader,
+      Origin leader,
       long now) {
     this.settings = settings;
     timing = settings.timing();
@@ -69,15 +79,17 @@ final class Follower implements Role {
     this.log = log;
     this.roster = roster;
     this.health = health;
-    this.warning = warning;
+
     this.host = host;
     this.next = next;
-    this.leader = leader;
+    this.leader = leader.member();
+    termHash = leader.termHash();
     early = new EarlyEntries(settings.inFlightBytes());
     borrowing = new Borrowing(settings, state, log, early, roster, host, now);
     checkpoint = new CheckpointNeed(settings, log, host);
     commitLag = new LagTimer(timing.heartbeat());
-    aligned = log.last().term() == state.term();
+    aligned =
+        log.last().term() == state.term() && !log.terms().isOtherElection(state.term(), termHash);
     heardAt = now;
   }
 
@@ -100,6 +112,11 @@ final class Follower implements Role {
     }
   }
 
+  /** The hash of its leader's term, or 0. */
+  long termHash() {
+    return termHash;
+  }
+
   long leaderCommitted() {
     return leaderCommitted;
   }
@@ -113,13 +130,13 @@ final class Follower implements Role {
     state.promise(now);
     ackDue = true;
     rank = heartbeat.rank();
-    warning.hear(heartbeat.aheadSays());
+
     leaderCommitted = Math.max(leaderCommitted, heartbeat.committed());
-    log.hearOfCommit(heartbeat.committed(), heartbeat.anchor(), aligned);
+
     if (!aligned) {
       aligned = log.alignTo(heartbeat.anchor());
       if (!aligned && log.conflictsWith(heartbeat.anchor(), heartbeat.committed())) {
-        state.withdraw(); // A leader has every commit, unless an operator gave it up.
+        onConflict(heartbeat, now);
       }
     }
     if (aligned) {
@@ -130,10 +147,24 @@ final class Follower implements Role {
       Grant grant = heartbeat.grant();
       if (grant != null && grant.boot() == state.origin().boot()) {
         accept(grant, now);
-        if (heartbeat.aheadSays() == null) {
-          warning.drop(); // The leader has had this boot's acknowledgement, and knows better.
-        }
       }
+    }
+  }
+
+  /** A leader has every commit, unless a recovery gave it up or the history has forked. */
+  private void onConflict(Heartbeat heartbeat, long now) {
+    Epoch theirs = heartbeat.proofs().epoch();
+    // Release 0.2.0 names no epoch, but every recovery makes the term jump.
+    givenUp =
+        theirs == null
+            ? heartbeat.term() - log.committed().term() >= Recovery.TERM_JUMP
+            : theirs.firstTerm() > log.terms().breakTerm();
+    Head own = log.headAt(log.committed().seqno());
+    if (givenUp) {
+      state.withdraw();
+    } else if (own != null) {
+      Floor fork = Floor.of(own, settings.self().name(), "").withForked(true);
+      state.floors().add(fork, HashCheck.UNKNOWN, now);
     }
   }
 
@@ -222,14 +253,30 @@ final class Follower implements Role {
             health.applied(),
             health.stalled(),
             health.stopping(),
-            host.archive(),
-            warning.author(),
+            log.keepsHeads() ? null : archived(),
             gaps));
+  }
+
+  private Archived archived() {
+    ArchiveEvidence archive = state.floors().archive();
+    return new Archived(
+        archive.heads().stream()
+            .filter(head -> head.epoch().history().equals(log.history()))
+            .map(Head::id)
+            .max(TxId::compareTo)
+            .orElse(TxId.ZERO),
+        archive.state() == ArchiveEvidence.State.NONE
+            || archive.state() == ArchiveEvidence.State.REACHED);
+  }
+
+  @Override
+  public @Nullable Stop stop() {
+    return givenUp || state.floors().contradicted() ? Stop.givenUp(log.committed()) : null;
   }
 
   @Override
   public long leaseUntilNanos() {
-    return state.confirmed() ? leaseUntil : NEVER;
+    return state.confirmed() && !state.floors().provesTermAfter(state.term()) ? leaseUntil : NEVER;
   }
 
   @Override
@@ -245,13 +292,9 @@ final class Follower implements Role {
   @Override
   public @Nullable String waitingFor(long now) {
     if (!aligned) {
-      return "the point where its log forks from the leader's. If this lasts, it holds commits"
-          + " that a recovery gave up, and needs an empty data folder";
+      return "the point where its log forks from the leader's";
     }
-    String author = warning.author();
-    if (author != null) {
-      return ArchiveWarning.obstacleOf(author);
-    }
+
     if (checkpoint.needed()) {
       return "a checkpoint, because the leader has trimmed the entries that it lacks";
     }

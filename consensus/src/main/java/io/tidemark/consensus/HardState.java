@@ -7,6 +7,7 @@ import io.tidemark.consensus.message.Message.DiskState;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.Sighting;
+import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.Vote;
@@ -26,12 +27,14 @@ final class HardState {
   private final Host host;
   private final ReplicatedLog log;
   private final Boots boots;
+  private final Floors floors;
   private final RandomGenerator random;
   private final long promiseNanos;
   private long boot;
   private long startedAt;
   private boolean hasWitness;
   private long promisedUntil = NEVER;
+  private long closedToClientsAt;
   private boolean confirmed;
   private Origin origin;
   private @Nullable Recovery recovery;
@@ -54,6 +57,7 @@ final class HardState {
     this.random = random;
     boots = new Boots(settings.self(), disk);
     startedAt = now;
+    closedToClientsAt = now;
     hasWitness = witness != null;
     promiseNanos = settings.timing().promise();
     confirmed = witness != null;
@@ -63,7 +67,9 @@ final class HardState {
     if (witness != null && log.contains(witness.committed())) {
       log.commit(witness.committed().seqno());
     }
-    witnessed = new WitnessState(boot, disk.durableVote(), disk.durable(), log.committed());
+    floors = new Floors(settings.timing(), disk, log, host, now);
+    witnessed =
+        new WitnessState(boot, ballotOf(disk.durableVote()), disk.durable(), log.committed());
     if (confirmed) {
       // The last process may have synced more than it lived to tell the witness.
       host.witness(witnessed);
@@ -75,14 +81,19 @@ final class HardState {
 
   /** How this member signs its messages. */
   Origin origin() {
-    if (!Objects.equals(origin.incarnation(), log.incarnation())) {
-      origin = new Origin(settings.self(), boot, log.incarnation());
+    long termHash = log.terms().hashOf(log.last().term());
+    if (!Objects.equals(origin.incarnation(), log.incarnation()) || origin.termHash() != termHash) {
+      origin = new Origin(settings.self(), boot, log.incarnation(), termHash);
     }
     return origin;
   }
 
   Boots boots() {
     return boots;
+  }
+
+  Floors floors() {
+    return floors;
   }
 
   /** What this member knows of all boots, its own included. */
@@ -143,7 +154,7 @@ final class HardState {
   /** Looks at what the disk has synced, and tells the witness before anybody else can hear it. */
   void observeDisk() {
     TxId durable = disk.durable();
-    Vote vote = disk.durableVote();
+    Vote vote = ballotOf(disk.durableVote());
     // A restart loses what is not synced, so only a watermark within that is of use then.
     TxId committed =
         log.committed().seqno() <= durable.seqno() ? log.committed() : witnessed.committed();
@@ -166,7 +177,12 @@ final class HardState {
   }
 
   boolean voteIsDurable() {
-    return witnessed.vote().equals(disk.vote());
+    return witnessed.vote().equals(ballotOf(disk.vote()));
+  }
+
+  /** No message waits for floors to reach the disk, so an election never does. */
+  private static Vote ballotOf(Vote vote) {
+    return vote.withFloors(List.of());
   }
 
   boolean allIsDurable() {
@@ -215,15 +231,18 @@ final class HardState {
   }
 
   /**
-   * Keeps a commit that was made without this member. Its log will list it for ever, and would
-   * otherwise pass for the latest once the others have lost their disks.
+   * Whether clients should get more time to show their heads before this member stands. Its disk
+   * may be old, also if a witness vouches for it, and a leader's first commit would make that a
+   * fork. Once it has heard a leader it no longer waits, so a failover does not.
    */
-  void noteRemoval(TxId commit) {
-    Vote vote = disk.vote();
-    if (vote.intact() && vote.missed().equals(TxId.ZERO) && commit.compareTo(log.last()) > 0) {
-      disk.saveVote(vote.withMissed(commit));
-      host.note("has been removed or replaced");
+  boolean awaitsClients(long now) {
+    if (promisedUntil != NEVER || !log.hasBegun()) {
+      return false;
     }
+    if (!host.takesClients()) {
+      closedToClientsAt = now;
+    }
+    return now - closedToClientsAt < Timing.COLD_START;
   }
 
   /** Backs the leader's lease: no vote for anybody until it has run out. */
@@ -249,6 +268,10 @@ final class HardState {
     return recovery != null && recovery.isOutdatedBy(report);
   }
 
+  @Nullable Recovery recovery() {
+    return recovery;
+  }
+
   boolean isRecovering() {
     return recovery != null;
   }
@@ -263,8 +286,12 @@ final class HardState {
   }
 
   /** Ends a roll call, in the highest term that it found or, to recover, far above. */
-  void adoptRollCall(Roll roll) {
+  void adoptRollCall(Roll roll, List<Floor> proved) {
+    confirmed = false;
     long highest = Math.max(roll.highestTerm(), term());
+    for (Floor floor : proved) {
+      highest = Math.max(highest, floor.id().term());
+    }
     enter(
         recovery == null ? highest : recovery.termAfter(highest, roll.best().from().incarnation()));
   }

@@ -4,6 +4,7 @@ import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.consensus.message.Message.Heartbeat;
 import io.tidemark.consensus.message.Message.Sighting;
+import io.tidemark.consensus.message.Proofs;
 import java.util.List;
 
 /**
@@ -16,7 +17,7 @@ final class Heartbeats {
   private final HardState state;
   private final ReplicatedLog log;
   private final Roster roster;
-  private final ArchiveWarning warning;
+
   private final Host host;
   private final Followers followers;
   private final long firstSeqno;
@@ -34,7 +35,6 @@ final class Heartbeats {
       HardState state,
       ReplicatedLog log,
       Roster roster,
-      ArchiveWarning warning,
       Host host,
       Followers followers,
       long now) {
@@ -42,7 +42,7 @@ final class Heartbeats {
     this.state = state;
     this.log = log;
     this.roster = roster;
-    this.warning = warning;
+
     this.host = host;
     this.followers = followers;
     firstSeqno = log.last().seqno() + 1;
@@ -121,6 +121,7 @@ final class Heartbeats {
       }
     }
     List<Sighting> sightings = state.sightings();
+    Proofs proofs = state.floors().proofs();
     for (Progress follower : followers.all()) {
       var heartbeat =
           new Heartbeat(
@@ -136,8 +137,8 @@ final class Heartbeats {
                   follower.isVoter()
                       && Math.abs(follower.contact().roundTrip(now) - commitTrip)
                           < timing.ackSlack()),
-              warning.author(),
-              sightings);
+              sightings,
+              proofs);
       host.send(follower.name(), heartbeat);
     }
   }

@@ -1,7 +1,7 @@
 package io.tidemark.consensus;
 
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.NodeId;
@@ -50,9 +50,19 @@ public interface Host {
     return Set.of();
   }
 
-  /** What this node knows of the archive, given all that its log holds now. */
-  default ArchiveView archive() {
-    return ArchiveView.NONE;
+  /** What this node knows of the archive. It is asked at every step. */
+  default ArchiveEvidence archive() {
+    return ArchiveEvidence.NONE;
+  }
+
+  /** Whether a node's certificate is revoked, so that the heads that it signed prove nothing. */
+  default boolean isRevoked(String node, String serial) {
+    return false;
+  }
+
+  /** Whether clients can reach this node yet, and so show it their heads. */
+  default boolean takesClients() {
+    return true;
   }
 
   /** Something that an operator would want in the node's log, such as a change of role and why. */

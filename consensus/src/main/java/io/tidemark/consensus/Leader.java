@@ -1,9 +1,15 @@
 package io.tidemark.consensus;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.Host.LogRead;
+import io.tidemark.consensus.history.HashCheck;
 import io.tidemark.consensus.message.Message.Ack;
+import io.tidemark.consensus.message.Message.Archived;
 import io.tidemark.log.Entry;
+import io.tidemark.log.Floor;
+import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -23,8 +29,7 @@ final class Leader implements Role {
   private final Followers followers;
   private final Heartbeats heartbeats;
   private final Replicator replicator;
-  private final ArchiveWarning warning;
-  private final ArchiveViews archive;
+
   private final LeaderTransfer transfer;
   private final Reconfiguration reconfiguration;
   private final LagTimer commitLag;
@@ -37,7 +42,6 @@ final class Leader implements Role {
       ReplicatedLog log,
       Roster roster,
       Health health,
-      ArchiveWarning warning,
       DiskReads reads,
       Host host,
       Transitions next,
@@ -48,53 +52,75 @@ final class Leader implements Role {
     this.state = state;
     this.log = log;
     this.roster = roster;
-    this.warning = warning;
+
     this.host = host;
     this.next = next;
     term = state.term();
     firstSeqno = log.last().seqno() + 1;
     followers = new Followers(settings, term, log, roster, now);
-    heartbeats = new Heartbeats(settings, state, log, roster, warning, host, followers, now);
+    heartbeats = new Heartbeats(settings, state, log, roster, host, followers, now);
     replicator = new Replicator(settings, state, log, reads, host, followers);
-    archive = new ArchiveViews(settings, log, host, followers, warning, now);
+
     transfer =
-        new LeaderTransfer(
-            settings, state, log, roster, health, host, followers, archive, pinned, now);
+        new LeaderTransfer(settings, state, log, roster, health, host, followers, pinned, now);
     reconfiguration = new Reconfiguration(settings, term, log, roster, followers, heartbeats, host);
     commitLag = new LagTimer(timing.heartbeat());
     progressedAt = now;
-    appendFirstEntries();
+    appendFirstEntries(now);
     host.note("leads term " + term + " from " + new TxId(term, firstSeqno));
   }
 
   /** Committing these settles every ID of an earlier term, even if no more writes arrive. */
-  private void appendFirstEntries() {
-    boolean recovered = term - log.last().term() >= Recovery.TERM_JUMP;
+  private void appendFirstEntries(long now) {
+    // A cluster that has gone back may elect a leader of this term again. Its hash must differ.
+    byte[] nonce =
+        log.membership().protocol() < Membership.HEADS_PROTOCOL
+            ? new byte[0]
+            : ByteBuffer.allocate(Long.BYTES).putLong(state.origin().boot() ^ now).array();
+    boolean recovered =
+        term - log.last().term() >= Recovery.TERM_JUMP
+            || state.floors().breakTerm() > log.last().term();
     if (recovered) {
-      byte[] known = ByteBuffer.allocate(Long.BYTES).putLong(log.committed().term()).array();
-      log.appendOwn(term, Entry.Kind.RECOVERY, known);
+      var known = ByteBuffer.allocate(Long.BYTES + nonce.length).putLong(log.committed().term());
+      log.appendOwn(term, Entry.Kind.RECOVERY, known.put(nonce).array());
     }
     if (log.members().changedAt() == 0) {
       log.appendOwn(term, Entry.Kind.MEMBERS, log.membership().encode());
     } else if (!recovered) {
-      log.appendOwn(term, Entry.Kind.LEADER, new byte[0]);
+      log.appendOwn(term, Entry.Kind.LEADER, nonce);
     }
   }
 
   void onAck(Ack ack, long now) {
     Progress follower = followers.get(ack.from().node());
-    if (follower == null) {
+    if (follower == null
+        || (ack.aligned()
+            && log.terms().isOtherElection(ack.last().term(), ack.from().termHash()))) {
       return;
     }
     long anchorTerm = follower.anchorTerm();
     if (follower.accept(ack, now)) {
-      warning.hear(ack.aheadSays());
+
       if (follower.anchorTerm() != anchorTerm) {
         heartbeats.hurry();
       }
       if (ack.aligned()) {
         replicator.onAck(follower, ack, now);
+        hearArchived(ack, now);
       }
+    }
+  }
+
+  /** A follower of release 0.2.0 has no other way to pass on what the archive holds. */
+  private void hearArchived(Ack ack, long now) {
+    Archived archived = ack.archived();
+    Epoch epoch = log.epoch();
+    if (archived != null && epoch != null && !log.contains(archived.end())) {
+      var head = new Head(epoch, archived.end(), 0);
+      // A successor's commit may be of a later epoch, which a head must not be wrong about.
+      Floor floor =
+          head.id().term() > term ? Floor.atLeast(head.id()) : Floor.of(head, Floor.ARCHIVE, "");
+      state.floors().add(floor, HashCheck.UNKNOWN, now);
     }
   }
 
@@ -119,7 +145,7 @@ final class Leader implements Role {
       roster.standAside(2 * timing.aside(), now);
       return stepDown("a majority answers, but its entries do not commit", now);
     }
-    archive.update(now < leaseUntilNanos(), now);
+
     String successor = transfer.advance(now);
     if (successor != null) {
       return stepDown("it has handed over to " + successor, now);
@@ -167,7 +193,6 @@ final class Leader implements Role {
 
   boolean canPropose(long now) {
     return now < leaseUntilNanos()
-        && archive.obstacle() == null
         && !transfer.handingOver()
         && !diskIsBehind()
         && !isBacklogged(now);
@@ -182,16 +207,12 @@ final class Leader implements Role {
     return log.unsyncedBytes() > 4L * settings.inFlightBytes();
   }
 
-  boolean isBehindArchive() {
-    return archive.isAhead();
-  }
-
   long beginRead() {
     return heartbeats.beginRead();
   }
 
   long confirmedRead() {
-    return archive.obstacle() == null ? heartbeats.confirmedRead() : 0;
+    return heartbeats.confirmedRead();
   }
 
   boolean transferTo(String name, long now) {
@@ -233,9 +254,7 @@ final class Leader implements Role {
     if (now >= leaseUntilNanos()) {
       return "a majority to renew its lease";
     }
-    if (archive.obstacle() != null) {
-      return archive.obstacle();
-    }
+
     if (transfer.handingOver()) {
       return "its successor to catch up";
     }

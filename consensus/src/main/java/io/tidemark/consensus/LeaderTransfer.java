@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader hands over, and to whom: at an operator's request, when its own disk or
- * store has stalled, it is stopping or it alone awaits the archive, or when another member is
- * clearly nearer to a majority.
+ * store has stalled or it is stopping, or when another member is clearly nearer to a majority.
  *
  * <p>It hands over only once every entry is committed. Followers that are cut off then keep a lease
  * on nothing that could turn Invalid, so the voters need not wait for the leases to run out. The
@@ -30,7 +29,6 @@ final class LeaderTransfer {
   private final Health health;
   private final Host host;
   private final Followers followers;
-  private final ArchiveViews archive;
 
   private @Nullable Attempt attempt;
   private @Nullable Progress requested;
@@ -47,7 +45,6 @@ final class LeaderTransfer {
       Health health,
       Host host,
       Followers followers,
-      ArchiveViews archive,
       boolean pinned,
       long now) {
     timing = settings.timing();
@@ -57,7 +54,7 @@ final class LeaderTransfer {
     this.health = health;
     this.host = host;
     this.followers = followers;
-    this.archive = archive;
+
     stayUntil = pinned ? now + timing.pin() : now;
     wellPlacedAt = now;
     reviewedAt = now;
@@ -152,10 +149,7 @@ final class LeaderTransfer {
     if (health.stopping()) {
       return "it is stopping";
     }
-    if (health.holdsUpWrites()) {
-      return "its storage has stalled";
-    }
-    return archive.aloneInWaiting() ? "it awaits the archive" : null;
+    return health.holdsUpWrites() ? "its storage has stalled" : null;
   }
 
   private boolean clearlyNearer(Progress follower, long now) {

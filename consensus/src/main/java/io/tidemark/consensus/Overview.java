@@ -3,6 +3,7 @@ package io.tidemark.consensus;
 import static java.util.stream.Collectors.toMap;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Membership;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
@@ -110,9 +111,16 @@ public record Overview(
         log.last(),
         state.durable(),
         log.committed(),
-        role.waitingFor(now),
+        waitingFor(role, now),
         connected(members, roster) - membership.quorum(),
         List.copyOf(members));
+  }
+
+  private static @Nullable String waitingFor(Role role, long now) {
+    Stop stop = role.stop();
+    return stop == null || stop.kind() == Stop.Kind.MISSING
+        ? role.waitingFor(now)
+        : "an operator: " + stop.reason();
   }
 
   /**

@@ -3,7 +3,6 @@ package io.tidemark.consensus;
 import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.api.Check;
-import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Grant;
 import io.tidemark.log.Membership.Suffrage;
@@ -31,7 +30,7 @@ final class Progress {
   private Drift drift;
   private Suffrage suffrage = Suffrage.NONVOTER;
   private @Nullable Ack latest;
-  private @Nullable Ack latestAligned;
+
   private long heardAt = NEVER;
   private long coldAt = NEVER;
   private long durable;
@@ -78,7 +77,7 @@ final class Progress {
     heardAt = now;
     if (ack.aligned()) {
       Check.that(log.contains(ack.last()), "an aligned log is a prefix", ack, log.last());
-      latestAligned = ack;
+
       durable = Math.max(durable, ack.durable());
       if (log.committed().seqno() - ack.applied() > COLD_VERSIONS && !hasCaughtUp(now)) {
         coldAt = now;
@@ -198,18 +197,6 @@ final class Progress {
     return latest != null && latest.stopping();
   }
 
-  /** What it last said of the archive while it shared this log's history; null if nothing. */
-  @Nullable ArchiveView archive() {
-    return latestAligned == null ? null : latestAligned.archive();
-  }
-
-  /** Also if it has yet to learn of the last recovery, which may make it look again. */
-  boolean awaitsArchive() {
-    return latestAligned == null
-        || latestAligned.archive().state() == ArchiveView.State.AWAITED
-        || latestAligned.last().term() < log.recoveryTerm();
-  }
-
   /** Whether its disk and its store both work, and are less than a lease behind. */
   boolean hasCaughtUp(long now) {
     return keepsUp(timing.lease(), now) && applyLag.behindFor(now) < timing.lease() && !stalled();
@@ -219,7 +206,6 @@ final class Progress {
   boolean couldLead(long now) {
     return isVoter()
         && !stopping()
-        && !awaitsArchive()
         && hasCaughtUp(now)
         && now - coldAt >= WARMING_LEASES * timing.lease();
   }

@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * An operator's leave for a roll call to go on with these boots, whatever their disks lack, and
  * without these members. It holds only while things stay as the operator found them.
  *
+ * @param lost the commits that the operator has named, to give them up
  * @param givenAt a reading of this member's clock
  * @param date the same moment on the wall clock
  */
-record Recovery(List<Origin> vouched, List<NodeId> givenUp, long givenAt, Instant date) {
+record Recovery(
+    List<Origin> vouched, List<NodeId> givenUp, List<TxId> lost, long givenAt, Instant date) {
   /** More terms than the lost members can have begun unseen, unless by a recovery of their own. */
   static final long TERM_JUMP = 1000;
 

@@ -2,6 +2,12 @@ package io.tidemark.consensus;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.consensus.history.HashCheck;
+import io.tidemark.consensus.history.Timeline;
+import io.tidemark.consensus.history.Verdict;
 import io.tidemark.consensus.message.Message.Anchor;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.Entry;
@@ -11,7 +17,6 @@ import io.tidemark.log.MemberHistory;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,8 +30,11 @@ final class ReplicatedLog {
   private final Membership founders;
   private final String cluster;
   private TxId committed;
-  private TxId knownCommit;
+  private long provedSeqno;
+  private boolean keepsHeads;
+  private @Nullable Head latestHead;
   private TxId incarnation;
+
   private MemberHistory examined = MemberHistory.EMPTY;
   private boolean outgoingVoter;
   private TermHistory termsOfAncestry = TermHistory.EMPTY;
@@ -42,7 +50,6 @@ final class ReplicatedLog {
     Check.that(contains(committed), "the engine's position is in the log", committed, log.last());
     log.release(committed.seqno());
     this.committed = idAt(log.released());
-    knownCommit = log.heldEarlier();
   }
 
   TxId last() {
@@ -53,24 +60,82 @@ final class ReplicatedLog {
     return committed;
   }
 
-  /** Any log that ends before this lacks a commit. This log may be one of them. */
-  TxId knownCommit() {
-    return Collections.max(List.of(knownCommit, committed, log.vote().missed()));
+  /** The history that this log is of, or null if it has none yet. */
+  @Nullable HistoryId history() {
+    Ancestry own = ancestry();
+    return own == null ? null : own.id();
+  }
+
+  /** The epoch of the last entry, or null while the log is empty. */
+  @Nullable Epoch epoch() {
+    HistoryId own = history();
+    return own == null ? null : log.terms().epochOf(own);
+  }
+
+  TermHistory terms() {
+    return log.terms();
+  }
+
+  /** Whether the cluster has moved to the protocol with heads, so that they may be stored. */
+  boolean keepsHeads() {
+    keepsHeads =
+        keepsHeads
+            || (membership().protocol() >= Membership.HEADS_PROTOCOL
+                && committedProtocol() >= Membership.HEADS_PROTOCOL);
+    return keepsHeads;
+  }
+
+  /** The head at the end of a committed entry, or null if that has left memory. */
+  @Nullable Head headAt(long seqno) {
+    if (latestHead == null || latestHead.id().seqno() != seqno) {
+      HistoryId own = history();
+      latestHead =
+          own == null || seqno == 0
+              ? null
+              : log.positionAt(seqno).map(at -> at.head(own)).orElse(null);
+    }
+    return latestHead;
   }
 
   /**
-   * Takes a leader's watermark, with the lowest term that its entry can have.
+   * Judges a head against this log through {@code end}, which is its watermark or its last entry.
    *
-   * @param aligned whether this log is a prefix of the leader's
+   * @param onDisk what a reader of the log on disk found, if the head has left memory
    */
-  void hearOfCommit(long seqno, Anchor anchor, boolean aligned) {
-    long term =
-        Math.max(
-            seqno > anchor.end().seqno() ? anchor.term() + 1 : 0,
-            aligned && seqno > last().seqno() ? last().term() : 0);
-    var news = new TxId(term, seqno);
-    if (news.compareTo(knownCommit) > 0) {
-      knownCommit = news;
+  Verdict judge(Head head, TxId end, HashCheck onDisk) {
+    return new Timeline(ancestry(), log.terms().truncateAfter(end.seqno()), end)
+        .judge(head, onDisk == HashCheck.UNKNOWN ? checkInMemory(head) : onDisk);
+  }
+
+  private HashCheck checkInMemory(Head head) {
+    long seqno = head.id().seqno();
+    return seqno > last().seqno() || !inMemoryAfter(seqno)
+        ? HashCheck.UNKNOWN
+        : log.positionAt(seqno).map(at -> HashCheck.of(head, at)).orElse(HashCheck.DIFFERS);
+  }
+
+  /** Keeps the entries through {@code seqno} from being truncated, as a head proves them. */
+  void protect(long seqno) {
+    provedSeqno = seqno;
+  }
+
+  /**
+   * Drops the entries that reach {@code seqno} or beyond, unless one of them is a proved commit.
+   */
+  void dropFrom(long seqno) {
+    long keep = Math.max(committed.seqno(), provedSeqno);
+    if (keep < seqno) {
+      for (Entry entry : log.entriesAfter(keep, Integer.MAX_VALUE)) {
+        keep = entry.lastSeqno() < seqno ? entry.lastSeqno() : keep;
+      }
+      truncateAfter(idAt(keep));
+    }
+  }
+
+  private void truncateAfter(TxId keep) {
+    if (keep.seqno() < last().seqno()) {
+      log.truncateAfter(keep.seqno());
+      host.truncated(keep);
     }
   }
 
@@ -146,11 +211,6 @@ final class ReplicatedLog {
     return id.seqno() <= log.last().seqno() && log.terms().termAt(id.seqno()) == id.term();
   }
 
-  /** The term of the last recovery, or 0. */
-  long recoveryTerm() {
-    return log.terms().recoveryTerm();
-  }
-
   boolean inMemoryAfter(long seqno) {
     return seqno >= log.memoryBase();
   }
@@ -180,15 +240,6 @@ final class ReplicatedLog {
       Check.that(seqno <= last().seqno(), "the watermark is in the log", seqno, last().seqno());
       committed = idAt(seqno);
       log.release(seqno);
-      forgetARemovalThatIsOver();
-    }
-  }
-
-  /** A node that has been added again must be able to note its next removal. */
-  private void forgetARemovalThatIsOver() {
-    TxId missed = log.vote().missed();
-    if (missed.seqno() > 0 && missed.compareTo(committed) <= 0) {
-      log.saveVote(log.vote().withMissed(TxId.ZERO));
     }
   }
 
@@ -203,7 +254,8 @@ final class ReplicatedLog {
   /** What a member whose last entry is of {@code term} needs in order to find where we fork. */
   Anchor anchorFor(long term) {
     OptionalLong next = log.terms().firstSeqnoAfter(term);
-    return new Anchor(term, next.isPresent() ? idAt(next.getAsLong() - 1) : last());
+    TxId end = next.isPresent() ? idAt(next.getAsLong() - 1) : last();
+    return new Anchor(term, end, log.terms().hashOf(end.term()));
   }
 
   /**
@@ -217,15 +269,12 @@ final class ReplicatedLog {
     if (last().term() > anchor.term()) {
       return false;
     }
-    TxId keep = mostInCommonWith(theirs);
-    if (keep.seqno() < committed.seqno()) {
+    TxId keep = mostInCommonWith(anchor);
+    if (keep.seqno() < Math.max(committed.seqno(), provedSeqno)) {
       // The author is out of date: we have this from a later term, by way of a checkpoint.
       return false;
     }
-    if (keep.seqno() < last().seqno()) {
-      log.truncateAfter(keep.seqno());
-      host.truncated(keep);
-    }
+    truncateAfter(keep);
     return keep.term() == theirs.term();
   }
 
@@ -235,10 +284,14 @@ final class ReplicatedLog {
    */
   boolean conflictsWith(Anchor anchor, long theirCommitted) {
     return last().term() <= anchor.term()
-        && mostInCommonWith(anchor.end()).seqno() < Math.min(committed.seqno(), theirCommitted);
+        && mostInCommonWith(anchor).seqno() < Math.min(committed.seqno(), theirCommitted);
   }
 
-  private TxId mostInCommonWith(TxId theirs) {
+  private TxId mostInCommonWith(Anchor anchor) {
+    TxId theirs = anchor.end();
+    if (log.terms().isOtherElection(theirs.term(), anchor.termHash())) {
+      return anchorFor(theirs.term() - 1).end();
+    }
     TxId end = anchorFor(theirs.term()).end();
     return end.term() == theirs.term() && end.seqno() > theirs.seqno() ? theirs : end;
   }

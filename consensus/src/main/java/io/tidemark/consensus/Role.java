@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import static io.tidemark.consensus.Timing.NEVER;
 
+import io.tidemark.consensus.history.Stop;
 import org.jspecify.annotations.Nullable;
 
 /** What a member is doing. {@link Roles} lists the transitions. */
@@ -14,6 +15,11 @@ sealed interface Role permits Unattached, RollCall, Candidate, Leader, Follower 
 
   /** What keeps the member from taking its full part, if anything does. */
   @Nullable String waitingFor(long now);
+
+  /** Why the member serves nothing, if a proved commit is the cause. */
+  default @Nullable Stop stop() {
+    return null;
+  }
 
   default @Nullable String leader() {
     return null;

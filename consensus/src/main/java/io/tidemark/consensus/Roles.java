@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import io.tidemark.api.Check;
 import io.tidemark.consensus.Host.LogRead;
+import io.tidemark.consensus.history.HashCheck;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Append;
@@ -19,6 +20,7 @@ import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
 import io.tidemark.log.Entry;
+import io.tidemark.log.Floor;
 import io.tidemark.log.LogPosition;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Holds the current role, hands each message to its owner, and applies the rules about terms.
  *
  * <pre>
- * Unattached -> RollCall    it is unconfirmed
- * RollCall   -> Unattached  it is confirmed
+ * Unattached -> RollCall    it is unconfirmed, or has lacked a proved commit for a while
+ * RollCall   -> Unattached  it is confirmed, and lacks none
  * Unattached -> Candidate   it is a voter, and its turn has come
  * Candidate  -> Leader      a majority voted for it
  * Candidate  -> Unattached  the poll timed out
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * Follower   -> Candidate   the leader has handed over to it
  * any        -> Follower    a leader of this term or a later one speaks
  * any        -> Unattached  a later term has begun, a checkpoint replaced the log, or this boot is outdated
+ * Leader     -> Unattached  it lacks a proved commit; a candidate likewise
+ * any        -> RollCall    the history has forked, or a successor has taken over
  * </pre>
  */
 final class Roles implements Transitions {
@@ -53,7 +57,7 @@ final class Roles implements Transitions {
   private final LongSupplier clock;
   private final Ballots ballots;
   private final CopySource copySource;
-  private final ArchiveWarning warning = new ArchiveWarning();
+  private final Floors floors;
   private Role current;
   private long lastFollowedTerm;
 
@@ -78,6 +82,7 @@ final class Roles implements Transitions {
     this.reads = reads;
     this.host = host;
     this.clock = clock;
+    floors = state.floors();
     ballots = new Ballots(state, log, host);
     copySource = new CopySource(state, log, reads, host);
     current = unattachedAfter(timing.promise());
@@ -85,10 +90,6 @@ final class Roles implements Transitions {
 
   Role current() {
     return current;
-  }
-
-  boolean isBehindArchive() {
-    return current instanceof Leader leader ? leader.isBehindArchive() : warning.author() != null;
   }
 
   @Override
@@ -113,8 +114,8 @@ final class Roles implements Transitions {
   @Override
   public Role leader(boolean pinned, long now) {
     election = null;
-    return new Leader(
-        settings, state, log, roster, health, warning, reads, host, this, pinned, now);
+    floors.dropRefutedEntries();
+    return new Leader(settings, state, log, roster, health, reads, host, this, pinned, now);
   }
 
   private Role unattachedAfter(long nanos) {
@@ -126,6 +127,9 @@ final class Roles implements Transitions {
     state.observeDisk();
     long now = clock.getAsLong();
     restartIfOutdated(now);
+    var _ = state.awaitsClients(now);
+    floors.advance(now);
+    obeyFloors();
     health.update(state.durable().seqno(), log.last().seqno(), now);
     roster.advance(now);
     ballots.advance();
@@ -136,7 +140,42 @@ final class Roles implements Transitions {
     do {
       before = current;
       current = before.advance(clock.getAsLong());
+      obeyFloors();
     } while (current != before);
+  }
+
+  /** Takes a head from outside the cluster, which its members may be the last to hear of. */
+  void show(Floor floor, HashCheck onDisk) {
+    long now = clock.getAsLong();
+    floors.add(floor, onDisk, now);
+    obeyFloors();
+    if (floors.lacksAny()) {
+      roster.greetSoon(now);
+      if (current.leader() == null) {
+        floors.saveSoon();
+      }
+    }
+  }
+
+  /** Ends a role that the proved commits rule out. */
+  private void obeyFloors() {
+    floors.review();
+    if (current instanceof RollCall) {
+      state.enter(floors.breakTerm());
+    } else if (floors.halts()) {
+      current = rollCall(clock.getAsLong());
+    } else {
+      enter(floors.breakTerm());
+    }
+    if (floors.lacksAny() || floors.halts()) {
+      election = null;
+      if (current instanceof Leader) {
+        host.note("steps down: it lacks the commit " + floors.lacking().getLast().id());
+      }
+      if (current instanceof Leader || current instanceof Candidate) {
+        current = unattachedAfter(timing.promise());
+      }
+    }
   }
 
   void receive(Message message) {
@@ -153,12 +192,24 @@ final class Roles implements Transitions {
     state.boots().hear(from);
     if (message instanceof Gossip gossip) {
       gossip.sightings().forEach(state.boots()::hear);
+      floors.hear(from.member(), gossip.proofs(), now);
+      obeyFloors();
     }
     restartIfOutdated(now);
+    if (floors.halts() && !belongsToRollCall(message)) {
+      return;
+    }
     // The answer to its hello tells a superseded boot that it is one.
     if (!state.boots().isSuperseded(from) || message instanceof Hello) {
       dispatch(message, now);
     }
+  }
+
+  private static boolean belongsToRollCall(Message message) {
+    return message instanceof Hello
+        || message instanceof Report
+        || message instanceof CopyRequest
+        || message instanceof CopyReply;
   }
 
   private void restartIfOutdated(long now) {
@@ -219,7 +270,7 @@ final class Roles implements Transitions {
   }
 
   private void onAppend(Append append, long now) {
-    if (append.term() < state.term()) {
+    if (append.term() < state.term() || isRivalLeader(append.from(), append.term())) {
       return;
     }
     // Entries may overtake a new leader's first heartbeat. But those that trickle in from a leader
@@ -235,9 +286,19 @@ final class Roles implements Transitions {
   private void onHeartbeat(Heartbeat heartbeat, long now) {
     if (heartbeat.term() < state.term()) {
       tellTerm(heartbeat.from());
-    } else {
+    } else if (!isRivalLeader(heartbeat.from(), heartbeat.term())) {
       follow(heartbeat.from(), heartbeat.term(), now).onHeartbeat(heartbeat, now);
     }
+  }
+
+  /** Whether it won this term in another election than the leader that this member has, or is. */
+  private boolean isRivalLeader(Origin other, long term) {
+    return term == state.term()
+        && current.leader() != null
+        && other.termHash()
+            != (current instanceof Follower follower
+                ? follower.termHash()
+                : log.terms().hashOf(term));
   }
 
   private Follower follow(Origin leader, long term, long now) {
@@ -252,9 +313,7 @@ final class Roles implements Transitions {
     lastFollowedTerm = term;
     election = null;
     host.note("follows " + leader.member() + " in term " + term);
-    var follower =
-        new Follower(
-            settings, state, log, roster, health, warning, host, this, leader.member(), now);
+    var follower = new Follower(settings, state, log, roster, health, host, this, leader, now);
     current = follower;
     return follower;
   }
@@ -284,6 +343,7 @@ final class Roles implements Transitions {
     if (handover.term() == state.term()
         && isThisBoot(handover.toBoot())
         && state.confirmed()
+        && !floors.lacksAny()
         && log.membership().isVoter(settings.self())
         && !state.justStarted(now)) {
       current = candidate(Poll.HANDOVER, handover.pinned(), now);
@@ -292,7 +352,8 @@ final class Roles implements Transitions {
 
   private void onReport(Report report, long now) {
     if (report.hasDropped(settings.self(), log.last())) {
-      state.noteRemoval(report.knownCommit());
+      // Its log lists it for ever, and would pass for the latest if the others lost their disks.
+      floors.saveSoon();
     }
     if (isThisBoot(report.toBoot())) {
       roster.onReport(report, now);

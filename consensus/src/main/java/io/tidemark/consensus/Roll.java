@@ -3,12 +3,16 @@ package io.tidemark.consensus;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
 import io.tidemark.consensus.message.Message.DiskState;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,11 +53,28 @@ final class Roll {
       answers.put(report.from().node(), report);
       furthest = report.last().compareTo(furthest.last()) > 0 ? report : furthest;
     }
-    best = furthest;
+    best = unlessRefuted(furthest, answers.values());
     lists = best.members();
     lists.forEach(list -> required.addAll(list.votersAndStaging()));
     awaited.addAll(required);
     awaited.addAll(alsoAwaited);
+  }
+
+  /**
+   * A leader that was elected on old disks leaves entries of a late term in the place of commits. A
+   * log that has those commits is better.
+   */
+  private static Report unlessRefuted(Report furthest, Collection<Report> all) {
+    return furthest.proofs().refuting().stream()
+        .map(Head::id)
+        .max(TxId::compareTo)
+        .flatMap(
+            proved ->
+                all.stream()
+                    .filter(r -> r.proofs().refuting().isEmpty() && r.last().compareTo(proved) >= 0)
+                    .max(Comparator.comparing(Report::last)))
+        .filter(_ -> furthest.proofs().floors().stream().noneMatch(Floor::forked))
+        .orElse(furthest);
   }
 
   /** This roll, if the nodes of these names must answer too. */
@@ -130,19 +151,40 @@ final class Roll {
   }
 
   long highestTerm() {
-    return Math.max(
-        knownCommit().term(),
-        answers.values().stream().mapToLong(Report::term).max().orElseThrow());
+    return answers.values().stream().mapToLong(Report::term).max().orElseThrow();
   }
 
-  /** The most that any answer knows to have been committed. */
-  TxId knownCommit() {
-    return answers.values().stream().map(Report::knownCommit).max(TxId::compareTo).orElseThrow();
+  /** The history that the answers are of, or null if none names one. */
+  @Nullable HistoryId history() {
+    return Stream.concat(Stream.of(best), answers.values().stream())
+        .map(report -> report.proofs().history())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
-  /** Whether even the best log lacks such a commit, and no recovery has given it up since. */
-  boolean lacks(TxId commit) {
-    return best.last().compareTo(commit) < 0 && highestTerm() < commit.term() + Recovery.TERM_JUMP;
+  Collection<Report> answers() {
+    return answers.values();
+  }
+
+  /** This roll, with the nodes that have held a proved commit which the best log lacks. */
+  Roll withHoldersOf(List<Floor> floors) {
+    return awaiting(
+        floors.stream()
+            .filter(best::lacks)
+            .map(Floor::holder)
+            .filter(name -> !name.isEmpty() && !name.equals(Floor.ARCHIVE))
+            .toList());
+  }
+
+  /** Whether this is true of a majority of the latest voters. */
+  boolean mostSay(Predicate<Report> claim) {
+    Membership latest = lists.getLast();
+    return answers.values().stream()
+            .filter(r -> latest.isVoter(r.from().node()))
+            .filter(claim)
+            .count()
+        >= latest.quorum();
   }
 
   /** The starts that have answered, of those that must. */
@@ -208,7 +250,7 @@ final class Roll {
     if (!named.isEmpty() && !unnamed.isEmpty()) {
       throw new IllegalArgumentException("name every node that runs, which includes " + unnamed);
     }
-    if (!hasMajority()) {
+    if (!mostSay(_ -> true)) {
       throw new IllegalArgumentException(
           "a majority must be left; start empty nodes in place of the lost ones first");
     }
@@ -221,12 +263,6 @@ final class Roll {
   /** Whether the disks that are lost or absent could have made a commit by themselves. */
   boolean mayHaveLostACommit() {
     return !isFounding() && lists.stream().anyMatch(this::mayHaveLostACommit);
-  }
-
-  /** Whether a majority of the latest voters has answered. */
-  private boolean hasMajority() {
-    Membership latest = lists.getLast();
-    return latest.voters().stream().filter(answers::containsKey).count() >= latest.quorum();
   }
 
   /**

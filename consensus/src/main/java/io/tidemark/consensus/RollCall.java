@@ -4,10 +4,16 @@ import static io.tidemark.consensus.Timing.NEVER;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.consensus.history.ArchiveEvidence.State;
+import io.tidemark.consensus.history.Missing;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.Hello;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.log.Floor;
 import io.tidemark.log.NodeId;
 import java.time.Instant;
 import java.util.List;
@@ -27,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Answers come at different times, and in between a commit could move from members not yet asked
  * to members already asked. So the roll is called until two passes in a row find the same boots:
  * those all ran at one moment between the passes, and whichever held a commit then still does.
+ *
+ * <p>It does not end with a log that lacks a proved commit, nor before the archive has been asked
+ * for its own. A confirmed member that lacks one calls the roll too, but only to say who holds
+ * what, and to take an operator's recovery. It votes meanwhile.
  */
 final class RollCall implements Role {
   private final Settings settings;
@@ -34,6 +44,7 @@ final class RollCall implements Role {
   private final HardState state;
   private final ReplicatedLog log;
   private final Roster roster;
+  private final Floors floors;
   private final Host host;
   private final Transitions next;
   private final long beganAt;
@@ -46,13 +57,12 @@ final class RollCall implements Role {
 
   private @Nullable List<Origin> previousPass;
 
-  /** From earlier passes. Within one, an answer may know of a commit that came after the others. */
-  private TxId knownCommit = TxId.ZERO;
-
   private long passBeganAt;
   private long askedAt = NEVER;
   private @Nullable String obstacle;
   private @Nullable LogCopy copy;
+  private @Nullable Stop stop;
+  private long judgedAt = NEVER;
 
   RollCall(
       Settings settings,
@@ -67,6 +77,7 @@ final class RollCall implements Role {
     this.state = state;
     this.log = log;
     this.roster = roster;
+    floors = state.floors();
     this.host = host;
     this.next = next;
     beganAt = now;
@@ -88,41 +99,63 @@ final class RollCall implements Role {
   }
 
   void onCopy(CopyReply reply, long now) {
-    if (copy != null) {
+    if (copy != null && (state.isRecovering() || !floors.halts())) {
       copy.onReply(reply, now);
     }
   }
 
   /** See {@link Consensus#planRecovery}. */
-  RecoveryPlan planRecovery(Set<String> named, long now) {
-    return planOf(recoverable(named, now));
+  RecoveryPlan planRecovery(Set<String> named, List<TxId> lost, long now) {
+    return planOf(recoverable(named, lost, now), now);
   }
 
   /** See {@link Consensus#recover}. */
-  RecoveryPlan recover(Set<String> named, long now, Instant date) {
-    Roll roll = recoverable(named, now);
-    state.setRecovery(new Recovery(roll.boots(), roll.absent(), now, date));
-    return planOf(roll);
+  RecoveryPlan recover(Set<String> named, List<TxId> lost, long now, Instant date) {
+    Roll roll = recoverable(named, lost, now);
+    if (!state.isRecovering() && awaitsArchive()) {
+      copy = null; // Its term has yet to jump.
+    }
+    state.setRecovery(new Recovery(roll.boots(), roll.absent(), lost, now, date));
+    return planOf(roll, now);
   }
 
-  private Roll recoverable(Set<String> named, long now) {
+  private Roll recoverable(Set<String> named, List<TxId> lost, long now) {
+    if (floors.archive().state() == State.TAKEN_OVER) {
+      throw new IllegalArgumentException(floors.archive().detail());
+    }
     Roll roll = answersSince(now - timing.patience(), now).withNonVoters().awaiting(named);
     roll.requireRecoverable(named);
+    shortfall(roll, now).requireNamed(lost);
     return roll;
   }
 
-  private RecoveryPlan planOf(Roll roll) {
+  private RecoveryPlan planOf(Roll roll, long now) {
+    Shortfall shortfall = shortfall(roll, now);
     return new RecoveryPlan(
         roll.boots().stream()
             .map(Origin::member)
             .filter(name -> !name.equals(settings.self().name()))
             .toList(),
         roll.absent().stream().map(NodeId::name).toList(),
-        roll.mayHaveLostACommit() || roll.lacks(roll.knownCommit()));
+        roll.mayHaveLostACommit() || !shortfall.inBest().isEmpty(),
+        shortfall.inBest(),
+        shortfall.tail(log.committed()));
+  }
+
+  /** An answer can be held only to the floors that were known before it was asked for. */
+  private Shortfall shortfall(Roll roll, long knownAt) {
+    return new Shortfall(roll, floors.binding(roll.history(), knownAt));
   }
 
   @Override
   public Role advance(long now) {
+    if (!state.isRecovering()) {
+      if (state.confirmed() && !floors.needsRollCall(now)) {
+        return next.unattached(now + roster.turn(now));
+      }
+      copy = floors.halts() ? null : copy;
+    }
+    judgeIfDue(now);
     if (copy == null) {
       call(now);
     }
@@ -132,12 +165,86 @@ final class RollCall implements Role {
     if (!copy.complete()) {
       return copy.advance(now) ? this : next.rollCall(now);
     }
+    if (awaitsArchive()) {
+      return this;
+    }
+    giveUpFloors();
+    if (floors.halts() || floors.lacking().stream().anyMatch(this::mustBeHeld)) {
+      return next.rollCall(now);
+    }
     state.abstain();
     if (!state.allIsDurable()) {
       return this;
     }
     state.confirm("a roll call, in term " + state.term());
     return next.unattached(now + timing.heartbeat() + roster.turn(now));
+  }
+
+  /** A cluster that is being founded has no archive yet. */
+  private boolean awaitsArchive() {
+    State archive = floors.archive().state();
+    return (archive == State.NOT_REACHED || archive == State.TAKEN_OVER) && log.hasBegun();
+  }
+
+  /** A commit that was made during the copy need not be in it. */
+  private boolean mustBeHeld(Floor floor) {
+    return Shortfall.isArchived(floor)
+        || floors.binding(log.history(), passBeganAt).contains(floor);
+  }
+
+  /** The archive may have been reached only after the operator spoke. */
+  private void giveUpFloors() {
+    Recovery recovery = state.recovery();
+    HistoryId history = log.history();
+    if (recovery == null || history == null) {
+      return;
+    }
+    if (floors.lacking().stream()
+        .anyMatch(
+            floor -> Shortfall.isArchived(floor) && !Shortfall.isNamed(floor, recovery.lost()))) {
+      host.note("calls its recovery off: the archive holds commits that it would lose");
+      state.setRecovery(null);
+    } else {
+      floors.giveUpBefore(new Epoch(history, state.term()));
+    }
+  }
+
+  private void judgeIfDue(long now) {
+    if (now - judgedAt >= timing.heartbeat()
+        || (stop == null && (floors.halts() || floors.contradicted()))) {
+      judgedAt = now;
+      Stop found = judge(now);
+      if (found != null && !found.equals(stop)) {
+        host.note("stops: " + found.reason());
+      }
+      stop = found;
+    }
+  }
+
+  private @Nullable Stop judge(long now) {
+    if (floors.archive().state() == State.TAKEN_OVER) {
+      return new Stop(Stop.Kind.TAKEN_OVER, List.of(), floors.archive().detail());
+    }
+    long since = now - timing.patience();
+    Roll roll = rollSince(since, now);
+    if (floors.halts()) {
+      return Stop.forked(shortfall(roll, now).inAny());
+    }
+    List<Missing> missing = List.of();
+    if (state.confirmed()) {
+      missing = shortfall(roll, since).inConfirmedMajority();
+    } else if (roll.mostSay(_ -> true)) {
+      missing = shortfall(roll, since).inBest();
+    }
+    if (!missing.isEmpty()) {
+      return Stop.missing(missing);
+    }
+    return floors.contradicted() ? Stop.givenUp(log.committed()) : null;
+  }
+
+  @Override
+  public @Nullable Stop stop() {
+    return stop;
   }
 
   private void call(long now) {
@@ -147,7 +254,7 @@ final class RollCall implements Role {
     }
     if (copy == null && now - askedAt >= timing.heartbeat()) {
       askedAt = now;
-      var hello = new Hello(state.origin(), now, state.sightings());
+      Hello hello = roster.hello(now);
       var asked = new TreeSet<>(callers);
       asked.addAll(roll.othersToAsk());
       asked.forEach(name -> host.send(name, hello));
@@ -155,21 +262,22 @@ final class RollCall implements Role {
   }
 
   private void endPass(Roll roll, long now) {
-    String found = roll.obstacle(state.isRecovering());
-    if (found == null && !state.isRecovering() && roll.lacks(knownCommit)) {
-      found =
-          ("an operator: no disk that answers has the Committed writes through %s. Put the right"
-                  + " disks back, restore a backup, or accept the loss with 'tidemark recover'")
-              .formatted(knownCommit);
+    if (!state.isRecovering() && (state.confirmed() || floors.halts())) {
+      passBeganAt = now;
+      return;
     }
-    knownCommit = roll.knownCommit();
+    String found = roll.obstacle(state.isRecovering());
+    List<Missing> missing = shortfall(roll, passBeganAt).inBest();
+    if (found == null && !state.isRecovering() && !missing.isEmpty()) {
+      found = "an operator: " + Stop.missing(missing).reason();
+    }
     if (found != null && !found.equals(obstacle)) {
       host.note("waits for " + found);
     }
     obstacle = found;
     List<Origin> boots = roll.boots();
     if (found == null && boots.equals(previousPass)) {
-      state.adoptRollCall(roll);
+      state.adoptRollCall(roll, floors.binding(roll.history(), now));
       Report best = roll.best();
       copy = new LogCopy(settings, state, log, host, best.from().member(), best.last(), now);
       return;
@@ -186,14 +294,17 @@ final class RollCall implements Role {
   }
 
   private Roll answersSince(long stamp, long now) {
-    return new Roll(
-            roster.report(state.origin(), now, now),
-            answers.values().stream()
-                .filter(report -> report.stamp() >= stamp && !state.isGivenUp(report.from().node()))
-                .toList())
-        .withSecondOpinions(settings.founders())
-        .withNewcomers()
-        .withPossibleVoters(node -> isSilent(node, now));
+    Roll roll =
+        new Roll(
+                roster.report(state.origin(), now, now),
+                answers.values().stream()
+                    .filter(
+                        report -> report.stamp() >= stamp && !state.isGivenUp(report.from().node()))
+                    .toList())
+            .withSecondOpinions(settings.founders())
+            .withNewcomers()
+            .withPossibleVoters(node -> isSilent(node, now));
+    return roll.withHoldersOf(floors.binding(roll.history(), now));
   }
 
   private boolean isSilent(NodeId node, long now) {
@@ -203,17 +314,32 @@ final class RollCall implements Role {
 
   @Override
   public String name() {
-    return "roll-call";
+    return state.confirmed() ? "waiting" : "roll-call";
   }
 
   @Override
   public String waitingFor(long now) {
+    if (state.confirmed() && stop == null) {
+      return roster.obstacle(now);
+    }
     if (copy != null) {
-      return copy.waitingFor();
+      return copy.complete() && awaitsArchive()
+          ? ("the archive, which may hold commits that the nodes have lost (%s). To go on without it,"
+                  + " run 'tidemark archive waive'")
+              .formatted(floors.archive().detail())
+          : copy.waitingFor();
     }
     Roll roll = rollSince(now - timing.patience(), now);
     if (!roll.absent().isEmpty()) {
-      return "a leader, or an answer to its roll call from " + describe(roll.absent());
+      return "a leader, or an answer to its roll call from "
+          + describe(roll.absent())
+          + (stop != null
+              ? ": " + stop.reason()
+              : ". Without them, 'tidemark recover' would lose any commit after "
+                  + roll.best().last());
+    }
+    if (state.confirmed() && stop != null) {
+      return "an operator: " + stop.reason();
     }
     if (!roll.yetToRemember().isEmpty()) {
       return "the disk of %s to record this start".formatted(describe(roll.yetToRemember()));

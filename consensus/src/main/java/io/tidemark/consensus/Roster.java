@@ -85,8 +85,19 @@ final class Roster {
   void advance(long now) {
     if (now - greetedAt >= timing.hello()) {
       greetedAt = now;
-      var hello = new Hello(state.origin(), now, state.sightings());
+      Hello hello = hello(now);
       others().forEach(contact -> host.send(contact.name(), hello));
+    }
+  }
+
+  Hello hello(long now) {
+    return new Hello(state.origin(), now, state.sightings(), state.floors().proofs());
+  }
+
+  /** Brings the next hellos forward, as they have news. */
+  void greetSoon(long now) {
+    if (now - greetedAt >= timing.heartbeat()) {
+      greetedAt = NEVER;
     }
   }
 
@@ -108,7 +119,6 @@ final class Roster {
         now,
         state.term(),
         log.last(),
-        log.knownCommit(),
         state.durable().seqno(),
         state.confirmed(),
         state.diskState(),
@@ -122,7 +132,8 @@ final class Roster {
         settings.protocol(),
         state.boots().isOnDisk(to),
         others().stream().filter(other -> !other.reachable(now)).map(Contact::name).toList(),
-        state.sightings());
+        state.sightings(),
+        state.floors().proofs());
   }
 
   void onReport(Report report, long now) {

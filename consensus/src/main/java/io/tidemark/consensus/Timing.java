@@ -8,6 +8,11 @@ record Timing(long lease) {
   /** A time before every clock reading. */
   static final long NEVER = Long.MIN_VALUE / 4;
 
+  /**
+   * How long clients have, after a start, to reconnect and show their heads. No lease affects it.
+   */
+  static final long COLD_START = 2_000_000_000;
+
   /** How long an acknowledgement keeps a member from voting: the lease, on clocks 2% apart. */
   long promise() {
     return lease + lease / 40;
@@ -115,13 +120,6 @@ record Timing(long lease) {
   /** How long a member must have been better placed before it is made leader: 2 s. */
   long settle() {
     return lease * 5;
-  }
-
-  /**
-   * How long a leader awaits the archive before it hands over, which outlasts a start's wait: 4 s.
-   */
-  long archiveWait() {
-    return lease * 10;
   }
 
   /** How long a member that dropped out, or failed to take over, is not made leader: 16 s. */

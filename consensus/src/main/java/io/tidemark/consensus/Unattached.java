@@ -40,10 +40,13 @@ final class Unattached implements Role {
 
   @Override
   public Role advance(long now) {
-    if (!state.confirmed()) {
+    if (!state.confirmed() || state.floors().needsRollCall(now)) {
       return next.rollCall(now);
     }
-    if (!state.mayVote(now) || roster.standsAside(now)) {
+    if (!state.mayVote(now)
+        || roster.standsAside(now)
+        || state.awaitsClients(now)
+        || state.floors().lacksAny()) {
       // Keep the turn: members whose promises end together must not all stand at that moment.
       if (now >= standAt) {
         standAt = now + timing.heartbeat() + roster.turn(now);

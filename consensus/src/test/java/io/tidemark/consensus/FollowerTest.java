@@ -7,6 +7,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Message.Anchor;
 import io.tidemark.consensus.message.Message.Heartbeat;
 import io.tidemark.consensus.message.Message.Origin;
+import io.tidemark.consensus.message.Proofs;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
@@ -72,9 +73,9 @@ class FollowerTest {
   }
 
   private static Heartbeat heartbeat(long term, long committed) {
-    var anchor = new Anchor(term - 1, new TxId(1, 5));
+    var anchor = new Anchor(term - 1, new TxId(1, 5), 0);
     return new Heartbeat(
-        new Origin("b", 1), term, 0, committed, anchor, 0, 0, null, null, List.of());
+        new Origin("b", 1), term, 0, committed, anchor, 0, 0, null, List.of(), Proofs.NONE);
   }
 
   private static final class Deaf implements Host {

@@ -6,6 +6,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.DiskState;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.consensus.message.Proofs;
 import io.tidemark.log.Membership;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,6 @@ class RollTest {
         0,
         1,
         last,
-        TxId.ZERO,
         seqno,
         false,
         disk,
@@ -62,6 +62,7 @@ class RollTest {
         Membership.FIRST_PROTOCOL,
         true,
         List.of(),
-        List.of());
+        List.of(),
+        Proofs.NONE);
   }
 }

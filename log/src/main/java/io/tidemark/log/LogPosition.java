@@ -1,6 +1,7 @@
 package io.tidemark.log;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
 import java.nio.ByteBuffer;
 
@@ -52,7 +53,19 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
         termsAfter = termsAfter.withFounding(entry.lastSeqno(), HistoryId.of(founded));
       }
     }
+    if (entry.term() != id.term()
+        && membersAfter
+            .latest()
+            .filter(m -> m.protocol() >= Membership.HEADS_PROTOCOL)
+            .isPresent()) {
+      termsAfter = termsAfter.withLastHash(next);
+    }
     return new LogPosition(entry.lastId(), next, termsAfter, membersAfter);
+  }
+
+  /** The claim that this history is Committed through here. */
+  public Head head(HistoryId history) {
+    return terms.head(history, id.seqno(), hash);
   }
 
   /** The payload of a history's first {@code MEMBERS} entry: the members, and then its ID. */

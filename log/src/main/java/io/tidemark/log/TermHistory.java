@@ -1,6 +1,8 @@
 package io.tidemark.log;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ import java.util.stream.Stream;
  */
 public final class TermHistory {
   public static final TermHistory EMPTY =
-      new TermHistory(new long[0], new long[0], new Gap[0], new int[0], List.of());
+      new TermHistory(new long[0], new long[0], new Gap[0], new int[0], new long[0], List.of());
 
   /** Why the log may lack commits that were made just before a term. */
   public enum Gap {
@@ -46,6 +48,9 @@ public final class TermHistory {
   /** Set in the stored count if foundings follow the terms. Releases before 0.3.0 store none. */
   private static final int HAS_FOUNDINGS = 1 << 30;
 
+  /** Set in the stored count if each term is stored with its hash. */
+  private static final int HAS_HASHES = 1 << 29;
+
   private static final int BYTES_PER_TERM = 2 * Long.BYTES;
   private static final int BYTES_PER_FOUNDING = Long.BYTES + HistoryId.BYTES;
 
@@ -63,8 +68,20 @@ public final class TermHistory {
 
   private final List<Founding> foundings;
 
+  /** See {@link #hashOf}. */
+  private final long[] hashes;
+
+  /** Caches {@link #termsThroughLastGap}, plus one. Threads that race store the same value. */
+  private int throughLastGap;
+
   private TermHistory(
-      long[] terms, long[] firstSeqnos, Gap[] gaps, int[] reaches, List<Founding> foundings) {
+      long[] terms,
+      long[] firstSeqnos,
+      Gap[] gaps,
+      int[] reaches,
+      long[] hashes,
+      List<Founding> foundings) {
+    this.hashes = hashes;
     this.foundings = foundings;
     this.reaches = reaches;
     this.gaps = gaps;
@@ -133,7 +150,7 @@ public final class TermHistory {
   }
 
   private TermHistory withFoundings(List<Founding> all) {
-    return new TermHistory(terms, firstSeqnos, gaps, reaches, all);
+    return new TermHistory(terms, firstSeqnos, gaps, reaches, hashes, all);
   }
 
   /** The ID that an entry in this range gave its history, if one did. */
@@ -142,6 +159,63 @@ public final class TermHistory {
         .filter(founding -> firstSeqno <= founding.seqno() && founding.seqno() <= lastSeqno)
         .map(Founding::id)
         .findAny();
+  }
+
+  /** This history, with the running hash after the first entry of its last term. */
+  TermHistory withLastHash(long hash) {
+    TermHistory copy = resized(size());
+    copy.hashes[size() - 1] = hash;
+    return copy;
+  }
+
+  /**
+   * The running hash after a term's first entry. It is 0 if this history lacks the term, or the
+   * term began before {@link Membership#HEADS_PROTOCOL}.
+   */
+  public long hashOf(long term) {
+    int index = Arrays.binarySearch(terms, term);
+    return index < 0 ? 0 : hashes[index];
+  }
+
+  /**
+   * Whether a term with this {@linkplain #hashOf hash} came from another election than this
+   * history's term of the same number. Only a cluster that has gone back holds both elections.
+   */
+  public boolean isOtherElection(long term, long hash) {
+    long own = hashOf(term);
+    return own != 0 && hash != 0 && own != hash;
+  }
+
+  /** The head of a log that has this history, and whose last entry ends at {@code seqno}. */
+  public Head head(HistoryId history, long seqno, long logHash) {
+    return new Head(
+        epochOf(history),
+        new TxId(lastTerm(), seqno),
+        logHash,
+        size() == 0 ? 0 : firstSeqnos[size() - 1],
+        hashOf(lastTerm()));
+  }
+
+  /** The epoch of the last term. A restore begins another history, and so its first epoch. */
+  public Epoch epochOf(HistoryId history) {
+    int count = termsThroughLastGap();
+    return new Epoch(history, count > 0 && gaps[count - 1] == Gap.RECOVERY ? terms[count - 1] : 0);
+  }
+
+  /** The term that the last recovery or restore began, or 0. */
+  public long breakTerm() {
+    int count = termsThroughLastGap();
+    return count == 0 ? 0 : terms[count - 1];
+  }
+
+  private int termsThroughLastGap() {
+    int cached = throughLastGap;
+    if (cached == 0) {
+      List<Gap> all = Arrays.asList(gaps);
+      cached = Math.max(all.lastIndexOf(Gap.RECOVERY), all.lastIndexOf(Gap.RESTORE)) + 2;
+      throughLastGap = cached;
+    }
+    return cached - 1;
   }
 
   /** This history without the terms that start after {@code seqno}. */
@@ -204,31 +278,43 @@ public final class TermHistory {
         Arrays.copyOf(firstSeqnos, size),
         Arrays.copyOf(gaps, size),
         Arrays.copyOf(reaches, size),
+        Arrays.copyOf(hashes, size),
         foundings);
   }
 
   public int encodedBytes() {
     int tail = foundings.isEmpty() ? 0 : Integer.BYTES + foundings.size() * BYTES_PER_FOUNDING;
-    return Integer.BYTES + terms.length * bytesPerTerm(hasReaches()) + tail;
+    return Integer.BYTES + terms.length * bytesPerTerm(hasReaches(), hasHashes()) + tail;
   }
 
   private boolean hasReaches() {
     return Arrays.stream(reaches).anyMatch(reach -> reach > 0);
   }
 
-  private static int bytesPerTerm(boolean withReach) {
-    return BYTES_PER_TERM + (withReach ? Integer.BYTES : 0);
+  private boolean hasHashes() {
+    return Arrays.stream(hashes).anyMatch(hash -> hash != 0);
+  }
+
+  private static int bytesPerTerm(boolean withReach, boolean withHash) {
+    return BYTES_PER_TERM + (withReach ? Integer.BYTES : 0) + (withHash ? Long.BYTES : 0);
   }
 
   public void encode(ByteBuffer out) {
     boolean withReaches = hasReaches();
+    boolean withHashes = hasHashes();
     out.putInt(
-        terms.length | (withReaches ? HAS_REACHES : 0) | (foundings.isEmpty() ? 0 : HAS_FOUNDINGS));
+        terms.length
+            | (withHashes ? HAS_HASHES : 0)
+            | (withReaches ? HAS_REACHES : 0)
+            | (foundings.isEmpty() ? 0 : HAS_FOUNDINGS));
     for (int i = 0; i < terms.length; i++) {
       out.putLong(terms[i] | (gaps[i] == Gap.RESTORE ? GAP_BIT : 0));
       out.putLong(firstSeqnos[i] | (gaps[i] == Gap.RECOVERY ? GAP_BIT : 0));
       if (withReaches) {
         out.putInt(reaches[i]);
+      }
+      if (withHashes) {
+        out.putLong(hashes[i]);
       }
     }
     if (!foundings.isEmpty()) {
@@ -241,8 +327,9 @@ public final class TermHistory {
   public static TermHistory decode(ByteBuffer in) {
     int count = in.remaining() < Integer.BYTES ? Integer.MAX_VALUE : in.getInt();
     boolean withReaches = count < 0;
-    int size = count & ~(HAS_REACHES | HAS_FOUNDINGS);
-    if (size > in.remaining() / bytesPerTerm(withReaches)) {
+    boolean withHashes = (count & HAS_HASHES) != 0;
+    int size = count & ~(HAS_HASHES | HAS_REACHES | HAS_FOUNDINGS);
+    if (size > in.remaining() / bytesPerTerm(withReaches, withHashes)) {
       throw new IllegalArgumentException("term history is cut short");
     }
     var history = EMPTY.resized(size);
@@ -253,6 +340,7 @@ public final class TermHistory {
       history.firstSeqnos[i] = firstSeqno & ~GAP_BIT;
       history.gaps[i] = term < 0 ? Gap.RESTORE : firstSeqno < 0 ? Gap.RECOVERY : Gap.NONE;
       history.reaches[i] = withReaches ? in.getInt() : 0;
+      history.hashes[i] = withHashes ? in.getLong() : 0;
       if (history.terms[i] <= (i == 0 ? 0 : history.terms[i - 1])
           || history.firstSeqnos[i] <= (i == 0 ? 0 : history.firstSeqnos[i - 1])) {
         throw new IllegalArgumentException("term history is out of order at " + i);
@@ -288,6 +376,7 @@ public final class TermHistory {
         && Arrays.equals(firstSeqnos, that.firstSeqnos)
         && Arrays.equals(gaps, that.gaps)
         && Arrays.equals(reaches, that.reaches)
+        && Arrays.equals(hashes, that.hashes)
         && foundings.equals(that.foundings);
   }
 

@@ -2,8 +2,8 @@ package io.tidemark.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.api.TxId;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param votedFor a {@link NodeId} as text, or null if the vote is still free
  * @param intact whether the node has been confirmed on this disk, and no loss has been found since
  * @param boots the latest boot of each member that the node has heard of
- * @param missed a commit from after the node's removal, which it will never get; or 0.0
+ * @param floors proved commits that the node's committed log does not contain
  * @param loss why the disk ceased to be intact; empty if it is intact, or never was
  */
 public record Vote(
@@ -21,7 +21,7 @@ public record Vote(
     @Nullable String votedFor,
     boolean intact,
     Map<NodeId, Long> boots,
-    TxId missed,
+    List<Floor> floors,
     String loss) {
   public static final Vote NONE = new Vote(0, null);
 
@@ -33,10 +33,11 @@ public record Vote(
       throw new IllegalArgumentException("negative term " + term);
     }
     boots = Map.copyOf(boots);
+    floors = List.copyOf(floors);
   }
 
   public Vote(long term, @Nullable String votedFor, boolean intact) {
-    this(term, votedFor, intact, Map.of(), TxId.ZERO, "");
+    this(term, votedFor, intact, Map.of(), List.of(), "");
   }
 
   /** A vote on a disk that is not known to be intact. */
@@ -46,7 +47,7 @@ public record Vote(
 
   /** This vote, on a disk that is now known to lack nothing. */
   public Vote trusted() {
-    return new Vote(term, votedFor, true, boots, missed, "");
+    return new Vote(term, votedFor, true, boots, floors, "");
   }
 
   /**
@@ -55,7 +56,7 @@ public record Vote(
    */
   public Vote distrusted(String reason) {
     String kept = reason.substring(0, Math.min(reason.length(), MAX_LOSS_CHARS));
-    return intact ? new Vote(term, votedFor, false, boots, missed, kept) : this;
+    return intact ? new Vote(term, votedFor, false, boots, floors, kept) : this;
   }
 
   /** Words for the operator. Ask only if the disk is not intact. */
@@ -64,15 +65,15 @@ public record Vote(
   }
 
   public Vote withBallot(long inTerm, @Nullable String node) {
-    return new Vote(inTerm, node, intact, boots, missed, loss);
+    return new Vote(inTerm, node, intact, boots, floors, loss);
   }
 
   public Vote withBoots(Map<NodeId, Long> latest) {
-    return new Vote(term, votedFor, intact, latest, missed, loss);
+    return new Vote(term, votedFor, intact, latest, floors, loss);
   }
 
-  public Vote withMissed(TxId commit) {
-    return new Vote(term, votedFor, intact, boots, commit, loss);
+  public Vote withFloors(List<Floor> kept) {
+    return kept.equals(floors) ? this : new Vote(term, votedFor, intact, boots, kept, loss);
   }
 
   /** Only the term and the vote. The rest is in the vote file alone. */

@@ -3,19 +3,30 @@ package io.tidemark.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
 import io.tidemark.log.disk.Disk;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The file that holds the term, the vote and the members' boots. */
+/** The file that holds the term, the vote, the members' boots and the floors. */
 final class VoteFile {
   static final String NAME = "vote";
 
-  private static final Envelope FORMAT = new Envelope("TMVT", 1, 2, "vote file");
+  private static final Envelope FORMAT = new Envelope("TMVT", 1, 3, "vote file");
+
+  /** Release 0.2.0 reads this version. It has room for one floor with no head. */
+  private static final Envelope WITHOUT_HEADS = new Envelope("TMVT", 1, 2, "vote file");
+
+  private static final int MAX_FLOOR_BYTES =
+      4 + 6 * Long.BYTES + HistoryId.BYTES + 2 * Floor.MAX_TEXT_BYTES;
   private static final int MAX_BOOT_BYTES = 1 + 255 + Integer.BYTES + Long.BYTES;
 
-  /** Ends the boots if a missed commit and a loss follow. Release 0.2.0 ignores the loss. */
+  /** Ends the boots if floors or a loss follow. Release 0.2.0 reads only the ID after it. */
   private static final byte NO_NAME = 0;
 
   private VoteFile() {}
@@ -23,21 +34,68 @@ final class VoteFile {
   static void write(Disk disk, Vote vote) {
     byte[] fields = vote.encode();
     byte[] loss = vote.loss().getBytes(UTF_8);
+    List<Floor> floors = vote.floors();
     var body =
         ByteBuffer.allocate(
-            fields.length + loss.length + 1 + (vote.boots().size() + 1) * MAX_BOOT_BYTES);
+            fields.length
+                + loss.length
+                + 1
+                + (vote.boots().size() + 1) * MAX_BOOT_BYTES
+                + floors.size() * MAX_FLOOR_BYTES);
     body.put(fields).put((byte) (vote.intact() ? 1 : 0));
     new TreeMap<>(vote.boots())
         .forEach(
-            (node, boot) -> {
-              byte[] name = node.name().getBytes(UTF_8);
-              body.put((byte) name.length).put(name).putInt(node.generation()).putLong(boot);
-            });
-    if (!vote.missed().equals(TxId.ZERO) || loss.length > 0) {
-      body.put(NO_NAME).putLong(vote.missed().term()).putLong(vote.missed().seqno());
-      body.putShort((short) loss.length).put(loss);
+            (node, boot) -> putText(body, node.name()).putInt(node.generation()).putLong(boot));
+    if (!floors.isEmpty() || loss.length > 0) {
+      // Of the floors that have no head, the highest says all.
+      TxId atLeast =
+          floors.stream()
+              .filter(floor -> floor.head() == null)
+              .map(Floor::id)
+              .max(TxId::compareTo)
+              .orElse(TxId.ZERO);
+      putId(body.put(NO_NAME), atLeast).putShort((short) loss.length).put(loss);
+      floors.forEach(floor -> putIfItHasAHead(body, floor));
     }
-    disk.replace(NAME, FORMAT.wrap(body.flip()));
+    boolean hasHeads = floors.stream().anyMatch(floor -> floor.head() != null);
+    disk.replace(NAME, (hasHeads ? FORMAT : WITHOUT_HEADS).wrap(body.flip()));
+  }
+
+  private static ByteBuffer putId(ByteBuffer out, TxId id) {
+    return out.putLong(id.term()).putLong(id.seqno());
+  }
+
+  private static TxId getId(ByteBuffer in) {
+    return new TxId(in.getLong(), in.getLong());
+  }
+
+  private static void putIfItHasAHead(ByteBuffer out, Floor floor) {
+    Head head = floor.head();
+    if (head != null) {
+      putId(out, head.id()).put(head.epoch().history().bytes()).putLong(head.epoch().firstTerm());
+      out.putLong(head.logHash()).putLong(head.termStart()).putLong(head.termHash());
+      putText(putText(out, floor.holder()), floor.serial()).put((byte) (floor.forked() ? 1 : 0));
+    }
+  }
+
+  private static Floor getFloor(ByteBuffer in) {
+    TxId id = getId(in);
+    byte[] history = new byte[HistoryId.BYTES];
+    in.get(history);
+    var epoch = new Epoch(HistoryId.of(history), in.getLong());
+    var head = new Head(epoch, id, in.getLong(), in.getLong(), in.getLong());
+    return new Floor(id, head, getText(in), getText(in), in.get() != 0);
+  }
+
+  private static ByteBuffer putText(ByteBuffer out, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return out.put((byte) bytes.length).put(bytes);
+  }
+
+  private static String getText(ByteBuffer in) {
+    byte[] bytes = new byte[Byte.toUnsignedInt(in.get())];
+    in.get(bytes);
+    return new String(bytes, UTF_8);
   }
 
   /**
@@ -55,19 +113,29 @@ final class VoteFile {
   private static Vote decode(ByteBuffer body) {
     Vote vote = Vote.decode(body);
     boolean intact = !body.hasRemaining() || body.get() != 0;
-    byte[] loss = new byte[0];
+
     var boots = new TreeMap<NodeId, Long>();
     while (body.hasRemaining()) {
-      byte[] name = new byte[Byte.toUnsignedInt(body.get())];
-      if (name.length == NO_NAME) {
-        vote = vote.withMissed(new TxId(body.getLong(), body.getLong()));
-        loss = new byte[body.hasRemaining() ? body.getShort() : 0];
-        body.get(loss);
+      String name = getText(body);
+      if (name.isEmpty()) {
         break;
       }
-      body.get(name);
-      boots.put(new NodeId(new String(name, UTF_8), body.getInt()), body.getLong());
+      boots.put(new NodeId(name, body.getInt()), body.getLong());
     }
-    return (intact ? vote : vote.distrusted(new String(loss, UTF_8))).withBoots(boots);
+    var floors = new ArrayList<Floor>();
+    if (body.hasRemaining()) {
+      Optional.of(getId(body))
+          .filter(id -> id.seqno() > 0)
+          .map(Floor::atLeast)
+          .ifPresent(floors::add);
+    }
+    byte[] loss = new byte[body.hasRemaining() ? body.getShort() : 0];
+    body.get(loss);
+    while (body.hasRemaining()) {
+      floors.add(getFloor(body));
+    }
+    return (intact ? vote : vote.distrusted(new String(loss, UTF_8)))
+        .withBoots(boots)
+        .withFloors(floors);
   }
 }

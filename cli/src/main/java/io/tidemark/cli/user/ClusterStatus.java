@@ -3,7 +3,6 @@ package io.tidemark.cli.user;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.ArchiveWarning;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
@@ -133,10 +132,9 @@ record ClusterStatus(
     Optional<String> behindArchive =
         answers.values().stream()
             .filter(node -> node.getArchive().getAhead() && !isOverruled(node, best))
-            .map(NodeStatus::getNode)
+            .map(node -> node.getArchive().getProblem())
             .sorted()
-            .findFirst()
-            .map(ArchiveWarning::adviceOf);
+            .findFirst();
     return new ClusterStatus(
         best.getClusterId(),
         best.getWritable() && behindArchive.isEmpty(),

@@ -1,6 +1,7 @@
 package io.tidemark.cli.user;
 
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.api.TxId;
 import io.tidemark.client.Admin;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,6 +29,13 @@ public final class RecoverCommand extends ClientCommand {
   @Option(names = "--accept-risk", description = "Without this, nothing is done.")
   boolean acceptRisk;
 
+  @Option(
+      names = "--give-up",
+      split = ",",
+      paramLabel = "TXID",
+      description = "Lose the proved commits through these IDs, which status lists as missing.")
+  List<String> giveUp = new ArrayList<>();
+
   private record Vouched(String node, String message) {}
 
   @Override
@@ -35,13 +43,14 @@ public final class RecoverCommand extends ClientCommand {
     if (!acceptRisk) {
       throw new IllegalArgumentException(RISK + " Add --accept-risk to go on.");
     }
+    List<TxId> lost = giveUp.stream().map(TxId::parse).toList();
     Admin admin = client().admin();
     // Every node must answer before any is vouched for, so that a mistyped name changes nothing.
     List<String> asked = withAddresses();
     asked.forEach(admin::status);
     Set<String> revoked = revokedFromTheFolder();
     for (String node : asked) {
-      String message = admin.recover(node, nodes, revoked);
+      String message = admin.recover(node, nodes, revoked, lost);
       print(new Vouched(node, message), () -> node + ": " + message);
     }
     return Exit.OK;

@@ -1,7 +1,9 @@
 package io.tidemark.consensus.message;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
 import io.tidemark.log.Entry;
+import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.util.List;
@@ -21,8 +23,13 @@ public sealed interface Message {
    * A machine, and the start of it that is speaking.
    *
    * @param incarnation where its history was last restored, or null while its log is empty
+   * @param termHash that of its log's last term, which tells two elections of one term apart; or 0
    */
-  record Origin(NodeId node, long boot, @Nullable TxId incarnation) {
+  record Origin(NodeId node, long boot, @Nullable TxId incarnation, long termHash) {
+    public Origin(NodeId node, long boot, @Nullable TxId incarnation) {
+      this(node, boot, incarnation, 0);
+    }
+
     /** A founding member with an empty log. */
     public Origin(String member, long boot) {
       this(new NodeId(member, 0), boot, null);
@@ -51,9 +58,11 @@ public sealed interface Message {
    */
   record Sighting(NodeId node, long boot, long held) {}
 
-  /** Passes on what its sender knows of every member's boots. */
+  /** Passes on what its sender knows of every member's boots, and of commits. */
   interface Gossip {
     List<Sighting> sightings();
+
+    Proofs proofs();
   }
 
   /** Small and urgent: must never queue behind {@link Bulk} messages. */
@@ -75,7 +84,6 @@ public sealed interface Message {
    * @param base the leader can only send entries after this sequence number
    * @param rank the follower's place in the order of succession, from 0
    * @param grant absent until the leader has heard from the follower
-   * @param aheadSays the member that has found the archive ahead of the cluster, if any has
    */
   record Heartbeat(
       Origin from,
@@ -86,12 +94,16 @@ public sealed interface Message {
       long base,
       int rank,
       @Nullable Grant grant,
-      @Nullable String aheadSays,
-      List<Sighting> sightings)
+      List<Sighting> sightings,
+      Proofs proofs)
       implements Control, Gossip {}
 
-  /** In its author's log, the last entry whose term is at most {@code term} ends at {@code end}. */
-  record Anchor(long term, TxId end) {}
+  /**
+   * In its author's log, the last entry whose term is at most {@code term} ends at {@code end}.
+   *
+   * @param termHash that of the term of {@code end}, or 0
+   */
+  record Anchor(long term, TxId end, long termHash) {}
 
   /**
    * The part of a heartbeat that holds for one boot of the follower only.
@@ -118,7 +130,7 @@ public sealed interface Message {
    * @param applied how much of its log its store shows
    * @param stalled whether its disk has stopped taking writes
    * @param stopping whether it is about to stop, and so must not be handed the lead
-   * @param aheadSays what a {@link Heartbeat} has told it, perhaps of an earlier leader
+   * @param archived what it knows of the archive, while a member may still run release 0.2.0
    * @param gaps what it lacks, oldest first, if it holds back entries that came early
    */
   record Ack(
@@ -133,10 +145,17 @@ public sealed interface Message {
       long applied,
       boolean stalled,
       boolean stopping,
-      ArchiveView archive,
-      @Nullable String aheadSays,
+      @Nullable Archived archived,
       List<Gap> gaps)
       implements Control {}
+
+  /**
+   * All that release 0.2.0 can say or hear of floors in an {@link Ack}.
+   *
+   * @param end a commit that the archive holds, or 0.0
+   * @param checked whether the follower has reached the archive, or has none
+   */
+  record Archived(TxId end, boolean checked) {}
 
   /** The sequence numbers above {@code after}, through {@code through}. */
   record Gap(long after, long through) {}
@@ -158,11 +177,13 @@ public sealed interface Message {
   }
 
   /** Asks for a vote in {@code term}. A refusal is silent. */
-  record VoteRequest(Origin from, long term, Poll poll, TxId last, List<Sighting> sightings)
+  record VoteRequest(
+      Origin from, long term, Poll poll, TxId last, List<Sighting> sightings, Proofs proofs)
       implements Control, Gossip {}
 
   /** Grants what a {@link VoteRequest} asked. */
-  record VoteGranted(Origin from, long toBoot, long term, Poll poll, List<Sighting> sightings)
+  record VoteGranted(
+      Origin from, long toBoot, long term, Poll poll, List<Sighting> sightings, Proofs proofs)
       implements Control, Gossip {}
 
   /**
@@ -173,7 +194,8 @@ public sealed interface Message {
   record Handover(Origin from, long toBoot, long term, boolean pinned) implements Control {}
 
   /** Asks any member for a {@link Report}: to time the round trip, and to call the roll. */
-  record Hello(Origin from, long stamp, List<Sighting> sightings) implements Control, Gossip {}
+  record Hello(Origin from, long stamp, List<Sighting> sightings, Proofs proofs)
+      implements Control, Gossip {}
 
   /** What a member knows of its own disk. */
   enum DiskState {
@@ -190,7 +212,6 @@ public sealed interface Message {
    *
    * @param stamp the hello's, on the asker's clock
    * @param answeredAt on the clock of the member that answers
-   * @param knownCommit any log that ends before this lacks a commit
    * @param distanceNanos how far the member is from its nearest majority
    * @param members the last two lists in its log, the later last
    * @param formerMembers the last machine of each name that earlier lists had, and the last lacks
@@ -208,7 +229,6 @@ public sealed interface Message {
       long answeredAt,
       long term,
       TxId last,
-      TxId knownCommit,
       long durable,
       boolean confirmed,
       DiskState disk,
@@ -222,8 +242,15 @@ public sealed interface Message {
       int protocol,
       boolean remembers,
       List<String> unreached,
-      List<Sighting> sightings)
+      List<Sighting> sightings,
+      Proofs proofs)
       implements Control, Gossip {
+    /** Whether its log lacks a floor of its own history, which it has been told of. */
+    public boolean lacks(Floor floor) {
+      Head head = floor.head();
+      return last.compareTo(floor.id()) < 0 || (head != null && proofs.refuting().contains(head));
+    }
+
     /** Whether its log is ahead of a member's, which ends at {@code theirs}, and has dropped it. */
     public boolean hasDropped(NodeId member, TxId theirs) {
       return last.compareTo(theirs) > 0

@@ -264,7 +264,6 @@ final class Assembly implements AutoCloseable {
                 proposing,
                 (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
                 this::mayServe,
-                archive::view,
                 onFailure));
     var replica =
         new Replica(

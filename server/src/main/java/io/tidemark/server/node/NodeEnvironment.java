@@ -2,11 +2,11 @@ package io.tidemark.server.node;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
-import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Entry;
+import io.tidemark.log.LogReader;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
@@ -31,7 +31,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +57,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final Proposing proposing;
   private final ObjLongConsumer<String> onCheckpointNeeded;
   private final BiPredicate<TermHistory, TxId> mayServe;
-  private final Function<TermHistory, ArchiveView> archive;
+
   private final ConsensusLanes lanes;
   private final Messages<Peer.ReadIndex> readIndexes;
   private final ExecutorService logReads;
@@ -72,7 +71,6 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       Proposing proposing,
       ObjLongConsumer<String> onCheckpointNeeded,
       BiPredicate<TermHistory, TxId> mayServe,
-      Function<TermHistory, ArchiveView> archive,
       Consumer<Throwable> onFailure) {
     this.self = self;
     this.storage = storage;
@@ -80,7 +78,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     this.core = core;
     this.proposing = proposing;
     this.mayServe = mayServe;
-    this.archive = archive;
+
     this.onCheckpointNeeded = onCheckpointNeeded;
     logReads = Executors.newFixedThreadPool(LOG_READ_THREADS, threads("log-reader-", onFailure));
     reruns = newRerunPool(threads("rerun-", onFailure));
@@ -161,8 +159,8 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
-  public ArchiveView archive(TermHistory terms) {
-    return archive.apply(terms);
+  public LogReader logReader() {
+    return storage.log().reader();
   }
 
   @Override

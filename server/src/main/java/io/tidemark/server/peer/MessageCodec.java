@@ -1,14 +1,13 @@
 package io.tidemark.server.peer;
 
-import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.message.ArchiveView;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Anchor;
 import io.tidemark.consensus.message.Message.Append;
+import io.tidemark.consensus.message.Message.Archived;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.CopyRequest;
 import io.tidemark.consensus.message.Message.DiskState;
@@ -26,6 +25,7 @@ import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
+import io.tidemark.consensus.message.Proofs;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
@@ -94,6 +94,7 @@ public final class MessageCodec {
     }
     if (message instanceof Gossip gossip) {
       gossip.sightings().forEach(sighting -> out.getFromBuilder().addSightings(encode(sighting)));
+      out.getFromBuilder().setProofs(ProofsCodec.encode(gossip.proofs()));
     }
     return out.build();
   }
@@ -107,13 +108,14 @@ public final class MessageCodec {
     Origin from = decode(in.getFrom());
     List<Sighting> sightings =
         in.getFrom().getSightingsList().stream().map(MessageCodec::decode).toList();
+    Proofs proofs = ProofsCodec.decode(in);
     return switch (in.getKindCase()) {
       case APPEND -> {
         Peer.Append m = in.getAppend();
         yield new Append(
             from, natural(m.getTerm()), natural(m.getCommitted()), decode(m.getEntriesList()));
       }
-      case HEARTBEAT -> decode(from, in.getHeartbeat(), sightings);
+      case HEARTBEAT -> decode(from, in.getHeartbeat(), sightings, proofs);
       case ACK -> decode(from, in.getAck());
       case GAP_REQUEST -> {
         Peer.GapRequest m = in.getGapRequest();
@@ -127,19 +129,25 @@ public final class MessageCodec {
             natural(m.getTerm()),
             Poll.valueOf(m.getPoll().name()),
             decode(m.getLast()),
-            sightings);
+            sightings,
+            proofs);
       }
       case VOTE_GRANTED -> {
         Peer.VoteGranted m = in.getVoteGranted();
         yield new VoteGranted(
-            from, m.getToBoot(), natural(m.getTerm()), Poll.valueOf(m.getPoll().name()), sightings);
+            from,
+            m.getToBoot(),
+            natural(m.getTerm()),
+            Poll.valueOf(m.getPoll().name()),
+            sightings,
+            proofs);
       }
       case HANDOVER -> {
         Peer.Handover m = in.getHandover();
         yield new Handover(from, m.getToBoot(), natural(m.getTerm()), m.getPinned());
       }
-      case HELLO_STAMP -> new Hello(from, in.getHelloStamp(), sightings);
-      case REPORT -> decode(from, in.getReport(), sightings);
+      case HELLO_STAMP -> new Hello(from, in.getHelloStamp(), sightings, proofs);
+      case REPORT -> decode(from, in.getReport(), sightings, proofs);
       case COPY_REQUEST -> {
         Peer.CopyRequest m = in.getCopyRequest();
         yield new CopyRequest(from, decode(m.getTarget()), decode(m.getLast()));
@@ -168,8 +176,7 @@ public final class MessageCodec {
             .setCommitted(m.committed())
             .setAnchor(encode(m.anchor()))
             .setBase(m.base())
-            .setRank(m.rank())
-            .setAheadSays(Strings.nullToEmpty(m.aheadSays()));
+            .setRank(m.rank());
     Grant g = m.grant();
     return g == null
         ? out
@@ -184,7 +191,8 @@ public final class MessageCodec {
                 .setDecisive(g.decisive()));
   }
 
-  private static Heartbeat decode(Origin from, Peer.Heartbeat m, List<Sighting> sightings) {
+  private static Heartbeat decode(
+      Origin from, Peer.Heartbeat m, List<Sighting> sightings, Proofs proofs) {
     Peer.Heartbeat.Grant g = m.getGrant();
     return new Heartbeat(
         from,
@@ -204,8 +212,8 @@ public final class MessageCodec {
                 g.getHash(),
                 g.getDecisive())
             : null,
-        Strings.emptyToNull(m.getAheadSays()),
-        sightings);
+        sightings,
+        proofs);
   }
 
   private static Peer.Ack.Builder encode(Ack m) {
@@ -220,10 +228,13 @@ public final class MessageCodec {
             .setDurable(m.durable())
             .setApplied(m.applied())
             .setStalled(m.stalled())
-            .setStopping(m.stopping())
-            .setAheadSays(Strings.nullToEmpty(m.aheadSays()))
-            .setArchiveEnd(encode(m.archive().end()))
-            .setArchiveState(Peer.ArchiveState.valueOf(m.archive().state().name()));
+            .setStopping(m.stopping());
+    Archived archived = m.archived();
+    if (archived != null) {
+      out.setArchiveEnd(encode(archived.end()))
+          .setArchiveState(
+              archived.checked() ? Peer.ArchiveState.CHECKED : Peer.ArchiveState.UNCHECKED);
+    }
     return out.addAllGaps(encodeGaps(m.gaps()));
   }
 
@@ -251,9 +262,10 @@ public final class MessageCodec {
         natural(m.getApplied()),
         m.getStalled(),
         m.getStopping(),
-        new ArchiveView(
-            decode(m.getArchiveEnd()), ArchiveView.State.valueOf(m.getArchiveState().name())),
-        Strings.emptyToNull(m.getAheadSays()),
+        m.hasArchiveEnd()
+            ? new Archived(
+                decode(m.getArchiveEnd()), m.getArchiveState() == Peer.ArchiveState.CHECKED)
+            : null,
         decodeGaps(m.getGapsList()));
   }
 
@@ -264,7 +276,7 @@ public final class MessageCodec {
         .setAnsweredAt(m.answeredAt())
         .setTerm(m.term())
         .setLast(encode(m.last()))
-        .setKnownCommit(encode(m.knownCommit()))
+        .setKnownCommit(encode(ProofsCodec.highestIn(m.proofs())))
         .setDurable(m.durable())
         .setConfirmed(m.confirmed())
         .setDisk(Peer.Report.DiskState.valueOf(m.disk().name()))
@@ -280,7 +292,8 @@ public final class MessageCodec {
         .addAllUnreached(m.unreached());
   }
 
-  private static Report decode(Origin from, Peer.Report m, List<Sighting> sightings) {
+  private static Report decode(
+      Origin from, Peer.Report m, List<Sighting> sightings, Proofs proofs) {
     require(m.getMembersCount() > 0, "no list of members");
     return new Report(
         from,
@@ -289,7 +302,6 @@ public final class MessageCodec {
         m.getAnsweredAt(),
         natural(m.getTerm()),
         decode(m.getLast()),
-        decode(m.getKnownCommit()),
         natural(m.getDurable()),
         m.getConfirmed(),
         DiskState.valueOf(m.getDisk().name()),
@@ -303,7 +315,8 @@ public final class MessageCodec {
         m.getProtocol(),
         m.getRemembers(),
         List.copyOf(m.getUnreachedList()),
-        sightings);
+        sightings,
+        proofs);
   }
 
   private static Peer.Report.Machine encode(NodeId node) {
@@ -373,7 +386,8 @@ public final class MessageCodec {
         Peer.Origin.newBuilder()
             .setName(from.member())
             .setGeneration(from.node().generation())
-            .setBoot(from.boot());
+            .setBoot(from.boot())
+            .setTermHash(from.termHash());
     TxId incarnation = from.incarnation();
     return incarnation == null ? out : out.setIncarnation(encode(incarnation));
   }
@@ -382,32 +396,36 @@ public final class MessageCodec {
     return new Origin(
         new NodeId(m.getName(), m.getGeneration()),
         m.getBoot(),
-        m.hasIncarnation() ? decode(m.getIncarnation()) : null);
+        m.hasIncarnation() ? decode(m.getIncarnation()) : null,
+        m.getTermHash());
   }
 
   private static Peer.Anchor.Builder encode(Anchor anchor) {
-    return Peer.Anchor.newBuilder().setTerm(anchor.term()).setEnd(encode(anchor.end()));
+    return Peer.Anchor.newBuilder()
+        .setTerm(anchor.term())
+        .setEnd(encode(anchor.end()))
+        .setTermHash(anchor.termHash());
   }
 
   private static Anchor decode(Peer.Anchor m) {
-    return new Anchor(natural(m.getTerm()), decode(m.getEnd()));
+    return new Anchor(natural(m.getTerm()), decode(m.getEnd()), m.getTermHash());
   }
 
-  private static Peer.Id.Builder encode(TxId id) {
+  static Peer.Id.Builder encode(TxId id) {
     return Peer.Id.newBuilder().setTerm(id.term()).setSeqno(id.seqno());
   }
 
-  private static TxId decode(Peer.Id m) {
+  static TxId decode(Peer.Id m) {
     return new TxId(natural(m.getTerm()), natural(m.getSeqno()));
   }
 
   /** A term, sequence number or duration. */
-  private static long natural(long value) {
+  static long natural(long value) {
     require(value >= 0 && value <= MAX_NATURAL, "a number out of range");
     return value;
   }
 
-  private static void require(boolean condition, String flaw) {
+  static void require(boolean condition, String flaw) {
     if (!condition) {
       throw new IllegalArgumentException("peer message has " + flaw);
     }

@@ -2,9 +2,10 @@ package io.tidemark.server.replica;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
-import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
+import io.tidemark.log.LogReader;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
@@ -35,6 +36,9 @@ public interface Environment {
 
   /** Reads the log on disk, and answers with {@link Replica#logRead}, also on failure. */
   void readLog(Host.LogRead read);
+
+  /** The log on disk, for work that is {@linkplain #offload offloaded}. */
+  LogReader logReader();
 
   void checkpointNeeded(String source, long throughSeqno);
 
@@ -81,8 +85,15 @@ public interface Environment {
     return true;
   }
 
-  /** What a node whose log has these terms knows of the archive. Its leader goes by that too. */
-  default ArchiveView archive(TermHistory terms) {
-    return ArchiveView.NONE;
+  default ArchiveEvidence archive() {
+    return ArchiveEvidence.NONE;
+  }
+
+  default boolean isRevoked(String node, String serial) {
+    return false;
+  }
+
+  default boolean takesClients() {
+    return true;
   }
 }

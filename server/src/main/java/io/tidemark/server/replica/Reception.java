@@ -7,8 +7,11 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.history.Verdict;
+import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.server.replica.ReadIndex.Proof;
 import io.tidemark.server.replica.ReadIndex.Vouch;
@@ -161,6 +164,26 @@ public final class Reception implements ReplicaService {
   }
 
   @Override
+  public CompletableFuture<Verdict> judge(Head head) {
+    return check(head, null);
+  }
+
+  @Override
+  public CompletableFuture<Verdict> show(Head head, String holder, String serial) {
+    return check(head, Floor.of(head, holder, serial));
+  }
+
+  private CompletableFuture<Verdict> check(Head head, @Nullable Floor proved) {
+    if (head.equals(standing().committedHead())) {
+      return completedFuture(Verdict.CONTAINED);
+    }
+    CompletableFuture<Verdict> verdict =
+        replica.headChecks().submit(head, proved, clock.getAsLong());
+    core.wakeIfIdle();
+    return verdict;
+  }
+
+  @Override
   public CompletableFuture<Report> report() {
     return CompletableFuture.supplyAsync(replica::report, core);
   }
@@ -181,13 +204,15 @@ public final class Reception implements ReplicaService {
   }
 
   @Override
-  public CompletableFuture<Optional<RecoveryPlan>> recover(Set<String> named, Instant date) {
-    return CompletableFuture.supplyAsync(() -> admin.recover(named, date), core);
+  public CompletableFuture<Optional<RecoveryPlan>> recover(
+      Set<String> named, List<TxId> lost, Instant date) {
+    return CompletableFuture.supplyAsync(() -> admin.recover(named, lost, date), core);
   }
 
   @Override
-  public CompletableFuture<Optional<RecoveryPlan>> planRecovery(Set<String> named) {
-    return completedFuture(named).thenApplyAsync(admin::planRecovery, core);
+  public CompletableFuture<Optional<RecoveryPlan>> planRecovery(
+      Set<String> named, List<TxId> lost) {
+    return CompletableFuture.supplyAsync(() -> admin.planRecovery(named, lost), core);
   }
 
   private CompletableFuture<TxStatus> statusGiven(Vouch vouch, TxId id) {

@@ -1,13 +1,16 @@
 package io.tidemark.server.replica;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.Settings;
-import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Entry;
+import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
@@ -43,6 +46,7 @@ public final class Replica {
   private final ReadIndexClient readIndexes;
   private final ReadIndexServer readIndexServer;
   private final Watches watches = new Watches();
+  private final HeadChecks headChecks;
   private final Recency recency = new Recency();
   private final Reporter reporter;
   private final Utilization utilization;
@@ -78,6 +82,7 @@ public final class Replica {
     writes = new WritePath(consensus, log, store, environment, settings.inFlightBytes());
     readIndexes = new ReadIndexClient(random.nextLong() >>> 2, this::sendLater);
     readIndexServer = new ReadIndexServer(consensus, this::sendLater);
+    headChecks = new HeadChecks(consensus, log, environment);
     reporter = new Reporter(consensus, store, applier, writes, environment);
     utilization = new Utilization(clock.getAsLong());
     standing = currentStanding();
@@ -103,6 +108,12 @@ public final class Replica {
     writes.receive(from, proposal);
   }
 
+  /** Takes a head that is known to be true, as {@link ReplicaService#show} does. */
+  public void show(Head head, String holder, String serial) {
+    var _ = headChecks.submit(head, Floor.of(head, holder, serial), clock.getAsLong());
+    headChecks.takeArrivals();
+  }
+
   /** Answers {@link Environment#readLog}. */
   public void logRead(Host.LogRead read, List<Entry> entries) {
     if (read.member().equals(Applier.READER)) {
@@ -119,6 +130,7 @@ public final class Replica {
    */
   public long step() {
     long startNanos = clock.getAsLong();
+    headChecks.takeArrivals();
     consensus.advance();
     boolean behind = applier.follow(consensus.committed());
     if (writes.sequence(clock.getAsLong())) {
@@ -141,6 +153,7 @@ public final class Replica {
     outbox.clear();
     writes.answer(now, utilization.percent(), nowNanos);
     watches.answer(now, nowNanos);
+    headChecks.answer(now, nowNanos);
     applier.answered();
     reporter.observe(now);
     utilization.add(startNanos, clock.getAsLong());
@@ -156,7 +169,10 @@ public final class Replica {
   public boolean mayTake(LogPosition checkpoint, boolean isVouchedFor) {
     long last = log.last().seqno();
     long common = Math.min(checkpoint.seqno(), last);
-    return checkpoint.terms().termAt(common) == log.terms().termAt(common)
+    long term = checkpoint.terms().termAt(common);
+    return term == log.terms().termAt(common)
+        && !log.terms().isOtherElection(term, checkpoint.terms().hashOf(term))
+        && !consensus.isHalted()
         && (checkpoint.seqno() <= last
             || isVouchedFor
             || checkpoint.id().term() >= consensus.term());
@@ -170,7 +186,7 @@ public final class Replica {
    *     #finishInstall}
    */
   boolean beginInstall(TxId checkpoint) {
-    if (applier.suspended() || !consensus.wants(checkpoint)) {
+    if (applier.suspended() || consensus.isHalted() || !consensus.wants(checkpoint)) {
       return false;
     }
     applier.suspend();
@@ -218,6 +234,10 @@ public final class Replica {
     return readIndexes;
   }
 
+  HeadChecks headChecks() {
+    return headChecks;
+  }
+
   Watches watches() {
     return watches;
   }
@@ -248,8 +268,8 @@ public final class Replica {
     TxId applied = applier.applied();
     // A leader's window speaks for the cluster only if it holds the whole log.
     boolean partial = consensus.isLeader() && !applied.equals(log.last());
-    boolean mayServe =
-        environment.mayServe(log.terms(), applier.committed()) && !consensus.isBehindArchive();
+    Stop stop = consensus.stop();
+    boolean mayServe = environment.mayServe(log.terms(), applier.committed()) && stop == null;
     boolean knowsTime = environment.knowsTime();
     return new Standing(
         consensus.term(),
@@ -265,7 +285,10 @@ public final class Replica {
         log.terms(),
         applier.newest(),
         partial ? Long.MIN_VALUE : leaseEndNanos,
-        consensus.ancestry());
+        consensus.ancestry(),
+        consensus.head(),
+        consensus.headAt(applier.committed()),
+        stop);
   }
 
   private void sendLater(String to, ReadIndex message) {
@@ -306,8 +329,18 @@ public final class Replica {
     }
 
     @Override
-    public ArchiveView archive() {
-      return environment.archive(log.terms());
+    public ArchiveEvidence archive() {
+      return environment.archive();
+    }
+
+    @Override
+    public boolean isRevoked(String node, String serial) {
+      return environment.isRevoked(node, serial);
+    }
+
+    @Override
+    public boolean takesClients() {
+      return environment.takesClients();
     }
 
     @Override

@@ -2,11 +2,13 @@ package io.tidemark.server.replica;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.RecoveryPlan;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -68,18 +70,18 @@ final class ReplicaAdmin {
     }
   }
 
-  Optional<RecoveryPlan> planRecovery(Set<String> named) {
+  Optional<RecoveryPlan> planRecovery(Set<String> named, List<TxId> lost) {
     // The caller's revocation may be in the part of its log that it has yet to read.
     Overview overview = replica.consensus().overview();
     long ownSeqno = Math.min(seqnoAtStart, overview.last().seqno());
     if (replica.standing().applied().seqno() < ownSeqno && !overview.stalled()) {
       throw TidemarkException.unavailable("a node is still replaying its log; ask again");
     }
-    return orRefuse(() -> replica.consensus().planRecovery(named));
+    return orRefuse(() -> replica.consensus().planRecovery(named, lost));
   }
 
-  Optional<RecoveryPlan> recover(Set<String> named, Instant date) {
-    return orRefuse(() -> replica.consensus().recover(named, date));
+  Optional<RecoveryPlan> recover(Set<String> named, List<TxId> lost, Instant date) {
+    return orRefuse(() -> replica.consensus().recover(named, lost, date));
   }
 
   private static Optional<RecoveryPlan> orRefuse(Supplier<Optional<RecoveryPlan>> step) {

@@ -3,8 +3,10 @@ package io.tidemark.server.replica;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.history.Verdict;
 import io.tidemark.log.Membership;
 import io.tidemark.store.Snapshot;
 import java.time.Instant;
@@ -77,6 +79,22 @@ public interface ReplicaService {
   /** See {@link Standing#vouch}. */
   boolean vouch(TxId version);
 
+  /**
+   * Judges a client's claim against what is Committed here, and changes nothing. It waits up to two
+   * seconds while the verdict is {@link Verdict#AHEAD}. Fails with {@code OVERLOADED} if too many
+   * wait.
+   */
+  CompletableFuture<Verdict> judge(Head head);
+
+  /**
+   * The same for a head whose signature has been verified, which becomes a floor. If that stops the
+   * node, the standing shows it before the result does.
+   *
+   * @param holder the node that signed it
+   * @param serial that of the signer's certificate, for {@link Environment#isRevoked}; or empty
+   */
+  CompletableFuture<Verdict> show(Head head, String holder, String serial);
+
   CompletableFuture<Report> report();
 
   /**
@@ -92,8 +110,9 @@ public interface ReplicaService {
   CompletableFuture<Membership> changeMembers(MemberChange change);
 
   /** Lets a roll call go on with the named members only. Empty if this node is not calling one. */
-  CompletableFuture<Optional<RecoveryPlan>> recover(Set<String> named, Instant date);
+  CompletableFuture<Optional<RecoveryPlan>> recover(
+      Set<String> named, List<TxId> lost, Instant date);
 
   /** What {@link #recover} would answer, once this node has applied the log that it started on. */
-  CompletableFuture<Optional<RecoveryPlan>> planRecovery(Set<String> named);
+  CompletableFuture<Optional<RecoveryPlan>> planRecovery(Set<String> named, List<TxId> lost);
 }

@@ -46,7 +46,6 @@ final class Reporter {
         hasLease,
         hasLease
             && !farBehind
-            && !consensus.isBehindArchive()
             && !store.isFull()
             && (!standing.leading() || consensus.canPropose()),
         Math.max(0, overview.spareMembers()),

@@ -4,6 +4,8 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.TermHistory;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param newest the highest ID ever applied; above {@code applied} just after a rollback
  * @param leaseEndNanos when the lease runs out; {@link Long#MIN_VALUE} if there is none
  * @param ancestry the node's history; null on a disk that waits to be founded or filled
+ * @param head the newest head that the node may sign: Committed, and on its own disk
+ * @param committedHead the head at {@code committed}, which may not be on its disk yet
+ * @param stop why the node serves nothing, if a proved commit is the cause
  */
 public record Standing(
     long term,
@@ -35,7 +40,10 @@ public record Standing(
     TermHistory terms,
     TxId newest,
     long leaseEndNanos,
-    @Nullable Ancestry ancestry) {
+    @Nullable Ancestry ancestry,
+    @Nullable Head head,
+    @Nullable Head committedHead,
+    @Nullable Stop stop) {
 
   /** That of a node that is trusted only if it serves. */
   public Standing(
@@ -59,6 +67,9 @@ public record Standing(
         terms,
         newest,
         leaseEndNanos,
+        null,
+        null,
+        null,
         null);
   }
 
@@ -72,7 +83,7 @@ public record Standing(
    */
   public @Nullable TxStatus finalStatus(TxId id) {
     TxStatus status = statusInThisHistory(id);
-    return status == TxStatus.INVALID && unanswerable(id) != null ? null : status;
+    return status == TxStatus.INVALID && (stop != null || unanswerable(id) != null) ? null : status;
   }
 
   /** The error for an ID that will never have a status here, as it is of another history. */
@@ -209,6 +220,9 @@ public record Standing(
   }
 
   public void requireServing() {
+    if (stop != null) {
+      throw TidemarkException.unavailable("this node has stopped: " + stop.reason());
+    }
     if (!serving) {
       throw TidemarkException.unavailable(
           "this node has not caught up since it started; ask another node");

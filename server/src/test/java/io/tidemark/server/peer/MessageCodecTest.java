@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Anchor;
@@ -27,7 +29,9 @@ import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
+import io.tidemark.consensus.message.Proofs;
 import io.tidemark.log.Entry;
+import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.wire.v1.Peer;
@@ -39,9 +43,19 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
-  private static final Origin FROM = new Origin(new NodeId("east-1", 2), -7, new TxId(3, 9));
+  private static final Origin FROM = new Origin(new NodeId("east-1", 2), -7, new TxId(3, 9), -12);
   private static final TxId ID = new TxId(3, 40);
-  private static final Anchor ANCHOR = new Anchor(4, new TxId(2, 17));
+  private static final Anchor ANCHOR = new Anchor(4, new TxId(2, 17), -13);
+  private static final Epoch EPOCH = new Epoch(new HistoryId("0123456789abcdef".repeat(2)), 2);
+  private static final Head HEAD = new Head(EPOCH, ID, -14, 33, -15);
+  private static final Proofs PROOFS =
+      new Proofs(
+          EPOCH,
+          new Head(EPOCH, new TxId(2, 20), 16),
+          List.of(Floor.of(HEAD, "west-1", "1f").withForked(true), Floor.atLeast(new TxId(5, 44))),
+          List.of(HEAD),
+          new Epoch(EPOCH.history(), 1005),
+          List.of("2e"));
   private static final List<Sighting> SEEN = List.of(new Sighting(new NodeId("west-1", 1), 9, 38));
   private static final List<Entry> ENTRIES =
       List.of(
@@ -50,18 +64,9 @@ class MessageCodecTest {
   private static final List<Message> SAMPLES =
       List.of(
           new Append(FROM, 5, 30, ENTRIES),
-          new Heartbeat(FROM, 5, -100, 30, ANCHOR, 6, 2, null, null, List.of()),
+          new Heartbeat(FROM, 5, -100, 30, ANCHOR, 6, 2, null, List.of(), Proofs.NONE),
           new Heartbeat(
-              FROM,
-              5,
-              100,
-              30,
-              ANCHOR,
-              6,
-              2,
-              new Grant(-1, 7, -8, 9, 10, -11, true),
-              "west-1",
-              SEEN),
+              FROM, 5, 100, 30, ANCHOR, 6, 2, new Grant(-1, 7, -8, 9, 10, -11, true), SEEN, PROOFS),
           new Ack(
               FROM,
               5,
@@ -74,15 +79,14 @@ class MessageCodecTest {
               38,
               true,
               true,
-              new ArchiveView(new TxId(4, 37), ArchiveView.State.AWAITED),
-              "west-1",
+              new Message.Archived(new TxId(4, 37), false),
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),
           new LaterTerm(FROM, 6),
-          new VoteRequest(FROM, 6, Poll.HANDOVER, ID, SEEN),
-          new VoteGranted(FROM, 12, 6, Poll.PRE_VOTE, SEEN),
+          new VoteRequest(FROM, 6, Poll.HANDOVER, ID, SEEN, PROOFS),
+          new VoteGranted(FROM, 12, 6, Poll.PRE_VOTE, SEEN, PROOFS),
           new Handover(FROM, 12, 5, true),
-          new Hello(FROM, 77, SEEN),
+          new Hello(FROM, 77, SEEN, PROOFS),
           new Report(
               FROM,
               12,
@@ -90,7 +94,6 @@ class MessageCodecTest {
               -78,
               5,
               ID,
-              new TxId(5, 44),
               39,
               true,
               Message.DiskState.LOST,
@@ -104,7 +107,8 @@ class MessageCodecTest {
               5,
               true,
               List.of("b"),
-              SEEN),
+              SEEN,
+              PROOFS),
           new CopyRequest(FROM, new TxId(5, 50), ID),
           new CopyReply(FROM, 12, new TxId(5, 50), ID, ANCHOR, 6, 45, ENTRIES));
 
@@ -128,10 +132,20 @@ class MessageCodecTest {
 
   @Test
   void aFieldThatALaterVersionAddsIsIgnored() throws Exception {
-    var hello = new Hello(FROM, 1, SEEN);
+    var hello = new Hello(FROM, 1, SEEN, PROOFS);
     ByteString later =
         MessageCodec.encode(hello).toByteString().concat(ByteString.fromHex("f80101"));
     assertThat(decode(later.toByteArray())).isEqualTo(hello);
+  }
+
+  @Test
+  void aReportKeepsItsHighestProvedIdThroughARelease020Node() {
+    Message report = SAMPLES.stream().filter(Report.class::isInstance).findAny().orElseThrow();
+    var withoutProofs = MessageCodec.encode(report).toBuilder();
+    withoutProofs.getFromBuilder().clearProofs();
+
+    assertThat(((Report) MessageCodec.decode(withoutProofs.build())).proofs())
+        .isEqualTo(Proofs.of(List.of(Floor.atLeast(new TxId(5, 44)))));
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.message.Proofs;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.consensus.message.Route.Hop;
 import io.tidemark.log.Entry;
@@ -112,8 +113,8 @@ class PeersTest {
     }
 
     await("the queue is full", () -> a.traffic(Lane.BULK).overflows() > 0);
-    lanes.send("b", new Message.Hello(A, 7, List.of()));
-    assertThat(atB.poll(30, SECONDS)).isEqualTo(new Message.Hello(A, 7, List.of()));
+    lanes.send("b", new Message.Hello(A, 7, List.of(), Proofs.NONE));
+    assertThat(atB.poll(30, SECONDS)).isEqualTo(new Message.Hello(A, 7, List.of(), Proofs.NONE));
     gate.release(1000);
   }
 
@@ -211,7 +212,7 @@ class PeersTest {
     await(
         "the original is heard",
         () -> {
-          lanes.send("b", new Message.Hello(A, 1, List.of()));
+          lanes.send("b", new Message.Hello(A, 1, List.of(), Proofs.NONE));
           return !atB.isEmpty();
         });
   }
@@ -327,8 +328,8 @@ class PeersTest {
     ConsensusLanes lanes = c.openConsensus(_ -> {});
     awaitLink(c, "b", Lane.CONTROL);
 
-    lanes.send("b", new Message.Hello(A, 1, List.of()));
-    var honest = new Message.Hello(new Message.Origin("c", 1), 2, List.of());
+    lanes.send("b", new Message.Hello(A, 1, List.of(), Proofs.NONE));
+    var honest = new Message.Hello(new Message.Origin("c", 1), 2, List.of(), Proofs.NONE);
     await(
         "an honest message arrives",
         () -> {

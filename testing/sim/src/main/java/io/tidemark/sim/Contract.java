@@ -3,6 +3,7 @@ package io.tidemark.sim;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
 import io.tidemark.log.WitnessState;
@@ -36,6 +37,8 @@ final class Contract {
   private final List<Machine> ignored = new ArrayList<>();
   private final List<Runnable> answers = new ArrayList<>();
 
+  private boolean isSound;
+
   Contract(Cluster cluster, History history) {
     this.cluster = cluster;
     this.history = history;
@@ -49,6 +52,11 @@ final class Contract {
   /** Leaves out a machine that a scenario has given another history. */
   void ignore(Machine stranger) {
     ignored.add(stranger);
+  }
+
+  /** Says that every commit survives on some disk, and that no old disk is ever elected. */
+  void expectNoStop() {
+    isSound = true;
   }
 
   void afterStep(Node node) {
@@ -83,6 +91,14 @@ final class Contract {
       boolean kept = committed.seqno() >= before.served.seqno();
       Violation.unless(kept, Rule.WATERMARK_FALLS, node, committed, "after", before.served);
       before.served = committed;
+    }
+    // A roll call may truly find that the nodes which answer lack a commit. It served nothing
+    // anyway.
+    Stop stop = standing.stop();
+    if (isSound && stop != null) {
+      boolean onlyWaits =
+          stop.kind() == Stop.Kind.MISSING && node.replica().report().role().equals("unconfirmed");
+      Violation.unless(onlyWaits, Rule.FALSE_STOP, node, "stops:", stop.reason());
     }
     checkStanding(node);
     runAll(answers);

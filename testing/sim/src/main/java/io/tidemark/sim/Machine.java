@@ -2,7 +2,7 @@ package io.tidemark.sim;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.Membership;
@@ -56,7 +56,7 @@ final class Machine {
   private boolean engineStalled;
   private boolean forgetful;
   private boolean permit;
-  private ArchiveView archive = ArchiveView.NONE;
+  private ArchiveEvidence archive = ArchiveEvidence.NONE;
   private int protocol = Membership.HEADS_PROTOCOL;
 
   Machine(Cluster cluster, NodeId id, int index) {
@@ -81,11 +81,11 @@ final class Machine {
   }
 
   /** What its node knows of the archive. */
-  ArchiveView archive() {
+  ArchiveEvidence archive() {
     return archive;
   }
 
-  void setArchive(ArchiveView view) {
+  void setArchive(ArchiveEvidence view) {
     archive = view;
   }
 
@@ -121,6 +121,11 @@ final class Machine {
 
   String name() {
     return id.name();
+  }
+
+  /** The serial number of its certificate. */
+  String serial() {
+    return Integer.toHexString(index + 1);
   }
 
   int index() {

@@ -1,15 +1,13 @@
 package io.tidemark.sim;
 
-import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.Settings;
-import io.tidemark.consensus.message.ArchiveView;
-import io.tidemark.consensus.message.ArchiveView.State;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
+import io.tidemark.log.LogReader;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
-import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
 import io.tidemark.server.replica.Core;
 import io.tidemark.server.replica.Delegated;
@@ -290,14 +288,12 @@ final class Node implements Core {
 
   private final class NodeEnvironment implements Environment {
     @Override
-    public boolean mayServe(TermHistory terms, TxId committed) {
-      ArchiveView view = machine.archive();
-      return (view.state() == State.CHECKED || view.state() == State.UNCHECKED)
-          && view.end().seqno() <= committed.seqno();
+    public LogReader logReader() {
+      return storage.reader();
     }
 
     @Override
-    public ArchiveView archive(TermHistory terms) {
+    public ArchiveEvidence archive() {
       return machine.archive();
     }
 

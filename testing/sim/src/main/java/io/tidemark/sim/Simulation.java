@@ -45,6 +45,8 @@ final class Simulation {
     var clients = new Clients(cluster);
     clients.start(world.millis(15, 120));
     JavaClient javaClient = withJavaClient ? new JavaClient(cluster, clients) : null;
+    new HeadKeepers(cluster).start();
+    cluster.contract().expectNoStop();
     var nemesis = new Nemesis(cluster, clients);
 
     world.run(Duration.ofNanos(world.millis(2500, 7000)));

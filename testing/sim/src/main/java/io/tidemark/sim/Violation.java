@@ -39,6 +39,8 @@ final class Violation extends RuntimeException {
     ONCE_ONLY,
     /** 9: a confirmed majority commits, and after healing every ID is final everywhere. */
     PROGRESS,
+    /** 14: a cluster that has lost nothing disputes no true head, and no confirmed node stops. */
+    FALSE_STOP,
     /** The node's own checks, and anything else that it throws. */
     NODE_STOPPED
   }

@@ -1,101 +1,87 @@
 package io.tidemark.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.consensus.message.ArchiveView;
-import io.tidemark.consensus.message.ArchiveView.State;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.history.ArchiveEvidence.State;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The archive has commits that the cluster lacks, or may have, and not every node can find out. */
 class ArchiveAheadTest {
-  private static final ArchiveView AHEAD = new ArchiveView(new TxId(1, 1_000_000), State.CHECKED);
-  private static final ArchiveView AWAITED = new ArchiveView(TxId.ZERO, State.AWAITED);
-  private static final ArchiveView UNCHECKED = new ArchiveView(TxId.ZERO, State.UNCHECKED);
+  private static final ArchiveEvidence DOWN =
+      new ArchiveEvidence(State.NOT_REACHED, List.of(), "it is down");
+  private static final ArchiveEvidence WAIVED = new ArchiveEvidence(State.WAIVED, List.of(), "");
 
   private final Scenario s = new Scenario(3);
+  private final List<Machine> all = s.cluster.machines();
   private final Machine leader = s.leader();
   private final Machine unaware = s.allBut(leader).getFirst();
   private final Machine third = s.allBut(leader).getLast();
+  private final Head last = s.commitAndSign(unaware);
+  private final TxId lost = new TxId(last.id().term(), 1_000_000);
+  private final ArchiveEvidence ahead =
+      holding(new Head(last.epoch(), lost, 1, last.termStart(), last.termHash()));
 
   @Test
-  void theLeaderTakesNoWriteFromIt() {
-    TxId last = s.commit(unaware);
-    s.allBut(unaware).forEach(machine -> machine.setArchive(AHEAD));
+  void aLeaderThatCannotSeeTheArchiveTakesNoWriteOnceItsFollowersFindItAhead() {
+    s.allBut(leader).forEach(machine -> machine.setArchive(ahead));
     s.run(ofSeconds(1));
 
-    var _ = s.clients.write(unaware.running(), List.of(s.clients.newMove()));
-    s.run(ofSeconds(30));
-
-    assertThat(s.cluster.nodes()).allMatch(node -> node.standing().applied().equals(last));
-    s.cluster.machines().forEach(machine -> machine.setArchive(ArchiveView.NONE));
-    s.run(ofSeconds(1));
-    assertThat(s.commit(unaware)).isGreaterThan(last);
+    assertThat(commitsThrough(leader)).isFalse();
+    assertThat(s.cluster.nodes()).allMatch(node -> node.standing().applied().equals(last.id()));
   }
 
   @Test
-  void norDoesItCommitWithTheOthersVotes() {
-    TxId last = s.commit(unaware);
-    s.allBut(unaware).forEach(machine -> machine.setArchive(AHEAD));
-    s.run(ofSeconds(1));
-    s.cluster.setTap(
-        (from, _, message) ->
-            from.equals(unaware)
-                || !(from.equals(leader) || message instanceof Message.VoteRequest));
-    assertThat(
-            s.world.runUntil(
-                () -> unaware.name().equals(third.running().standing().leader()), ofSeconds(20)))
-        .isTrue();
-    s.run(ofSeconds(1));
+  void aNodeThatCannotSeeTheArchiveIsNotElectedByThoseThatFindItAhead() {
+    s.allBut(unaware).forEach(machine -> machine.setArchive(ahead));
+    s.run(ofSeconds(20));
+
     assertThat(unaware.running().standing().serving()).isFalse();
-
-    assertThat(commitsThrough(unaware)).as("a write after %s", last).isFalse();
+    assertThat(unaware.running().standing().term()).isEqualTo(last.id().term());
+    assertThat(commitsThrough(unaware)).isFalse();
   }
 
   @Test
-  void oneFollowersWordIsEnoughUntilItIsTakenBack() {
-    TxId last = s.commit(leader);
-    for (ArchiveView view : List.of(AHEAD, new ArchiveView(last, State.FORKED))) {
-      third.setArchive(view);
-      s.run(ofSeconds(1));
-      assertThat(commitsThrough(leader)).as("with %s", view).isFalse();
+  void oneFollowerThatFindsOtherEntriesInTheArchiveStopsAll() {
+    third.setArchive(holding(new Head(last.epoch(), last.id(), last.logHash() + 1)));
+    s.run(ofSeconds(1));
 
-      third.setArchive(ArchiveView.NONE);
-      s.run(ofSeconds(1));
-      assertThat(commitsThrough(leader)).isTrue();
-    }
+    assertThat(commitsThrough(leader)).isFalse();
+    assertThat(s.cluster.nodes())
+        .allMatch(node -> node.standing().stop().kind() == Stop.Kind.FORKED);
   }
 
   @Test
-  void theWordOutlastsItsAuthorAndAHandOver() {
+  void theFindingOutlastsItsAuthorAndTheLeadersRetirement() {
     onlyTheThirdFindsItAheadAndStops();
-
     leader.running().reception().retire();
-    s.await("a hand-over", () -> unaware.name().equals(leader.running().standing().leader()));
     s.run(ofSeconds(2));
 
     assertThat(commitsThrough(unaware)).isFalse();
   }
 
   @Test
-  void andARestartOfEachOtherNodeInTurn() {
+  void theFindingOutlastsARestartOfEachOtherNodeInTurn() {
     onlyTheThirdFindsItAheadAndStops();
-
     List.of(leader, unaware).forEach(this::restart);
 
     assertThat(commitsThrough(unaware)).isFalse();
   }
 
   @Test
-  @KnownIssue("nodes that cannot reach the archive forget that it is ahead if all stop at once")
-  void andARestartOfAllAtOnce() {
+  void theFindingOutlastsARestartOfAllOtherNodesAtOnce() {
     onlyTheThirdFindsItAheadAndStops();
-
     List.of(leader, unaware).forEach(Machine::kill);
     List.of(leader, unaware).forEach(Machine::start);
     s.run(ofSeconds(10));
@@ -104,12 +90,10 @@ class ArchiveAheadTest {
   }
 
   @Test
-  @KnownIssue("a majority that takes empty mount points for a new archive overrules an absent node")
-  void andAHandOverAmongNodesThatHaveFoundAnEmptyArchiveAllAlong() {
-    third.setArchive(AHEAD);
+  void aMajorityThatFindsNothingInTheArchiveDoesNotOverruleAnAbsentNode() {
+    third.setArchive(ahead);
     s.run(ofSeconds(1));
     third.kill();
-
     leader.running().reception().retire();
     s.run(ofSeconds(10));
 
@@ -117,69 +101,46 @@ class ArchiveAheadTest {
   }
 
   @Test
-  void aFollowerThatWasToldServesNothing() {
+  void aFollowerThatWasToldServesNothingAndSaysWhatIsMissing() {
     onlyTheThirdFindsItAheadAndStops();
 
     assertThat(unaware.running().standing().serving()).isFalse();
-    assertThat(s.limitedBy(unaware)).contains("the archive is ahead", third.name());
+    assertThat(s.limitedBy(unaware)).contains(lost + " (held by the archive)");
   }
 
   @Test
-  void aNewArchiveEndsItThoughItsAuthorIsGone() {
+  void aNewArchiveDoesNotEndTheStopButARecoveryThatNamesTheHeadDoes() {
     onlyTheThirdFindsItAheadAndStops();
-
-    for (Machine machine : List.of(unaware, leader)) {
-      machine.setArchive(ArchiveView.NONE);
+    for (Machine machine : all) {
+      machine.setArchive(ArchiveEvidence.NONE);
       restart(machine);
     }
+    assertThat(commitsThrough(unaware)).isFalse();
+    assertThatThrownBy(() -> s.recover(unaware, all)).hasMessageContaining("--give-up " + lost);
 
-    assertThat(commitsThrough(unaware)).isTrue();
-    assertThat(commitsThrough(leader)).isTrue();
+    s.recover(unaware, all, lost);
+    third.setArchive(ahead);
+    s.run(ofSeconds(3));
+
+    assertThat(commitsThrough(third)).isTrue();
   }
 
   @Test
-  void theAdviceAfterANodeHasComeAndGoneWithAnOldUrlLosesNothing() {
-    third.kill();
-    TxId last = s.commit(leader);
-    third.setArchive(AHEAD);
-    third.start();
-    s.await("its warning", () -> !leader.running().standing().serving());
-    third.kill();
-    s.run(ofSeconds(30));
-    for (Machine machine : List.of(leader, unaware)) {
-      assertThat(s.limitedBy(machine)).contains("do not restore", "restart the leader");
-    }
+  void anotherClustersArchiveStopsNothing() {
+    var other = new Epoch(new HistoryId("ab".repeat(HistoryId.BYTES)), 0);
+    third.setArchive(holding(new Head(other, lost, 1)));
+    s.run(ofSeconds(3));
 
-    restart(leader);
-
-    assertThat(s.commit(unaware)).isGreaterThan(last);
-    assertThat(unaware.running().standing().terms().termAt(last.seqno())).isEqualTo(last.term());
-  }
-
-  @Test
-  void andSoDoesItsAuthorForGood() {
-    onlyTheThirdFindsItAheadAndStops();
-    third.setArchive(ArchiveView.NONE);
-    third.start();
-    s.run(ofSeconds(5));
-    assertThat(commitsThrough(unaware)).isTrue();
-
-    third.kill();
-    restart(leader);
-
-    assertThat(commitsThrough(unaware)).isTrue();
+    assertThat(commitsThrough(third)).isTrue();
   }
 
   @Test
   void aDeposedLeaderThatLacksItsSuccessorsCommitsStopsNothing() {
-    s.cluster.machines().forEach(machine -> machine.setArchive(UNCHECKED));
     s.isolate(leader);
-    s.await("its lease ends", () -> !leader.running().standing().hasLease(leader.clock()));
-    leader.setArchive(AHEAD);
+    leader.setArchive(holding(s.commitAndSign(s.leaderAmong(s.allBut(leader)))));
     s.run(ofSeconds(10));
-    leader.setArchive(UNCHECKED);
-
-    s.cluster.heal(s.cluster.machines());
+    assertThat(leader.running().standing().stop()).isNull();
+    s.cluster.heal(all);
     s.run(ofSeconds(5));
 
     assertThat(commitsThrough(unaware)).isTrue();
@@ -188,52 +149,85 @@ class ArchiveAheadTest {
   @Test
   void aFollowerThatOnlyLagsBehindTheArchiveStopsNothing() {
     s.cluster.setTap((_, to, message) -> !(to.equals(third) && message instanceof Message.Bulk));
-    third.setArchive(new ArchiveView(s.commit(leader), State.CHECKED));
+    third.setArchive(holding(s.commitAndSign(leader)));
     s.run(ofSeconds(1));
 
+    assertThat(commitsThrough(leader)).isTrue();
+    assertThat(third.running().standing().stop()).isNull();
+  }
+
+  @Test
+  void neitherAnElectionNorARebootedFollowerWaitsForTheArchive() {
+    all.forEach(machine -> machine.setArchive(DOWN));
+    leader.powerOff();
+    s.commit(s.leader());
+    leader.start();
+
+    s.await("it serves", () -> leader.running().standing().serving());
+  }
+
+  @Test
+  void afterAPowerCutItTakesAMajoritysWaiversToGoOnWithoutTheArchive() {
+    powerCutWhileTheArchiveIsDown();
+    assertThat(s.limitedBy(unaware)).contains("it is down", "tidemark archive waive");
+
+    unaware.setArchive(WAIVED);
+    s.run(ofSeconds(20));
+    assertThat(commitsThrough(unaware)).isFalse();
+
+    third.setArchive(WAIVED);
+    s.run(ofSeconds(3));
     assertThat(commitsThrough(leader)).isTrue();
   }
 
   @Test
-  void aLeaderThatAloneAwaitsTheArchiveHandsOver() {
-    leader.setArchive(AWAITED);
-    s.run(ofSeconds(40));
+  void aPowerCutEndsUnattendedOnceTheArchiveIsBack() {
+    powerCutWhileTheArchiveIsDown();
+    all.forEach(machine -> machine.setArchive(holding(last)));
 
-    assertThat(s.leader()).as("the leader after 40 s").isNotEqualTo(leader);
-    long term = s.commit(s.leader()).term();
-    s.run(ofSeconds(100));
-    assertThat(s.commit(s.leader()).term()).as("it is not handed back").isEqualTo(term);
+    s.commit(s.leader());
   }
 
   @Test
-  void theLeadStaysWhereItIsIfAllAwaitTheArchive() {
-    long term = s.commit(leader).term();
-    s.cluster.machines().forEach(machine -> machine.setArchive(AWAITED));
-    s.run(ofSeconds(100));
+  void aRecoveryIsCalledOffIfTheArchiveThenTurnsOutToHoldMore() {
+    s.allBut(unaware).forEach(Machine::wipe);
+    powerCutWhileTheArchiveIsDown();
+    all.forEach(machine -> s.recover(machine, all));
+    s.run(ofSeconds(5));
+    all.forEach(machine -> machine.setArchive(ahead));
+    s.run(ofSeconds(5));
 
-    assertThat(s.cluster.nodes()).allMatch(node -> node.standing().term() == term);
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThatThrownBy(() -> s.recover(unaware, all)).hasMessageContaining("--give-up " + lost);
   }
 
   @Test
-  void itTakesAMajoritysRestartsToGoOnWithoutTheArchive() {
-    s.cluster.machines().forEach(machine -> machine.setArchive(AWAITED));
-    leader.setArchive(UNCHECKED);
-    s.run(ofSeconds(1));
+  void aClusterStopsForAsLongAsASuccessorHasItsArchive() {
+    var taken = new ArchiveEvidence(State.TAKEN_OVER, List.of(), "a successor has the archive");
+    all.forEach(machine -> machine.setArchive(taken));
+    s.run(ofMillis(100));
     assertThat(commitsThrough(leader)).isFalse();
+    assertThat(s.limitedBy(leader)).contains(taken.detail());
 
-    leader.setArchive(AWAITED);
-    unaware.setArchive(UNCHECKED);
-    s.run(ofSeconds(20));
-    assertThat(commitsThrough(unaware)).isFalse();
+    all.forEach(machine -> machine.setArchive(holding(last)));
+    s.commit(s.leader());
+  }
 
-    third.setArchive(UNCHECKED);
-    s.run(ofSeconds(20));
-    assertThat(commitsThrough(unaware)).isTrue();
+  private static ArchiveEvidence holding(Head head) {
+    return new ArchiveEvidence(State.REACHED, List.of(head), "");
+  }
+
+  private void powerCutWhileTheArchiveIsDown() {
+    all.forEach(Machine::powerOff);
+    all.forEach(machine -> machine.setArchive(DOWN));
+    s.cluster.heal(all);
+    s.run(ofSeconds(30));
+    assertThat(s.cluster.leaders()).isEmpty();
   }
 
   private void onlyTheThirdFindsItAheadAndStops() {
-    s.allBut(third).forEach(machine -> machine.setArchive(UNCHECKED));
-    third.setArchive(AHEAD);
+    s.allBut(third).forEach(machine -> machine.setArchive(DOWN));
+    third.setArchive(ahead);
     s.run(ofSeconds(1));
     third.kill();
     s.run(ofSeconds(1));

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.known.KnownIssue;
+import io.tidemark.api.history.Head;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,12 +54,13 @@ class GrownClusterTest {
   }
 
   @Test
-  @KnownIssue("an image of the whole first machine, from when it was the only node, serves alone")
-  void norIfItsWholeMachineIsAsOld() {
+  void aClientsHeadStopsAnImageOfTheWholeFirstMachine() {
     first.backUp();
     growToThreeVoters();
+    Head head = s.commitAndSign(first);
     first.powerOff();
     first.restoreBackup();
+    s.reconnect(first, head, first);
 
     assertThatItWaitsKnowingOfNoOthers();
   }

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.replica.Standing;
 import java.util.List;
@@ -67,12 +66,13 @@ class LossyRecoverTest {
   }
 
   @Test
-  @KnownIssue("recover commits an Invalid write if the disk that is left had not heard of that")
   void anInvalidWriteStaysGoneThoughTheDiskThatIsLeftHoldsIt() {
     TxId id = strand();
     s.cluster.heal(followers);
     assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.INVALID);
 
+    Machine signer = s.leader();
+    s.reconnect(first, s.commitAndSign(signer), signer);
     assertThat(recoverFrom(first).finalStatus(id)).isNotEqualTo(TxStatus.COMMITTED);
   }
 
@@ -154,7 +154,7 @@ class LossyRecoverTest {
     assertThat(other.running().replica().mayTake(current, false)).isTrue();
   }
 
-  /** The twin of the known issue: this disk holds the same, and the write was Committed. */
+  /** With no head, such a disk looks just like one whose last write was Invalid. */
   @Test
   void aCommitSurvivesThoughTheDiskThatIsLeftKnewItOnlyAsPending() {
     s.cluster.setTap((_, to, _) -> !to.equals(first));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
@@ -83,7 +84,7 @@ class LostDisksTest {
     List<Machine> restored = s.allBut(lagging);
     restored.forEach(Machine::backUp);
     s.cluster.setTap((_, to, message) -> !(to.equals(lagging) && message instanceof Message.Bulk));
-    s.commit(s.leader());
+    TxId id = s.commit(s.leader());
     s.run(ofSeconds(1));
     restored.forEach(Machine::powerOff);
     restored.forEach(Machine::restoreBackup);
@@ -93,7 +94,8 @@ class LostDisksTest {
 
     assertThat(s.cluster.leaders()).isEmpty();
     assertThat(s.limitedBy(restored.getFirst())).contains("no disk that answers has");
-    assertThat(s.recover(restored.getFirst(), List.of()).orElseThrow().mayLoseCommits()).isTrue();
+    assertThat(s.recover(restored.getFirst(), List.of(), id).orElseThrow().mayLoseCommits())
+        .isTrue();
   }
 
   @Test
@@ -120,15 +122,17 @@ class LostDisksTest {
   }
 
   @Test
-  @KnownIssue("a majority that reboots onto old images of whole machines serves on without commits")
-  void andWhenNoWitnessIsLeftToShowIt() {
+  void aClientsHeadStopsAClusterThatRebootsOntoOldImagesOfAllItsMachines() {
     var s = new Scenario(3);
     s.cluster.machines().forEach(Machine::backUp);
-    s.commit(s.leader());
+    Machine signer = s.leader();
+    Head head = s.commitAndSign(signer);
     s.cluster.machines().forEach(Machine::powerOff);
+    s.run(ofSeconds(1)); // What is on its way would tell them too.
     s.cluster.machines().forEach(Machine::restoreBackup);
 
     s.cluster.heal(s.cluster.machines());
+    s.reconnect(s.allBut(signer).getFirst(), head, signer);
     s.run(ofSeconds(5));
 
     assertThat(s.cluster.leaders()).isEmpty();

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -143,24 +143,24 @@ class MovedMemberTest {
   }
 
   @Test
-  @KnownIssue("a resumed snapshot votes if no peer in reach has heard from it since it was taken")
-  void norIfNoneHas() {
+  void aClientsHeadKeepsAResumedSnapshotFromElectingThoughNoPeerHasHeardFromIt() {
     var s = new Scenario(3);
     Machine leader = s.leader();
     Machine resumed = s.allBut(leader).getFirst();
     Machine behind = s.allBut(leader).getLast();
     Machine.Image snapshot = resumed.image();
     behind.kill();
-    s.commit(leader);
+    Head head = s.commitAndSign(leader);
     s.cluster.machines().forEach(Machine::kill);
     s.run(ofSeconds(1));
 
     resumed.goBackTo(snapshot);
+    s.reconnect(behind, head, leader);
 
     assertNoneLeads(s, resumed, List.of(behind));
   }
 
-  /** Those two are in the same state as in that story, so no rule can stop one pair alone. */
+  /** Those two are in the same state as in that story, so only a head can stop one pair alone. */
   @Test
   void butIfItWasNeverSetBackTheyMustElect() {
     var s = new Scenario(3);

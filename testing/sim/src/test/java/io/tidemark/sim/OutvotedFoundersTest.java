@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
 import java.util.List;
@@ -45,9 +44,11 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  @KnownIssue("old images of all who voted before a growth serve if nothing names a newcomer")
-  void andIfNothingNamesANewcomer() {
+  void theyWaitForTheNewcomersWhoseHeadsClientsShow() {
     TxId id = growAndGoBack();
+    for (String name : NEWCOMERS) {
+      s.reconnect(founders.getFirst(), s.headOf(s.machine(name), id), s.machine(name));
+    }
 
     startFoundersAlone(Cluster.Files.STALE);
 

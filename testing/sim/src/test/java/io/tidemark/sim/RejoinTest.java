@@ -309,8 +309,8 @@ class RejoinTest {
             g.hashSeqno(),
             g.hash() + 1,
             g.decisive()),
-        beat.aheadSays(),
-        beat.sightings());
+        beat.sightings(),
+        beat.proofs());
   }
 
   @Test

@@ -4,10 +4,13 @@ import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.history.Verdict;
 import io.tidemark.log.Membership;
 import io.tidemark.server.replica.View;
 import java.time.Duration;
@@ -106,6 +109,41 @@ final class Scenario {
     return attempt.id();
   }
 
+  /** Commits a write, and waits until the node would sign a head that covers it. */
+  Head commitAndSign(Machine machine) {
+    return headOf(machine, commit(machine));
+  }
+
+  Head headOf(Machine signer, TxId id) {
+    await(
+        "a head of " + id,
+        () -> {
+          Head head = signer.running().standing().head();
+          return head != null && head.id().compareTo(id) >= 0;
+        });
+    return signer.running().standing().head();
+  }
+
+  /** Shows a node a head that {@code signer} has signed, as a client does when it connects. */
+  @CanIgnoreReturnValue
+  CompletableFuture<Verdict> show(Machine to, Head head, Machine signer) {
+    return to.running().reception().show(head, signer.name(), signer.serial());
+  }
+
+  /** The same for a client that takes a second and a half to find a node that has just started. */
+  void reconnect(Machine to, Head head, Machine signer) {
+    world.after(
+        1500 * World.MS,
+        () -> {
+          var _ = show(to, head, signer);
+        });
+  }
+
+  Verdict verdict(CompletableFuture<Verdict> asked) {
+    await("a verdict", asked::isDone);
+    return asked.join();
+  }
+
   Question status(Machine machine, TxId id) {
     return answer(Question.status(cluster, machine.running(), id));
   }
@@ -127,9 +165,13 @@ final class Scenario {
   }
 
   /** Asks one node to go on with these machines only. */
-  Optional<RecoveryPlan> recover(Machine machine, List<Machine> survivors) {
+  Optional<RecoveryPlan> recover(Machine machine, List<Machine> survivors, TxId... lost) {
     Set<String> named = survivors.stream().map(Machine::name).collect(toSet());
-    var done = machine.running().reception().recover(named, Node.EPOCH.plusNanos(world.now()));
+    var done =
+        machine
+            .running()
+            .reception()
+            .recover(named, List.of(lost), Node.EPOCH.plusNanos(world.now()));
     await("an answer", done::isDone);
     return done.join();
   }

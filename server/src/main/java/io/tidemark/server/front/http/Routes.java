@@ -125,6 +125,11 @@ final class Routes {
                   .addAllNodes(target.text("nodes").map(Splitter.on(',')::split).orElse(List.of()))
                   .addAllRevoked(
                       target.text("revoked").map(Splitter.on(',')::split).orElse(List.of()))
+                  .addAllGiveUp(
+                      target.text("give_up").stream()
+                          .flatMap(Splitter.on(',')::splitToStream)
+                          .map(id -> Wire.version(TxId.parse(id)))
+                          .toList())
                   .setAcceptRisk(target.choice("accept_risk", Map.of("true", true), false)));
       case "POST /v1/revoke" ->
           request.setRevoke(

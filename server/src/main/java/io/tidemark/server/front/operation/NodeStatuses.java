@@ -5,7 +5,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.ArchiveWarning;
 import io.tidemark.consensus.Overview;
 import io.tidemark.log.Ancestry;
 import io.tidemark.server.config.NodeConfig;
@@ -18,7 +17,6 @@ import io.tidemark.store.app.Deployment;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.wire.Wire;
-import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.Counters;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
@@ -189,9 +187,7 @@ public final class NodeStatuses {
     if (freeBytes < LEAST_FREE_BYTES) {
       return "its disk is full, with " + (freeBytes >> 20) + " MiB free";
     }
-    if (sources.archive().status().filter(ArchiveStatus::getAhead).isPresent()) {
-      return ArchiveWarning.adviceOf(config.get().name());
-    }
+
     long committedTerm = report.standing().committed().term();
     if (committedTerm > 0 && committedTerm < config.get().incarnation()) {
       return "it was made by init --from, and started without a restore; begin again with init";

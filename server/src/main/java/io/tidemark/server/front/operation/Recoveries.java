@@ -4,7 +4,10 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.history.Missing;
+import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.front.forward.Forwarder;
@@ -14,6 +17,7 @@ import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.store.Rights;
 import io.tidemark.store.Snapshot;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
@@ -63,7 +67,8 @@ final class Recoveries {
           .thenApply(_ -> AdminReply.getDefaultInstance());
     }
     Set<String> revoked = revokedIn(asked, caller);
-    CompletableFuture<Optional<RecoveryPlan>> planned = sources.replica().planRecovery(named);
+    List<TxId> lost = lostIn(asked);
+    CompletableFuture<Optional<RecoveryPlan>> planned = sources.replica().planRecovery(named, lost);
     CompletableFuture<Optional<RecoveryPlan>> checked =
         Tasks.run(
             planned,
@@ -80,13 +85,18 @@ final class Recoveries {
             plan ->
                 plan.isEmpty()
                     ? CompletableFuture.completedFuture(NOT_WAITING)
-                    : goOn(plan.get().peers(), origin, named, revoked))
+                    : goOn(plan.get().peers(), origin, named, lost, revoked))
         .thenApply(message -> report(caller, message));
   }
 
   private CompletableFuture<String> goOn(
-      List<String> peers, Origin origin, Set<String> named, Set<String> revoked) {
-    var request = RecoverRequest.newBuilder().setAcceptRisk(true).addAllNodes(named).build();
+      List<String> peers, Origin origin, Set<String> named, List<TxId> lost, Set<String> revoked) {
+    var request =
+        RecoverRequest.newBuilder()
+            .setAcceptRisk(true)
+            .addAllNodes(named)
+            .addAllGiveUp(lost.stream().map(Wire::version).toList())
+            .build();
     long startNanos = System.nanoTime();
     return askAll(peers, origin, request)
         .thenCompose(
@@ -99,7 +109,7 @@ final class Recoveries {
               var order = request.toBuilder().setChecked(true).addAllRevoked(keys).build();
               return takeUp(origin.caller(), keys)
                   .thenCompose(_ -> askAll(peers, origin, order))
-                  .thenCompose(_ -> sources.replica().recover(named, date))
+                  .thenCompose(_ -> sources.replica().recover(named, lost, date))
                   .thenApply(
                       done ->
                           done.map(plan -> describe(plan, survivors.using(revoked)))
@@ -144,6 +154,11 @@ final class Recoveries {
       throw Rights.revoked(caller.principal());
     }
     return keys;
+  }
+
+  private static List<TxId> lostIn(RecoverRequest request) {
+    Limits.require("the number of IDs to give up", request.getGiveUpCount(), Floor.MAX_KEPT);
+    return request.getGiveUpList().stream().map(Wire::txId).toList();
   }
 
   private static Set<String> namesIn(RecoverRequest request) {
@@ -200,12 +215,37 @@ final class Recoveries {
         + (plan.givenUp().isEmpty()
             ? "with the disks as they are"
             : "without " + String.join(", ", plan.givenUp()))
-        + (plan.mayLoseCommits()
-            ? ". A majority of disks is gone, empty, damaged or copied, so the last Committed writes may be lost,"
-                + " and the last Invalid ones may have returned"
-            : "")
+        + describeLoss(plan)
+        + describe(plan.tail())
         + revokedNodes.stream()
             .map(node -> ". " + node + " uses a certificate that was revoked, which stays in use")
             .collect(Collectors.joining());
+  }
+
+  private static String describe(RecoveryPlan.Tail tail) {
+    var text = new StringBuilder();
+    if (tail.keptSeqno() > tail.proved().seqno()) {
+      text.append(
+          (". No head proves what follows %s: sequence numbers %d to %d are in doubt. They are kept,"
+                  + " though they may have been reported Invalid")
+              .formatted(tail.proved(), tail.proved().seqno() + 1, tail.keptSeqno()));
+    }
+    if (tail.lastSeqno() > tail.keptSeqno()) {
+      text.append(
+          ". A head shows that sequence numbers %d to %d were undone, so they are dropped"
+              .formatted(tail.keptSeqno() + 1, tail.lastSeqno()));
+    }
+    return text.toString();
+  }
+
+  private static String describeLoss(RecoveryPlan plan) {
+    if (!plan.lost().isEmpty()) {
+      return ". The Committed writes through %s are given up, and later Committed writes may be lost too"
+          .formatted(Missing.describe(plan.lost()));
+    }
+    return plan.mayLoseCommits()
+        ? ". A majority of disks is gone, empty, damaged or copied, so the last Committed writes may be lost,"
+            + " and the last Invalid ones may have returned"
+        : "";
   }
 }

@@ -1,0 +1,27 @@
+package io.tidemark.consensus.history;
+
+import io.tidemark.api.history.Head;
+import java.util.List;
+
+/**
+ * What a node knows of the archive, which may hold commits that the nodes' disks have lost.
+ *
+ * @param heads what the archive holds. Each becomes a floor
+ * @param detail why it is not reached, or who has taken it over, in words
+ */
+public record ArchiveEvidence(State state, List<Head> heads, String detail) {
+  public static final ArchiveEvidence NONE = new ArchiveEvidence(State.NONE, List.of(), "");
+
+  /** The outcome of the node's latest look. */
+  public enum State {
+    /** The cluster has no archive of its own. */
+    NONE,
+    /** No roll call ends meanwhile. Elections and commits go on. */
+    NOT_REACHED,
+    /** It is not reached, and an operator has told the node to go on without it. */
+    WAIVED,
+    REACHED,
+    /** It belongs to a successor. The node stops for as long as this is reported. */
+    TAKEN_OVER
+  }
+}
