@@ -39,7 +39,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
     <argLine>-Djqwik.reporting.onlyFailures=true -Djqwik.database=target/jqwik-database --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-    <clusters>0.16C</clusters>
+    <clusters>0.25C</clusters>
     <!-- Declines are stackless exceptions, made to be shared as constants. -->
     <errorprone>-Xplugin:ErrorProne -Xep:StaticAssignmentOfThrowable:OFF -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone>
   </properties>
@@ -283,8 +283,20 @@
           <version>3.2.0</version>
         </plugin>
         <plugin>
+          <artifactId>maven-invoker-plugin</artifactId>
+          <version>3.10.1</version>
+          <!-- bin/check names its goals for several modules, and only the examples want them. -->
+          <configuration>
+            <skipInstallation>true</skipInstallation>
+            <skipInvocation>true</skipInvocation>
+          </configuration>
+        </plugin>
+        <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <configuration>
+            <skipIfEmpty>true</skipIfEmpty>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
@@ -306,10 +318,15 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- Each test class starts a cluster of its own, and one runs for about every six cores. -->
+          <!-- Each test class starts a cluster of its own, and one runs for every four cores. -->
           <forkCount>${clusters}</forkCount>
           <reuseForks>false</reuseForks>
-          <runOrder>alphabetical</runOrder>
+          <!-- Longest first, by the times in .surefire-durations, which bin/check writes. -->
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
+          <properties>
+            <configurationParameters>junit.jupiter.testmethod.order.default=org.junit.jupiter.api.MethodOrderer$MethodName</configurationParameters>
+          </properties>
         </configuration>
         <executions>
           <execution>

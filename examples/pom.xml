@@ -25,7 +25,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-invoker-plugin</artifactId>
-        <version>3.10.1</version>
         <configuration>
           <projectsDirectory>${project.basedir}</projectsDirectory>
           <pomIncludes>tickets/pom.xml</pomIncludes>

@@ -49,16 +49,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The server and every test on real nodes wait for these. -->
-          <forkCount>0.1C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -3,6 +3,8 @@ package io.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,8 +13,12 @@ class SimulationTest {
   @Test
   void aFixedSetOfSeedsKeepsTheContractAndReachesTheHardCases() {
     var tally = new Tally();
-    for (long seed = 1; seed <= 1500; seed++) {
-      Simulation.Verdict verdict = Simulation.run(seed, null);
+    List<Simulation.Verdict> verdicts =
+        LongStream.rangeClosed(1, 1500)
+            .parallel()
+            .mapToObj(seed -> Simulation.run(seed, null))
+            .toList();
+    for (Simulation.Verdict verdict : verdicts) {
       if (verdict.violation() != null) {
         throw new AssertionError(verdict.describe(), verdict.violation());
       }
