@@ -99,9 +99,23 @@ final class Attempt implements Write {
   public void refused(TidemarkException reason) {
     Violation.unless(id == null && !over(), Rule.ONCE_ONLY, move, "refused after", id);
     boolean failed = reason.code() == ErrorCode.PROCEDURE_FAILED && move.kind() != Bank.Kind.BLOCKS;
+    failed |= reason.code() == ErrorCode.FORBIDDEN || reason.code() == ErrorCode.BAD_REQUEST;
     Violation.unless(!failed, Rule.SERIALIZABLE, move, reason);
     Violation.unless(reason.code() != ErrorCode.UNKNOWN, Rule.ONCE_ONLY, move, reason);
     cluster.world().trace(node, "refuses move " + move.number() + ": " + reason.getMessage());
+    if (reason.code() == ErrorCode.CONFLICT) {
+      cluster
+          .contract()
+          .judge(
+              () ->
+                  Violation.unless(
+                      history.hasConflict(move, watermarkAtStart),
+                      Rule.SERIALIZABLE,
+                      move,
+                      "has no cause for",
+                      reason));
+      cluster.world().tally().count("conflict");
+    }
     refusal = reason;
     cluster.world().tally().count("write refused");
   }
@@ -147,5 +161,10 @@ final class Attempt implements Write {
     Result expected = version.parent().state().resultOf(move);
     Violation.unless(
         expected.equals(outcome.result()), Rule.SERIALIZABLE, outcome, "should be", expected);
+    if (expected instanceof Result.Declined declined) {
+      cluster.world().tally().count("declined: " + declined.reason());
+    } else if (move.booking() != null) {
+      cluster.world().tally().count("client transaction that read " + move.booking().basis());
+    }
   }
 }

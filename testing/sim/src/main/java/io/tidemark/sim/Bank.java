@@ -29,11 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The simulated application, beside the model that it is checked against. A move reads and writes
  * two of a few accounts, so transactions race; it may decline, and it changes an index and a
- * counter.
+ * counter. Other moves pay with bounded adds ({@link Funds}), or are client transactions ({@link
+ * Seats}).
  */
 final class Bank implements Application {
   static final int ACCOUNTS = 4;
@@ -57,6 +59,8 @@ final class Bank implements Application {
   /** What a move does besides moving money. */
   public enum Kind {
     PLAIN,
+    /** Pays from {@link Funds} instead. It needs a request ID, since a decline leaves no mark. */
+    PAYS,
     /** Reads a range, so that only the leader's run of it counts. */
     SCANS,
     /** Writes {@link #BULK_BYTES}, though its request is tiny. */
@@ -70,14 +74,45 @@ final class Bank implements Application {
    *
    * @param anonymous it has no request ID, so it leaves a mark by which the log shows it. Such
    *     moves come from a second identity
+   * @param booking the client transaction that is sent in place of a call, if any
    */
-  public record Move(int number, int from, int to, long amount, boolean anonymous, Kind kind) {
+  public record Move(
+      int number,
+      int from,
+      int to,
+      long amount,
+      boolean anonymous,
+      Kind kind,
+      Seats.@Nullable Booking booking) {
+    Move(int number, int from, int to, long amount, boolean anonymous, Kind kind) {
+      this(number, from, to, amount, anonymous, kind, null);
+    }
+
+    static Move of(int number, Seats.Booking booking) {
+      return new Move(number, 0, 0, 0, false, Kind.PLAIN, booking);
+    }
+
+    List<Long> applyTo(List<Long> balances) {
+      var next = new ArrayList<>(balances);
+      next.set(from, next.get(from) - amount);
+      next.set(to, next.get(to) + amount);
+      return next;
+    }
+
     Move as(boolean noId, long newAmount, Kind newKind) {
       return new Move(number, from, to, newAmount, noId, newKind);
     }
 
+    Arguments arguments() {
+      return new Arguments(number, from, to, amount, anonymous, kind);
+    }
+
     Request request() {
-      var call = new Operation.Call(kind == Kind.BLOCKS ? BLOCK : "sim.move", Json.write(this));
+      if (booking != null) {
+        return new Request(caller(), name(), 0, booking.operation());
+      }
+      var call =
+          new Operation.Call(kind == Kind.BLOCKS ? BLOCK : "sim.move", Json.write(arguments()));
       return new Request(caller(), anonymous ? null : name(), 0, call);
     }
 
@@ -90,35 +125,67 @@ final class Bank implements Application {
     }
   }
 
-  /** All that a reader can see at one version. */
-  record State(List<Long> balances, List<Integer> oddAccounts, long moves) {
-    static final State OPENING = of(Collections.nCopies(ACCOUNTS, OPENING_BALANCE), 0);
+  /** A move that is a call, as it travels in JSON. */
+  public record Arguments(int number, int from, int to, long amount, boolean anonymous, Kind kind) {
+    Move move() {
+      return new Move(number, from, to, amount, anonymous, kind);
+    }
+  }
 
-    private static State of(List<Long> balances, long moves) {
+  /** All that a reader can see at one version. */
+  record State(
+      List<Long> balances, List<Integer> oddAccounts, long moves, Funds funds, Seats seats) {
+    static final State OPENING =
+        of(Collections.nCopies(ACCOUNTS, OPENING_BALANCE), 0, Funds.OPENING, Seats.OPENING);
+
+    private static State of(List<Long> balances, long moves, Funds funds, Seats seats) {
       var odd = new ArrayList<Integer>();
       for (int account = 0; account < ACCOUNTS; account++) {
         if (balances.get(account) % 2 == 1) {
           odd.add(account);
         }
       }
-      return new State(balances, odd, moves);
+      return new State(balances, odd, moves, funds, seats);
+    }
+
+    /** Whether the move is a client transaction that must not run on this state. */
+    boolean conflictsWith(Move move) {
+      return move.booking() != null && seats.conflictsWith(move.booking());
     }
 
     Result resultOf(Move move) {
-      long left = move.amount() == 0 ? 0 : balances.get(move.from()) - move.amount();
-      return left < 0 && !move.anonymous()
-          ? new Result.Declined(TOO_LITTLE.reason())
-          : new Result.Returned(Bytes.utf8(Long.toString(left)));
+      Decline decline = declineOf(move);
+      if (decline != null && !move.anonymous()) {
+        return new Result.Declined(decline.reason());
+      }
+      if (move.booking() != null) {
+        return Result.NONE;
+      }
+      boolean reads = move.amount() != 0 && move.kind() != Kind.PAYS;
+      long left = reads ? balances.get(move.from()) - move.amount() : 0;
+      return new Result.Returned(Bytes.utf8(Long.toString(left)));
     }
 
-    State after(Move move) {
-      if (balances.get(move.from()) < move.amount()) {
+    State after(Move move, TxId id) {
+      if (declineOf(move) != null) {
         return this;
       }
-      var next = new ArrayList<>(balances);
-      next.set(move.from(), next.get(move.from()) - move.amount());
-      next.set(move.to(), next.get(move.to()) + move.amount());
-      return of(next, moves + 1);
+      if (move.booking() != null) {
+        return of(balances, moves, funds, seats.after(move.booking(), id));
+      }
+      return move.kind() == Kind.PAYS
+          ? of(balances, moves + 1, funds.after(move), seats)
+          : of(move.applyTo(balances), moves + 1, funds, seats);
+    }
+
+    private @Nullable Decline declineOf(Move move) {
+      if (move.booking() != null) {
+        return seats.declineOf(move.booking());
+      }
+      if (move.kind() == Kind.PAYS) {
+        return funds.declineOf(move);
+      }
+      return balances.get(move.from()) < move.amount() ? TOO_LITTLE : null;
     }
   }
 
@@ -129,12 +196,13 @@ final class Bank implements Application {
 
   @Override
   public List<Table> tables() {
-    return List.of(BALANCES, COUNTERS, MARKS);
+    return List.of(BALANCES, COUNTERS, MARKS, Funds.TABLE);
   }
 
   @Override
   public List<Procedure<?>> procedures() {
-    return List.of(new Procedure<>("sim.move", Move.class, Bank::move));
+    return List.of(
+        new Procedure<>("sim.move", Arguments.class, (tx, call) -> move(tx, call.move())));
   }
 
   static boolean blocks(Request request) {
@@ -152,7 +220,8 @@ final class Bank implements Application {
       odd.add((int) row.key().asLong());
     }
     Bytes moves = reader.get(COUNTERS, MOVES);
-    return new State(balances, odd, moves == null ? 0 : moves.asLong());
+    return new State(
+        balances, odd, moves == null ? 0 : moves.asLong(), Funds.read(reader), Seats.read(reader));
   }
 
   /** The number of the move that each transaction of a log entry made, by sequence number. */
@@ -198,7 +267,10 @@ final class Bank implements Application {
     if (move.kind() == Kind.SCANS) {
       var _ = tx.scan(BALANCES, KeyRange.ALL, 1);
     }
-    if (move.amount() == 0) {
+    if (move.kind() == Kind.PAYS) {
+      Funds.pay(tx, move);
+    }
+    if (move.kind() == Kind.PAYS || move.amount() == 0) {
       tx.add(COUNTERS, MOVES, 1, Bound.NONE);
       return 0L;
     }

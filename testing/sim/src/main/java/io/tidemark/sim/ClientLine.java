@@ -141,7 +141,9 @@ final class ClientLine implements Environment.Connection {
                       push(ServerMessage.newBuilder().addReplies(reply.setTx(tx(id, status)))));
       return;
     }
-    var move = Json.read(Wire.bytes(request.getWrite().getCall().getArguments()), Bank.Move.class);
+    var move =
+        Json.read(Wire.bytes(request.getWrite().getCall().getArguments()), Bank.Arguments.class)
+            .move();
     boolean pending = request.getWrite().getWait() == Wait.WAIT_PENDING;
     var attempt =
         new Attempt(

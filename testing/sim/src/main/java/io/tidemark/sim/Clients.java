@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** The traffic: writes, some of them sent again, reads in every view, and status polls. */
+/**
+ * The traffic: calls and client transactions, some of them sent again, reads in every view, and
+ * status polls.
+ */
 final class Clients {
   private static final List<View> VIEWS = List.of(View.values());
 
@@ -19,6 +22,7 @@ final class Clients {
   private final List<Attempt> attempts = new ArrayList<>();
   private int requests;
   private boolean running;
+  private boolean allKinds;
 
   Clients(Cluster cluster) {
     this.cluster = cluster;
@@ -35,6 +39,12 @@ final class Clients {
     act(meanGapNanos);
   }
 
+  /** As {@link #start}, with payments by bounded adds and client transactions besides. */
+  void startAllKinds(long meanGapNanos) {
+    allKinds = true;
+    start(meanGapNanos);
+  }
+
   void stop() {
     running = false;
   }
@@ -49,9 +59,34 @@ final class Clients {
   /** A move of any of the kinds that take different ways to the sequencer. */
   private Bank.Move variedMove() {
     Bank.Move plain = newMove();
+    if (allKinds && world.chance(0.3)) {
+      return plain.as(false, plain.amount(), Bank.Kind.PAYS);
+    }
+    if (allKinds && world.chance(0.07)) {
+      return newBooking(Seats.Basis.NOTHING, Seats.OPENING);
+    }
     long amount = world.chance(0.3) ? 0 : plain.amount();
     boolean anonymous = world.chance(0.3);
     return plain.as(anonymous, amount, world.chance(0.1) ? Bank.Kind.SCANS : Bank.Kind.PLAIN);
+  }
+
+  private Bank.Move newBooking(Seats.Basis basis, Seats seen) {
+    return Bank.Move.of(++requests, Seats.Booking.random(world.random(), basis, seen));
+  }
+
+  /** Sends client transactions that rest on one read, and so race with each other, to any node. */
+  private void book(Seats seen) {
+    for (int left = world.random().nextInt(1, 4); left > 0; left--) {
+      Bank.Move move =
+          newBooking(world.chance(0.5) ? Seats.Basis.ONE_SEAT : Seats.Basis.ALL_SEATS, seen);
+      world.after(
+          world.chance(0.7) ? 0 : world.millis(1, 1000),
+          () -> {
+            if (running && !cluster.nodes().isEmpty()) {
+              write(world.pick(cluster.nodes()), List.of(move), world.pick(WAITS));
+            }
+          });
+    }
   }
 
   Attempt write(Node node) {
@@ -83,9 +118,11 @@ final class Clients {
     List<Node> leaders = cluster.leaders();
     Node leader = world.pick(leaders.isEmpty() ? nodes : leaders);
     Node any = world.chance(0.3) ? leader : world.pick(nodes);
-    switch (world.random().nextInt(5)) {
+    switch (world.random().nextInt(allKinds ? 6 : 5)) {
       case 0 -> Question.read(cluster, any, world.pick(VIEWS), world.chance(0.5) ? someId() : null);
       case 1 -> Question.status(cluster, any, world.chance(0.9) ? someId() : madeUpId());
+      case 5 ->
+          Question.read(cluster, any, world.pick(VIEWS), null).thenUse(seen -> book(seen.seats()));
       default ->
           write(
               world.chance(0.3) ? leader : any,

@@ -69,7 +69,11 @@ final class History {
                 && next.entry.kind() == Entry.Kind.DATA
                 && (next.move != null || Bank.isMove(next.entry, next.id));
         Violation.unless(!data || next.move != null, Rule.ONCE_ONLY, next.id, "answers no request");
-        running = next.move == null ? running : running.after(next.move);
+        if (next.move != null) {
+          boolean stale = running.conflictsWith(next.move);
+          Violation.unless(!stale, Rule.SERIALIZABLE, next.id, "is", next.move, "after", running);
+          running = running.after(next.move, next.id);
+        }
         next.state = running;
       }
       return running;
@@ -223,6 +227,12 @@ final class History {
   /** Whether any log has ever held a transaction for the move. */
   boolean wasSequenced(Bank.Move move) {
     return idsByRequest.containsKey(move.number());
+  }
+
+  /** Whether any version from {@code since} on, on any branch, changes what the move read. */
+  boolean hasConflict(Bank.Move move, TxId since) {
+    return versions.values().stream()
+        .anyMatch(v -> v.id.seqno() >= since.seqno() && v.state().conflictsWith(move));
   }
 
   /** The moves that are Committed. */

@@ -102,8 +102,9 @@ final class JavaClient implements Environment {
       return;
     }
     world.after(world.random().nextLong(2 * meanGapNanos), () -> act(meanGapNanos));
-    Bank.Move move = clients.newMove();
-    Write write = Write.call("sim.move", move);
+    Bank.Move plain = clients.newMove();
+    Bank.Move move = world.chance(0.3) ? plain.as(false, plain.amount(), Bank.Kind.PAYS) : plain;
+    Write write = Write.call("sim.move", move.arguments());
     calls.add(new Call(move, world.chance(0.6) ? submit(write) : write(write)));
   }
 

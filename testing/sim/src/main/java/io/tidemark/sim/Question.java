@@ -24,6 +24,7 @@ final class Question {
   private @Nullable TxId version;
   private @Nullable TxStatus status;
   private @Nullable ErrorCode error;
+  private Consumer<Bank.State> onRead = _ -> {};
 
   private Question(Cluster cluster, Node node) {
     this.node = node;
@@ -50,6 +51,11 @@ final class Question {
                 after,
                 after == null || cluster.history().isIssued(after)));
     return question;
+  }
+
+  /** Gives the client what a read saw, if it succeeds. */
+  void thenUse(Consumer<Bank.State> client) {
+    onRead = client;
   }
 
   boolean answered() {
@@ -140,6 +146,7 @@ final class Question {
     Violation.unless(own, Rule.OWN_WRITES, node, "shows", seen, "without", after);
     version = seen;
     world.tally().count("read " + view + (committed ? "" : ", uncommitted"));
+    onRead.accept(state);
   }
 
   /** The store's "rolled back" only means undone on this node, so it claims no status. */

@@ -43,7 +43,7 @@ final class Simulation {
     var cluster = new Cluster(world, profile);
     cluster.machines().forEach(Machine::start);
     var clients = new Clients(cluster);
-    clients.start(world.millis(15, 120));
+    clients.startAllKinds(world.millis(15, 120));
     JavaClient javaClient = withJavaClient ? new JavaClient(cluster, clients) : null;
     new HeadKeepers(cluster).start();
     cluster.contract().expectNoStop();
