@@ -99,6 +99,24 @@ public final class MetaFile<T> {
   }
 
   /**
+   * Like {@link #write}, but in place if this object knows the file to be sound. That takes one
+   * sync and seldom any space, but a crash can tear a frame that is longer than a sector. So keep a
+   * second copy.
+   */
+  public synchronized void overwrite(T value) {
+    if (known == null || disk.lacks(name)) {
+      write(value);
+      return;
+    }
+    known = null;
+    try (Disk.File file = disk.open(name)) {
+      file.write(0, framing.wrap(encoder.apply(value)));
+      file.sync();
+    }
+    known = value;
+  }
+
+  /**
    * Writes the record unless this object last read or wrote the same value. It suits a periodic
    * task, whose next call tries again after a full disk.
    *

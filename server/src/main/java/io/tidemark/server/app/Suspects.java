@@ -1,22 +1,19 @@
 package io.tidemark.server.app;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.log.disk.Disk;
+import io.tidemark.log.meta.MetaFile;
+import io.tidemark.log.meta.Stored;
 import io.tidemark.store.watch.RunningCall;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +35,9 @@ public final class Suspects {
   private static final Duration POLL = Duration.ofMillis(10);
 
   /** The file: this node's own suspects, and what each peer last said. */
-  record Stored(Map<String, Long> own, Map<String, Map<String, Long>> peers) {}
+  record Names(Map<String, Long> own, Map<String, Map<String, Long>> peers) {}
 
-  private final Path file;
+  private final MetaFile<Names> file;
   private final InstantSource clock;
 
   /** Those that were running when an earlier process of this node ended. */
@@ -50,21 +47,21 @@ public final class Suspects {
   private final Map<String, Map<String, Long>> peers = new HashMap<>();
   private volatile Set<String> refused = Set.of();
   private volatile Set<String> procedures = Set.of();
-  private Stored saved = new Stored(Map.of(), Map.of());
+  private @Nullable Names saved;
 
-  public Suspects(Path file, InstantSource clock) throws IOException {
-    this.file = file;
+  public Suspects(Disk dataFolder, InstantSource clock) {
     this.clock = clock;
-    if (Files.exists(file)) {
-      try {
-        saved = Json.readStored(Bytes.wrap(Files.readAllBytes(file)), Stored.class);
-      } catch (TidemarkException damaged) {
-        LOG.warn("Passing over {}: {}", file, damaged.getMessage());
-      }
-      survived.putAll(saved.own());
-      peers.putAll(saved.peers());
-      update();
+    file = JsonFile.of(dataFolder, "suspects", Names.class);
+    Stored<Names> found = file.read();
+    if (found.isDamaged()) {
+      // Such a call can crash this node once more, which loses nothing and names it again.
+      LOG.warn("{} is damaged. The peers will name their suspects again", file);
+      return;
     }
+    saved = found.ifSound().orElse(new Names(Map.of(), Map.of()));
+    survived.putAll(saved.own());
+    peers.putAll(saved.peers());
+    update();
   }
 
   /** Throws if the call is a suspect. It may wait for a moment first. */
@@ -107,23 +104,19 @@ public final class Suspects {
   }
 
   /** Writes the file if anything has changed. Call it from one thread. */
-  public void save() throws IOException {
-    Stored now = current();
+  public void save() {
+    Names now = current();
     if (!now.equals(saved)) {
-      Path draft = file.resolveSibling(file.getFileName() + ".new");
-      Files.deleteIfExists(draft);
-      Files.write(
-          draft, Json.write(now).array(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      file.write(now);
       saved = now;
     }
   }
 
-  private synchronized Stored current() {
+  private synchronized Names current() {
     if (!refused.isEmpty()) {
       update();
     }
-    return new Stored(own(), Map.copyOf(peers));
+    return new Names(own(), Map.copyOf(peers));
   }
 
   private void update() {
@@ -134,8 +127,6 @@ public final class Suspects {
     all.values().removeIf(expiry -> expiry < now);
     refused = Set.copyOf(all.keySet());
     procedures =
-        all.keySet().stream()
-            .map(each -> each.substring(0, each.indexOf(' ')))
-            .collect(Collectors.toSet());
+        all.keySet().stream().map(each -> each.split(" ", 2)[0]).collect(Collectors.toSet());
   }
 }

@@ -90,25 +90,25 @@ final class Assembly implements AutoCloseable {
     history = new History(storage.engine());
     history.holdUntil(clock::isKnown);
     try {
-      keptPins = new KeptPins(storage.folder().path(), history);
+      var dataFolder = new FileDisk(storage.folder().path());
+      keptPins = new KeptPins(dataFolder, history);
       var store = new Store(storage.engine(), WindowLimits.defaults());
       var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       var procedureMeters = new ProcedureMeters(meters);
-      var suspects = new Suspects(config.data().resolve("suspects"), InstantSource.system());
+      var suspects = new Suspects(dataFolder, InstantSource.system());
       var monitor =
           new CallMonitor(System::nanoTime, procedureMeters::bindRuns, suspects::refuseIfSuspect);
       List<Application> builtIn = new ArrayList<>(applications.builtIn().applications());
       builtIn.add(new HotKeysQuery(monitor.hotKeys()));
       var catalog = new DeployedCatalogs(store, builtIn, applications);
       var revocations = new Revocations(store, catalog.builtIn());
-      keptRevocations = new KeptRevocations(storage.folder().path(), revocations);
+      keptRevocations = new KeptRevocations(dataFolder, revocations);
       TxId from = storage.hasState() ? store.head() : storage.log().log().base();
       Set<String> logged = LoggedRevocations.read(storage.log(), from, catalog.builtIn());
       Predicate<Identity> revoked =
           id -> logged.contains(id.serial()) || revocations.isRevoked(id.principal(), id.serial());
       peers = own(new Peers(config, tls, revoked));
-      keptCallers = new KeptCallers(new FileDisk(storage.folder().path()));
-      peers.setUnlistedCallers(keptCallers.saved());
+      keptCallers = new KeptCallers(dataFolder, peers.unlistedCallers(), System::nanoTime);
       members =
           storage.log().log().members().latest().orElse(Membership.founders(config.memberNames()));
       sharedPins = new SharedPins(peers, history);
@@ -191,10 +191,7 @@ final class Assembly implements AutoCloseable {
   Optional<Opening> stepRepair() {
     keptRevocations.save();
     keptPins.save();
-    if (replica.standing().hasLease(BootClock.nowNanos())) {
-      peers.setUnlistedCallers(Set.of()); // The log is current, and lists those that are members.
-    }
-    keptCallers.save(peers.unlistedCallers());
+    keptCallers.save(replica.standing().hasLease(BootClock.nowNanos()));
     sharedPins.tell(config.peers());
     return repair.step(replica, !config.peers().isEmpty());
   }

@@ -2,11 +2,12 @@ package io.tidemark.server.node;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.ThreadMXBean;
+import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.app.Suspects;
 import io.tidemark.store.txn.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
-import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
@@ -96,7 +97,7 @@ final class CallWatcher implements AutoCloseable {
     }
     try {
       suspects.save();
-    } catch (IOException e) {
+    } catch (UncheckedIOException | DiskFullException e) {
       warn("The calls that may kill a node cannot be saved: {}", e.toString());
     }
   }

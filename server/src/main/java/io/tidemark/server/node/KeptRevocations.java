@@ -1,49 +1,55 @@
 package io.tidemark.server.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidemark.log.Envelope;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
-import io.tidemark.log.disk.FileDisk;
+import io.tidemark.log.meta.MetaFile;
+import io.tidemark.log.meta.Stored;
 import io.tidemark.server.front.operation.Revocations;
-import java.nio.file.Path;
 import java.util.Set;
-import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A copy of the revocations outside the state, since a node that has lost that still votes. */
 final class KeptRevocations {
   private static final Envelope FORMAT = new Envelope("TMRV", 1, "list of revocations");
-  private static final String NAME = "revoked";
+  private static final Logger LOG = LoggerFactory.getLogger(KeptRevocations.class);
 
-  private final Disk disk;
+  private final MetaFile<Set<String>> file;
   private final Revocations revocations;
-  private Set<String> saved;
+
+  /** The keys only ever grow in number, so a smaller set is an older one. */
+  private int savedCount;
 
   /** Tells {@code revocations} of what an earlier start knew. */
-  KeptRevocations(Path dataFolder, Revocations revocations) {
-    this.disk = new FileDisk(dataFolder);
+  KeptRevocations(Disk disk, Revocations revocations) {
     this.revocations = revocations;
-    saved =
-        FORMAT.readIfPresent(disk, NAME).stream()
-            .flatMap(body -> UTF_8.decode(body).toString().lines())
-            .collect(Collectors.toSet());
-    revocations.recall(saved, this::write);
+    file = MetaFile.ofLines(disk, "revoked", FORMAT, key -> key, line -> line);
+    Stored<Set<String>> found = file.read();
+    Set<String> keys = found.ifSound().orElse(Set.of());
+    savedCount = found.isDamaged() ? -1 : keys.size();
+    revocations.recall(keys, this::write);
+    if (found.isDamaged()) {
+      LOG.warn("{} is damaged. Only administrators are let in until the node has caught up", file);
+      revocations.setComplete(false);
+    }
   }
 
-  /** Writes the file if there is anything new. */
+  /** Writes the file if there is anything new. A damaged one stays until all keys are known. */
   void save() {
     try {
-      write(revocations.keys());
+      if (revocations.isComplete()) {
+        write(revocations.keys());
+      }
     } catch (DiskFullException _) {
       // A later call writes it.
     }
   }
 
   private synchronized void write(Set<String> keys) {
-    if (keys.size() > saved.size()) {
-      disk.replace(NAME, FORMAT.wrap(UTF_8.encode(String.join("\n", keys))));
-      saved = keys;
+    if (keys.size() > savedCount) {
+      file.write(keys);
+      savedCount = keys.size();
     }
   }
 }

@@ -148,15 +148,10 @@ public final class Peers implements AutoCloseable {
 
   /**
    * The machines in good standing that called or answered, though the configuration lacked them.
+   * The set is live and thread-safe, and the caller may change it.
    */
   public Set<NodeId> unlistedCallers() {
-    return Set.copyOf(unlistedCallers);
-  }
-
-  /** Counts these as such, in place of those so far. */
-  public void setUnlistedCallers(Set<NodeId> callers) {
-    unlistedCallers.clear();
-    unlistedCallers.addAll(callers);
+    return unlistedCallers;
   }
 
   /** Those, and the machines that the configuration lists now. */

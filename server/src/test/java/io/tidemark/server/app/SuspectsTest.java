@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.watch.RunningCall;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,8 +21,8 @@ class SuspectsTest {
   @TempDir Path folder;
   private Instant now = Instant.parse("2030-01-01T00:00:00Z");
 
-  private Suspects start(String node) throws IOException {
-    return new Suspects(folder.resolve(node), () -> now);
+  private Suspects start(String node) {
+    return new Suspects(new FileDisk(folder.resolve(node)), () -> now);
   }
 
   private static RunningCall call(String requestId) {
@@ -34,7 +36,7 @@ class SuspectsTest {
   }
 
   @Test
-  void aCallThatNeverEndedIsRefusedEverywhereForADayAlsoAfterRestarts() throws IOException {
+  void aCallThatNeverEndedIsRefusedEverywhereForADayAlsoAfterRestarts() {
     Suspects victim = start("victim");
     Suspects peer = start("peer");
     victim.setRunning(Set.of(call("1").fingerprint()));
@@ -52,7 +54,7 @@ class SuspectsTest {
   }
 
   @Test
-  void oneThatEndedIsNot() throws IOException {
+  void oneThatEndedIsNot() {
     Suspects first = start("first");
     Suspects peer = start("peer");
     first.setRunning(Set.of(call("1").fingerprint()));
@@ -64,5 +66,18 @@ class SuspectsTest {
 
     assertRuns(peer, call("1"));
     assertRuns(start("first"), call("1"));
+  }
+
+  @Test
+  void aDamagedFileIsRebuiltFromWhatThePeersSay() throws IOException {
+    Suspects victim = start("victim");
+    victim.setRunning(Set.of(call("1").fingerprint()));
+    Files.writeString(Files.createDirectory(folder.resolve("peer")).resolve("suspects"), "{\"ow");
+
+    Suspects peer = start("peer");
+    peer.hear("victim", victim.own());
+    peer.save();
+
+    assertThatThrownBy(() -> start("peer").refuseIfSuspect(call("1"))).hasMessageContaining("hog");
   }
 }

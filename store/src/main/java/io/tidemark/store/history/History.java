@@ -73,6 +73,11 @@ public final class History {
     pins.replace(PEER + peer, version);
   }
 
+  /** Keeps every version for the longest lease, since any of them may have been pinned. */
+  public void holdForForgottenPins() {
+    holdFor("(forgotten)", TxId.ZERO);
+  }
+
   /** The live pins that callers have asked for, here or at a peer. */
   public Set<OwnedPin> lastingPins() {
     return pins.all().stream()

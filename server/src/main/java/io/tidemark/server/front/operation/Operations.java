@@ -79,6 +79,7 @@ public final class Operations {
     if (revocations.isRevoked(principal, caller.serial())) {
       throw Rights.revoked(principal);
     }
+    revocations.requireCompleteFor(principal);
     if (System.currentTimeMillis() > caller.expiryMillis()) {
       throw TidemarkException.forbidden("the certificate of " + principal.name() + " has expired");
     }

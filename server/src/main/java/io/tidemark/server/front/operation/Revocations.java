@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -40,6 +41,7 @@ public final class Revocations {
   private Set<String> stored = Set.of();
 
   private Consumer<Set<String>> keeper = _ -> {};
+  private volatile boolean complete = true;
 
   /** {@link #revoked} is complete up to this sequence number. */
   private volatile long throughSeqno = -1;
@@ -65,11 +67,35 @@ public final class Revocations {
     revoked = Set.copyOf(Sets.union(revoked, keys));
   }
 
-  /** Puts revocations in force that the table may lack. They are on disk when this returns. */
+  /** False from a start with a damaged copy of the keys until the node has caught up. */
+  public boolean isComplete() {
+    return complete;
+  }
+
+  public void setComplete(boolean isComplete) {
+    complete = isComplete;
+  }
+
+  /**
+   * Throws while some revocations may be unknown here. An administrator is let in, as on a node
+   * with an empty disk, because it may take {@code recover} for the node to catch up.
+   */
+  void requireCompleteFor(Principal caller) {
+    if (!complete && caller.role() != Role.ADMIN) {
+      throw TidemarkException.unavailable(
+          "this node's list of revocations was damaged, and is being rebuilt; ask another node");
+    }
+  }
+
+  /**
+   * Puts in force all that the survivors of a recovery know of, which the table may lack. They are
+   * on disk when this returns.
+   */
   synchronized void takeUp(Set<String> keys) {
     Set<String> all = Set.copyOf(Sets.union(revoked, keys));
     keeper.accept(all);
     revoked = all;
+    complete = true;
   }
 
   /** The keys that are in force here, and not in the table at the last {@link #refresh}. */

@@ -30,6 +30,9 @@ public final class Revoker {
     boolean isIdle = inFlight.isDone();
     Standing standing = replica.standing();
     revocations.refresh(standing.committed());
+    if (standing.serving()) {
+      revocations.setComplete(true);
+    }
     // A node that has not caught up may only have yet to read the rows.
     if (!isIdle || !standing.serving() || !replica.hasLease()) {
       return;

@@ -41,6 +41,9 @@ final class PendingWrites {
 
     /** Has the scopes written to disk. */
     void changed();
+
+    /** Throws if the caller has yet to hear that what was on disk has been lost to damage. */
+    void requireRemembered(boolean heard);
   }
 
   /**
@@ -90,7 +93,11 @@ final class PendingWrites {
     synchronized (scopes.getLast()) {
       requireNoLoss(version, options, heard);
     }
-    if (!options.hasAfter() && version.compareTo(recalled) < 0) {
+    if (options.hasAfter()) {
+      return;
+    }
+    keeper.requireRemembered(heard);
+    if (version.compareTo(recalled) < 0) {
       throw TidemarkException.unavailable(
           "this node has restarted, and does not have your write " + recalled + " yet; try again");
     }

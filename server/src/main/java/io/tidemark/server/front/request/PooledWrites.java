@@ -1,17 +1,22 @@
 package io.tidemark.server.front.request;
 
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.OwnWrites;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -38,6 +43,9 @@ public final class PooledWrites {
 
         @Override
         public void changed() {}
+
+        @Override
+        public void requireRemembered(boolean heard) {}
       };
 
   /** One request's. */
@@ -62,12 +70,23 @@ public final class PooledWrites {
     public void changed() {
       var _ = saveSoon();
     }
+
+    @Override
+    public void requireRemembered(boolean heard) {
+      if (file.isInDoubt() && pool(identity).isOwedDoubt(source, heard)) {
+        throw new TidemarkException(
+            ErrorCode.ROLLED_BACK,
+            "this node's list of Pending writes was damaged, so a write that it answered as Pending"
+                + " before it restarted may be Invalid; ask for its status, and read again");
+      }
+    }
   }
 
   /** One identity's. */
   private static final class Pool {
     private final OwnWrites shared = new OwnWrites();
     private final SequencedMap<String, OwnWrites> bySource = new LinkedHashMap<>(4, 0.75f, true);
+    private final Set<String> toldOfDoubt = new HashSet<>();
 
     /** The newest ID from before this start. Set only while the file is read. */
     private TxId recalled = TxId.ZERO;
@@ -78,9 +97,14 @@ public final class PooledWrites {
       }
       OwnWrites own = bySource.computeIfAbsent(source, _ -> new OwnWrites());
       if (bySource.size() > MOST_SOURCES) {
-        bySource.pollFirstEntry();
+        toldOfDoubt.remove(bySource.pollFirstEntry().getKey());
       }
       return own;
+    }
+
+    /** Whether the source has yet to be told that the file was damaged. */
+    synchronized boolean isOwedDoubt(String source, boolean isToldNow) {
+      return isToldNow ? toldOfDoubt.add(source) : !toldOfDoubt.contains(source);
     }
 
     synchronized Map<String, OwnWrites> all() {
@@ -105,7 +129,7 @@ public final class PooledWrites {
    */
   public PooledWrites(Supplier<Standing> standing, Disk dataFolder, Executor saver) {
     this.standing = standing;
-    this.file = new PendingFile(dataFolder);
+    this.file = new PendingFile(dataFolder, InstantSource.system());
     this.saver = saver;
     file.text().lines().forEach(line -> recall(List.of(line.split(" ", -1))));
   }

@@ -8,6 +8,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
+import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.OwnWrites;
@@ -17,10 +18,14 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TxReply;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each request comes on a new connection. Term 1 ends at 1.10, so its later IDs are lost. */
 class PooledWritesTest {
@@ -142,6 +147,36 @@ class PooledWritesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNoticeOutlastsDamageToOneFileAndThenToTheOther(int first) {
+    write("1.8", "1.12");
+    damage("pending-" + first);
+    restart();
+    runSaves();
+    damage("pending-" + (1 - first));
+    restart();
+    rollBack();
+
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(read(HERE)).isEqualTo("ok");
+  }
+
+  @Test
+  void afterDamageToBothFilesEachSourceIsToldOnceThatItsWritesMayBeLost() {
+    write("1.8", "1.12");
+    damage("pending-0");
+    damage("pending-1");
+    restart();
+    restart();
+    rollBack();
+
+    for (String source : List.of(THERE, HERE)) {
+      assertThat(read(source)).startsWith("ROLLED_BACK");
+      assertThat(read(source)).isEqualTo("ok");
+    }
+  }
+
   @Test
   void aProgramElsewhereDoesNotUseUpTheWritersNotice() {
     write("1.12");
@@ -181,6 +216,13 @@ class PooledWritesTest {
     runSaves();
     disk.crash();
     pooled = start();
+  }
+
+  private void damage(String file) {
+    try (Disk.File open = disk.open(file)) {
+      open.write(Long.BYTES, ByteBuffer.allocate(Long.BYTES));
+      open.sync();
+    }
   }
 
   private void rollBack() {

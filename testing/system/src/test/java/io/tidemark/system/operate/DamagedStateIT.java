@@ -23,6 +23,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,6 +140,19 @@ class DamagedStateIT {
       String ask =
           "curl -sS --cacert %s --cert c/certs/bank.pem --key c/certs/bank.key %s"
               .formatted(cluster.file().ca(), status);
+      assertThat(shell.run(ask).output()).contains("bank is revoked");
+
+      // With that copy damaged too, it lets no bank in until it has a peer's state.
+      Path copy = notes.data(node, "revoked");
+      byte[] sound = Files.readAllBytes(copy);
+      cluster.process(node).kill();
+      Files.write(copy, Arrays.copyOf(sound, sound.length - 1));
+      cluster.start(List.of(node));
+      cluster.nodes().awaitStatus(node);
+      assertThat(shell.run(ask).output()).contains("list of revocations was damaged");
+      cluster.start(List.of(cluster.file().names().getLast()));
+      Await.until("a new copy", Notes.PATIENCE, () -> copy.toFile().length() == sound.length);
+      assertThat(copy).hasBinaryContent(sound);
       assertThat(shell.run(ask).output()).contains("bank is revoked");
     }
   }
