@@ -236,13 +236,15 @@ final class HardState {
    * fork. Once it has heard a leader it no longer waits, so a failover does not.
    */
   boolean awaitsClients(long now) {
-    if (promisedUntil != NEVER || !log.hasBegun()) {
-      return false;
-    }
+    return promisedUntil == NEVER
+        && log.hasBegun()
+        && now - closedToClientsAt < host.reconnectTime().toNanos();
+  }
+
+  void observeClients(long now) {
     if (!host.takesClients()) {
       closedToClientsAt = now;
     }
-    return now - closedToClientsAt < Timing.COLD_START;
   }
 
   /** Backs the leader's lease: no vote for anybody until it has run out. */

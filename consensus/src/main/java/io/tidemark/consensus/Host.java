@@ -6,6 +6,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
+import java.time.Duration;
 import java.util.Set;
 
 /**
@@ -17,6 +18,9 @@ import java.util.Set;
  * they return.
  */
 public interface Host {
+  /** How long real clients take at most to find a node that has started. */
+  Duration RECONNECT_TIME = Duration.ofSeconds(2);
+
   /** Sends on the control lane, or drops the message. */
   void send(String to, Message.Control message);
 
@@ -63,6 +67,11 @@ public interface Host {
   /** Whether clients can reach this node yet, and so show it their heads. */
   default boolean takesClients() {
     return true;
+  }
+
+  /** How long they then have to do so, before a node that has heard no leader stands. */
+  default Duration reconnectTime() {
+    return RECONNECT_TIME;
   }
 
   /** Something that an operator would want in the node's log, such as a change of role and why. */

@@ -127,7 +127,7 @@ final class Roles implements Transitions {
     state.observeDisk();
     long now = clock.getAsLong();
     restartIfOutdated(now);
-    var _ = state.awaitsClients(now);
+    state.observeClients(now);
     floors.advance(now);
     obeyFloors();
     health.update(state.durable().seqno(), log.last().seqno(), now);
@@ -142,6 +142,8 @@ final class Roles implements Transitions {
       current = before.advance(clock.getAsLong());
       obeyFloors();
     } while (current != before);
+    // A node that is killed just after it has told of a commit must not take it for Pending.
+    state.observeDisk();
   }
 
   /** Takes a head from outside the cluster, which its members may be the last to hear of. */

@@ -73,7 +73,7 @@ final class Roll {
                 all.stream()
                     .filter(r -> r.proofs().refuting().isEmpty() && r.last().compareTo(proved) >= 0)
                     .max(Comparator.comparing(Report::last)))
-        .filter(_ -> furthest.proofs().floors().stream().noneMatch(Floor::forked))
+        .filter(_ -> !furthest.proofs().showsAFork())
         .orElse(furthest);
   }
 

@@ -271,6 +271,11 @@ final class RollCall implements Role {
     if (found == null && !state.isRecovering() && !missing.isEmpty()) {
       found = "an operator: " + Stop.missing(missing).reason();
     }
+    // Copying a later term may truncate this log, which a client's head may yet show to be the
+    // right one.
+    if (found == null && mayTruncate(roll) && state.awaitsClients(now)) {
+      found = "clients to show their heads";
+    }
     if (found != null && !found.equals(obstacle)) {
       host.note("waits for " + found);
     }
@@ -287,6 +292,10 @@ final class RollCall implements Role {
     if (found == null) {
       askedAt = NEVER;
     }
+  }
+
+  private boolean mayTruncate(Roll roll) {
+    return roll.best().last().term() > log.last().term() && !log.last().equals(log.committed());
   }
 
   private Roll rollSince(long stamp, long now) {

@@ -8,11 +8,6 @@ record Timing(long lease) {
   /** A time before every clock reading. */
   static final long NEVER = Long.MIN_VALUE / 4;
 
-  /**
-   * How long clients have, after a start, to reconnect and show their heads. No lease affects it.
-   */
-  static final long COLD_START = 2_000_000_000;
-
   /** How long an acknowledgement keeps a member from voting: the lease, on clocks 2% apart. */
   long promise() {
     return lease + lease / 40;

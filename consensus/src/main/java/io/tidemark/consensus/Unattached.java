@@ -43,10 +43,11 @@ final class Unattached implements Role {
     if (!state.confirmed() || state.floors().needsRollCall(now)) {
       return next.rollCall(now);
     }
-    if (!state.mayVote(now)
-        || roster.standsAside(now)
-        || state.awaitsClients(now)
-        || state.floors().lacksAny()) {
+    if (state.awaitsClients(now)) {
+      standAt = now + timing.heartbeat() + roster.turn(now);
+      return this;
+    }
+    if (!state.mayVote(now) || roster.standsAside(now) || state.floors().lacksAny()) {
       // Keep the turn: members whose promises end together must not all stand at that moment.
       if (now >= standAt) {
         standAt = now + timing.heartbeat() + roster.turn(now);

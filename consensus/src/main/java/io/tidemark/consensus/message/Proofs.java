@@ -31,6 +31,10 @@ public record Proofs(
     return new Proofs(null, null, floors, List.of(), null, List.of());
   }
 
+  public boolean showsAFork() {
+    return floors.stream().anyMatch(Floor::forked);
+  }
+
   public @Nullable HistoryId history() {
     return epoch == null ? null : epoch.history();
   }

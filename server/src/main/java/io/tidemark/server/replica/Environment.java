@@ -96,4 +96,8 @@ public interface Environment {
   default boolean takesClients() {
     return true;
   }
+
+  default Duration reconnectTime() {
+    return Host.RECONNECT_TIME;
+  }
 }

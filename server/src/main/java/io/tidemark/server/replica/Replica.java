@@ -17,6 +17,7 @@ import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
 import io.tidemark.store.Store;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -341,6 +342,11 @@ public final class Replica {
     @Override
     public boolean takesClients() {
       return environment.takesClients();
+    }
+
+    @Override
+    public Duration reconnectTime() {
+      return environment.reconnectTime();
     }
 
     @Override

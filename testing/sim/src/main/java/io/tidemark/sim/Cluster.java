@@ -2,10 +2,12 @@ package io.tidemark.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.consensus.Host;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,6 +53,7 @@ final class Cluster {
   private final Contract contract;
   private List<Machine> machines = List.of();
   private Membership staffed;
+  private Duration reconnectTime = Host.RECONNECT_TIME;
   private Files files = Files.EITHER;
   private final Map<String, Machine> byName = new HashMap<>();
   private Tap tap = (_, _, _) -> true;
@@ -106,6 +109,14 @@ final class Cluster {
   /** The machines that are members as of the watermark. */
   List<Machine> members() {
     return machines.stream().filter(machine -> history.members().contains(machine.id())).toList();
+  }
+
+  Duration reconnectTime() {
+    return reconnectTime;
+  }
+
+  void setReconnectTime(Duration time) {
+    reconnectTime = time;
   }
 
   World world() {

@@ -2,6 +2,7 @@ package io.tidemark.sim;
 
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.Verdict;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,10 @@ final class HeadKeepers {
     world = cluster.world();
     // Heads that come often hide the bugs that lose commits, as they stop the log that lacks them.
     meanGapNanos = world.pick(List.of(30, 100, 2000, 2000)) * World.MS;
+    // A run lasts a few seconds, so the real wait after each start would leave it few elections.
+    if (world.chance(0.85)) {
+      cluster.setReconnectTime(Duration.ZERO);
+    }
   }
 
   void start() {

@@ -15,6 +15,7 @@ import io.tidemark.store.app.Library;
 import io.tidemark.store.engine.MemoryEngine;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ final class Machine {
   private Duration clockDoubt = Duration.ZERO;
   private Folder folder;
   private Folder backup;
+  private final Set<String> revoked = new HashSet<>();
   private Set<NodeId> unlistedCallers = Set.of();
   private @Nullable WitnessState witness;
   private Logbook logbook = blankLogbook();
@@ -126,6 +128,11 @@ final class Machine {
   /** The serial number of its certificate. */
   String serial() {
     return Integer.toHexString(index + 1);
+  }
+
+  /** The serial numbers that its node knows to be revoked. A story may add some. */
+  Set<String> revoked() {
+    return revoked;
   }
 
   int index() {

@@ -288,6 +288,16 @@ final class Node implements Core {
 
   private final class NodeEnvironment implements Environment {
     @Override
+    public Duration reconnectTime() {
+      return cluster.reconnectTime();
+    }
+
+    @Override
+    public boolean isRevoked(String node, String serial) {
+      return machine.revoked().contains(serial);
+    }
+
+    @Override
     public LogReader logReader() {
       return storage.reader();
     }

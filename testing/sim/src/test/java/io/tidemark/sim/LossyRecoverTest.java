@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.RecoveryPlan;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.replica.Standing;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,7 @@ class LossyRecoverTest {
   private final Scenario s = new Scenario(3);
   private final Machine first = s.leader();
   private final List<Machine> followers = s.allBut(first);
+  private final List<RecoveryPlan> plans = new ArrayList<>();
 
   @Test
   void aCommitIsLostAndNotInvalidThoughTheDiskThatIsLeftEndsInALaterTerm() {
@@ -74,6 +77,7 @@ class LossyRecoverTest {
     Machine signer = s.leader();
     s.reconnect(first, s.commitAndSign(signer), signer);
     assertThat(recoverFrom(first).finalStatus(id)).isNotEqualTo(TxStatus.COMMITTED);
+    assertThat(plans.getFirst().tail().keptSeqno()).isEqualTo(id.seqno() - 1);
   }
 
   @ParameterizedTest
@@ -169,6 +173,10 @@ class LossyRecoverTest {
     assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.COMMITTED);
 
     assertThat(recoverFrom(first).finalStatus(id)).isEqualTo(TxStatus.COMMITTED);
+    assertThat(plans.getFirst().tail())
+        .as("it is listed as in doubt")
+        .isEqualTo(
+            new RecoveryPlan.Tail(new TxId(id.term(), id.seqno() - 1), id.seqno(), id.seqno()));
   }
 
   private LogPosition positionOf(Machine machine, TxId id) {
@@ -199,7 +207,7 @@ class LossyRecoverTest {
   private void recover(List<Machine> named) {
     for (Machine machine : named) {
       s.run(ofSeconds(2));
-      s.recover(machine, named);
+      s.recover(machine, named).ifPresent(plans::add);
     }
   }
 

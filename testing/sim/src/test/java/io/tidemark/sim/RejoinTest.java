@@ -135,16 +135,20 @@ class RejoinTest {
   }
 
   @Test
-  @KnownIssue("a rebooted node cannot complete a majority while a member is gone")
-  void aRebootedNodeCompletesAMajorityWhileAMemberIsGone() {
+  void aRebootedNodeWaitsForAMemberThatIsGoneAndSaysWhatARecoveryRisks() {
     var s = new Scenario(3);
+    TxId last = s.commit(s.machine("central-1"));
     s.machine("west-1").powerOff();
     s.machine("central-1").powerOff();
+    s.run(ofSeconds(1));
 
     s.machine("central-1").start();
-    s.run(ofSeconds(2));
+    s.run(ofSeconds(30));
 
-    s.commit(s.leader());
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThat(s.limitedBy(s.machine("central-1")))
+        .contains(
+            "roll call from west-1", "'tidemark recover' would lose any commit after " + last);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.history.Verdict;
 import io.tidemark.log.Membership;
 import io.tidemark.server.replica.View;
@@ -28,6 +29,7 @@ final class Scenario {
   final Cluster cluster;
   final Network network;
   final Clients clients;
+  private boolean forks;
 
   /** Starts a cluster on the reference links, and waits until every node serves. */
   Scenario(int voters) {
@@ -102,7 +104,18 @@ final class Scenario {
     return attempt;
   }
 
+  /** Stops checking the contract, which knows of one history only. */
+  void allowForks() {
+    forks = true;
+    cluster.machines().forEach(cluster.contract()::ignore);
+  }
+
   TxId commit(Machine leader) {
+    if (forks) {
+      var id = UnjudgedWrite.commit(leader.running(), clients.newMove().request());
+      await("a final status", id::isDone);
+      return id.join();
+    }
     Attempt attempt = write(leader);
     await("a final status", attempt::over);
     assertThat(attempt.status()).isEqualTo(TxStatus.COMMITTED);
@@ -174,6 +187,10 @@ final class Scenario {
             .recover(named, List.of(lost), Node.EPOCH.plusNanos(world.now()));
     await("an answer", done::isDone);
     return done.join();
+  }
+
+  Stop stopOf(Machine machine) {
+    return machine.running().standing().stop();
   }
 
   String limitedBy(Machine machine) {

@@ -1,0 +1,110 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.Stop;
+import io.tidemark.consensus.history.Verdict;
+import io.tidemark.consensus.message.Message;
+import io.tidemark.log.LogOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All machines go back to old images, hold the same election again, and issue the same IDs. */
+class ReissuedIdsTest {
+  private static final int KEEPS_ALL = 1 << 30;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aHeadOfTheFirstTimeStopsTheClusterThoughItsIdIsCommittedAgainAndTrimmed(int voters) {
+    Scenario s = withLogOf(voters, 0);
+    s.cluster.machines().forEach(Machine::backUp);
+    Head first = s.commitAndSign(rebootOntoImages(s, s.cluster.machines()));
+    Machine leader = rebootOntoImages(s, s.cluster.machines());
+    while (leader.running().storage().log().base().seqno() <= first.id().seqno()) {
+      s.commit(leader);
+    }
+    assertThat(leader.running().standing().finalStatus(first.id())).isEqualTo(TxStatus.COMMITTED);
+
+    assertThat(s.verdict(s.show(leader, first, leader))).isEqualTo(Verdict.CONTRADICTED);
+
+    s.run(ofSeconds(1));
+    assertThat(s.cluster.machines())
+        .allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.FORKED);
+  }
+
+  /** A leader that is resumed with its memory goes on in the same term, with no election. */
+  @Test
+  void aHashThatOnlyTheDiskStillHasShowsAForkAndTheStopOutlastsAReboot() {
+    Scenario s = withLogOf(1, KEEPS_ALL);
+    Machine alone = s.leader();
+    Head own = s.commitAndSign(alone);
+    var other = new Head(own.epoch(), own.id(), own.logHash() + 1, own.termStart(), own.termHash());
+    while (alone.running().storage().log().memoryBase() <= own.id().seqno()) {
+      s.commit(alone);
+    }
+
+    assertThat(s.verdict(s.show(alone, own, alone))).isEqualTo(Verdict.CONTAINED);
+    assertThat(s.verdict(s.show(alone, other, alone))).isEqualTo(Verdict.CONTRADICTED);
+
+    s.run(ofMillis(500));
+    alone.powerOff();
+    alone.start();
+    s.run(ofSeconds(10));
+    assertThat(s.stopOf(alone).kind()).isEqualTo(Stop.Kind.FORKED);
+    s.recover(alone, List.of(alone), own.id());
+    s.commit(s.leader());
+    assertThat(s.verdict(s.show(alone, other, alone))).isEqualTo(Verdict.GIVEN_UP);
+  }
+
+  @Test
+  void aFollowerDropsWhatItHasUncommittedFromTheOtherElectionOfItsLeadersTerm() {
+    Scenario s = withLogOf(3, KEEPS_ALL);
+    List<Machine> all = s.cluster.machines();
+    Machine rival = s.leader();
+    List<Machine> others = s.allBut(rival);
+    long term = s.term() + 1;
+    all.forEach(Machine::kill);
+    List<Machine.Image> snapshots = others.stream().map(Machine::image).toList();
+    s.run(ofSeconds(1));
+    s.cluster.setTap(
+        (from, _, message) ->
+            message instanceof Message.VoteGranted
+                || (message instanceof Message.VoteRequest && from.equals(rival)));
+    s.cluster.heal(all);
+    s.await("its first entry", () -> rival.running().storage().log().durable().term() == term);
+    all.forEach(Machine::kill);
+    s.run(ofSeconds(1));
+    others.forEach(machine -> machine.goBackTo(snapshots.get(others.indexOf(machine))));
+    s.cluster.setTap((_, _, _) -> true);
+    s.cluster.heal(others);
+    Machine leader = s.leaderAmong(others);
+    Head head = s.commitAndSign(leader);
+    assertThat(head.id().term()).isEqualTo(term);
+
+    rival.start();
+
+    assertThat(s.verdict(s.show(rival, head, leader))).isEqualTo(Verdict.CONTAINED);
+    assertThat(all).allMatch(machine -> s.stopOf(machine) == null);
+  }
+
+  /** The log keeps nothing in memory that it need not. */
+  private static Scenario withLogOf(int voters, int keptBytes) {
+    var s = new Scenario(Profile.reference(voters).withLog(new LogOptions(500, 0, keptBytes)), 1);
+    s.allowForks();
+    return s;
+  }
+
+  private static Machine rebootOntoImages(Scenario s, List<Machine> machines) {
+    machines.forEach(Machine::powerOff);
+    s.run(ofSeconds(1));
+    machines.forEach(Machine::restoreBackup);
+    s.cluster.heal(machines);
+    return s.leader();
+  }
+}

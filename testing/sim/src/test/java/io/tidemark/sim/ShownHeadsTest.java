@@ -1,0 +1,124 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.consensus.history.Stop;
+import io.tidemark.consensus.history.Verdict;
+import io.tidemark.consensus.message.Message;
+import io.tidemark.log.Floor;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a running cluster makes of the heads that clients show it. */
+class ShownHeadsTest {
+  private final Scenario s = new Scenario(3);
+  private final List<Machine> all = s.cluster.machines();
+  private final Machine leader = s.leader();
+  private final Machine follower = s.allBut(leader).getFirst();
+  private final Machine signer = s.allBut(leader).getLast();
+  private final Head last = s.commitAndSign(follower);
+  private final Head beyond =
+      new Head(
+          last.epoch(), new TxId(last.id().term(), 1000), 1, last.termStart(), last.termHash());
+
+  @Test
+  void aLeaderThatIsShownAHeadPastItsLogTakesNoMoreWritesAndAllStop() {
+    s.show(leader, beyond, signer);
+    s.run(ofMillis(10));
+    assertThat(s.cluster.leaders()).isEmpty();
+
+    s.run(ofSeconds(10));
+    assertThat(s.cluster.leaders()).isEmpty();
+    assertThat(all).allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.MISSING);
+  }
+
+  @Test
+  void aLaggingFollowerKeepsTheHeadOnDiskOnlyUntilItHasCaughtUp() {
+    s.cluster.setTap((_, to, message) -> !(to.equals(follower) && message instanceof Message.Bulk));
+    Head head = s.commitAndSign(leader);
+    var verdict = s.show(follower, head, leader);
+    s.run(ofMillis(500));
+    assertThat(savedFloors(follower)).isEmpty();
+
+    assertThat(s.verdict(verdict)).isEqualTo(Verdict.AHEAD);
+    assertThat(savedFloors(follower)).extracting(Floor::head).contains(head);
+    assertThat(all).allMatch(machine -> machine.running().standing().serving());
+
+    s.cluster.setTap((_, _, _) -> true);
+    assertThat(s.verdict(s.show(follower, head, leader))).isEqualTo(Verdict.CONTAINED);
+    s.await("a vote file without floors", () -> savedFloors(follower).isEmpty());
+  }
+
+  @Test
+  void aHeadOfALaterTermEndsTheLeaseOfALeaderWhoseClockHasStopped() {
+    s.allowForks(); // Until the head comes, nothing can tell that leader that it is deposed.
+    leader.setClockRate(0.001);
+    s.isolate(leader);
+    Machine successor = s.leaderAmong(s.allBut(leader));
+    Head head = s.commitAndSign(successor);
+
+    s.show(leader, head, successor);
+    s.run(ofMillis(10));
+
+    assertThat(leader.running().standing().leading()).isFalse();
+    assertThat(leader.running().standing().hasLease(leader.clock())).isFalse();
+    assertThat(s.stopOf(leader)).isNull();
+  }
+
+  @Test
+  void aHeadOfAnotherHistoryStopsNothingEvenThroughANodeThatWasEmpty() {
+    var foreign =
+        new Head(new Epoch(new HistoryId("ab".repeat(HistoryId.BYTES)), 0), new TxId(9000, 9), 1);
+    assertThat(s.verdict(s.show(leader, foreign, signer))).isEqualTo(Verdict.FOREIGN);
+    all.forEach(Machine::powerOff);
+    follower.wipe();
+    s.run(ofSeconds(1));
+    follower.start();
+    assertThat(s.verdict(s.show(follower, foreign, signer))).isEqualTo(Verdict.AHEAD);
+
+    s.healAndSettle();
+
+    assertThat(s.term()).isLessThan(foreign.id().term());
+  }
+
+  @Test
+  void aHeadOfARevokedKeyStopsNothingThoughACutOffNodeBelievedIt() {
+    s.isolate(follower);
+    s.allBut(follower).forEach(machine -> machine.revoked().add(signer.serial()));
+    s.show(follower, new Head(last.epoch(), last.id(), last.logHash() + 1), signer);
+    s.show(follower, beyond, signer);
+    s.show(leader, beyond, signer);
+    s.run(ofSeconds(3));
+    assertThat(s.stopOf(follower)).isNotNull();
+
+    s.healAndSettle();
+
+    assertThat(s.term()).isEqualTo(last.id().term());
+  }
+
+  @Test
+  void aNodeKeepsABoundedNumberOfFloorsWithTheFirstAndTheLast() {
+    s.show(follower, beyond, signer);
+    for (int term = 100; term <= 300; term++) {
+      s.show(follower, new Head(last.epoch(), new TxId(term, 1000 + term), 1), signer);
+    }
+    s.run(ofSeconds(3));
+
+    for (Machine machine : all) {
+      assertThat(savedFloors(machine))
+          .hasSize(Floor.MAX_KEPT)
+          .extracting(Floor::id)
+          .contains(beyond.id(), new TxId(300, 1300));
+    }
+  }
+
+  private static List<Floor> savedFloors(Machine machine) {
+    return machine.running().storage().log().durableVote().floors();
+  }
+}
