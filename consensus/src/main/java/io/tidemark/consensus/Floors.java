@@ -112,6 +112,22 @@ final class Floors {
         : 0;
   }
 
+  /**
+   * The term through which a recovery can vouch that this log shares every commit that it gives up.
+   * An ID that is missing from there on is lost, and not Invalid.
+   */
+  long lastSharedTerm() {
+    long shared = log.committed().term();
+    for (Kept kept : all) {
+      Head head = kept.floor.head();
+      if (head != null && kept.contradicted) {
+        // If the branches do not share the head's term, they may have parted in any before it.
+        shared = Math.min(shared, log.hasTermOf(head) ? head.id().term() : 0);
+      }
+    }
+    return shared;
+  }
+
   /** Drops the log's last entries if a head that is being given up shows that they were undone. */
   void dropRefutedEntries() {
     RecoveryPlan.firstRefuted(

@@ -81,7 +81,8 @@ final class Leader implements Role {
         term - log.last().term() >= Recovery.TERM_JUMP
             || state.floors().breakTerm() > log.last().term();
     if (recovered) {
-      var known = ByteBuffer.allocate(Long.BYTES + nonce.length).putLong(log.committed().term());
+      var known =
+          ByteBuffer.allocate(Long.BYTES + nonce.length).putLong(state.floors().lastSharedTerm());
       log.appendOwn(term, Entry.Kind.RECOVERY, known.put(nonce).array());
     }
     if (log.members().changedAt() == 0) {

@@ -114,6 +114,13 @@ final class ReplicatedLog {
         : log.positionAt(seqno).map(at -> HashCheck.of(head, at)).orElse(HashCheck.DIFFERS);
   }
 
+  /** Whether this log has the first entry of a head's term. */
+  boolean hasTermOf(Head head) {
+    long term = head.id().term();
+    return contains(new TxId(term, head.termStart()))
+        && !log.terms().isOtherElection(term, head.termHash());
+  }
+
   /** Keeps the entries through {@code seqno} from being truncated, as a head proves them. */
   void protect(long seqno) {
     provedSeqno = seqno;

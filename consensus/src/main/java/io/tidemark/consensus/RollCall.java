@@ -125,26 +125,26 @@ final class RollCall implements Role {
     }
     Roll roll = answersSince(now - timing.patience(), now).withNonVoters().awaiting(named);
     roll.requireRecoverable(named);
-    shortfall(roll, now).requireNamed(lost);
+    missingIn(roll, now).requireNamed(lost);
     return roll;
   }
 
   private RecoveryPlan planOf(Roll roll, long now) {
-    Shortfall shortfall = shortfall(roll, now);
+    MissingCommits missing = missingIn(roll, now);
     return new RecoveryPlan(
         roll.boots().stream()
             .map(Origin::member)
             .filter(name -> !name.equals(settings.self().name()))
             .toList(),
         roll.absent().stream().map(NodeId::name).toList(),
-        roll.mayHaveLostACommit() || !shortfall.inBest().isEmpty(),
-        shortfall.inBest(),
-        shortfall.tail(log.committed()));
+        roll.mayHaveLostACommit() || !missing.inBest().isEmpty(),
+        missing.inBest(),
+        missing.tail(log.committed()));
   }
 
   /** An answer can be held only to the floors that were known before it was asked for. */
-  private Shortfall shortfall(Roll roll, long knownAt) {
-    return new Shortfall(roll, floors.binding(roll.history(), knownAt));
+  private MissingCommits missingIn(Roll roll, long knownAt) {
+    return new MissingCommits(roll, floors.binding(roll.history(), knownAt));
   }
 
   @Override
@@ -188,7 +188,7 @@ final class RollCall implements Role {
 
   /** A commit that was made during the copy need not be in it. */
   private boolean mustBeHeld(Floor floor) {
-    return Shortfall.isArchived(floor)
+    return MissingCommits.isArchived(floor)
         || floors.binding(log.history(), passBeganAt).contains(floor);
   }
 
@@ -201,7 +201,9 @@ final class RollCall implements Role {
     }
     if (floors.lacking().stream()
         .anyMatch(
-            floor -> Shortfall.isArchived(floor) && !Shortfall.isNamed(floor, recovery.lost()))) {
+            floor ->
+                MissingCommits.isArchived(floor)
+                    && !MissingCommits.isNamed(floor, recovery.lost()))) {
       host.note("calls its recovery off: the archive holds commits that it would lose");
       state.setRecovery(null);
     } else {
@@ -228,13 +230,13 @@ final class RollCall implements Role {
     long since = now - timing.patience();
     Roll roll = rollSince(since, now);
     if (floors.halts()) {
-      return Stop.forked(shortfall(roll, now).inAny());
+      return Stop.forked(missingIn(roll, now).inAny());
     }
     List<Missing> missing = List.of();
     if (state.confirmed()) {
-      missing = shortfall(roll, since).inConfirmedMajority();
+      missing = missingIn(roll, since).inConfirmedMajority();
     } else if (roll.mostSay(_ -> true)) {
-      missing = shortfall(roll, since).inBest();
+      missing = missingIn(roll, since).inBest();
     }
     if (!missing.isEmpty()) {
       return Stop.missing(missing);
@@ -267,7 +269,7 @@ final class RollCall implements Role {
       return;
     }
     String found = roll.obstacle(state.isRecovering());
-    List<Missing> missing = shortfall(roll, passBeganAt).inBest();
+    List<Missing> missing = missingIn(roll, passBeganAt).inBest();
     if (found == null && !state.isRecovering() && !missing.isEmpty()) {
       found = "an operator: " + Stop.missing(missing).reason();
     }
@@ -340,12 +342,13 @@ final class RollCall implements Role {
     }
     Roll roll = rollSince(now - timing.patience(), now);
     if (!roll.absent().isEmpty()) {
-      return "a leader, or an answer to its roll call from "
-          + describe(roll.absent())
-          + (stop != null
-              ? ": " + stop.reason()
-              : ". Without them, 'tidemark recover' would lose any commit after "
-                  + roll.best().last());
+      String answer = "an answer to its roll call from " + describe(roll.absent());
+      if (stop != null) {
+        return answer + ": " + stop.reason();
+      }
+      String risk =
+          "(as 'tidemark recover' would lose any commit after %s) ".formatted(roll.best().last());
+      return "a leader, or " + (roll.history() == null ? "" : risk) + answer;
     }
     if (state.confirmed() && stop != null) {
       return "an operator: " + stop.reason();

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  *
  * @param floors those that bind the logs, oldest first
  */
-record Shortfall(Roll roll, List<Floor> floors) {
+record MissingCommits(Roll roll, List<Floor> floors) {
   /** What even the best log lacks. */
   List<Missing> inBest() {
     return describe(roll.best()::lacks);
@@ -38,7 +38,9 @@ record Shortfall(Roll roll, List<Floor> floors) {
    * archive could bring back, or that a fork has displaced.
    */
   void requireNamed(List<TxId> named) {
-    boolean isExpected = roll.mayHaveLostACommit() && floors.stream().noneMatch(Floor::forked);
+    boolean isExpected =
+        roll.mayHaveLostACommit()
+            && roll.answers().stream().noneMatch(report -> report.proofs().showsAFork());
     if (floors.stream()
         .filter(roll.best()::lacks)
         .anyMatch(floor -> !isNamed(floor, named) && (!isExpected || isArchived(floor)))) {
