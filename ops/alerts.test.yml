@@ -55,6 +55,19 @@ tests:
           - {labels: '{alertname="TidemarkArchiveFailing"}', value: 1}
           - {labels: '{alertname="TidemarkArchiveStopsWrites"}', value: 1}
 
+  - name: a ledger time that is behind the clocks pages
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_leader{instance="a"}', values: 1x5}
+      - {series: 'tidemark_lease{instance="a"}', values: 1x5}
+      - {series: 'tidemark_live{instance="a"}', values: 1x5}
+      - {series: 'tidemark_ledger_time_ahead_seconds{instance="a"}', values: -3600x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidemarkLedgerTimeOff"}', value: 1}
+
   - name: a lost majority is one alert, and not one for each node that is left
     interval: 1m
     input_series:

@@ -92,6 +92,14 @@ groups:
           summary: "The archive is ahead of {{ $labels.instance }}, or its outage fills that disk within hours."
           runbook: docs/runbooks.md#archive
 
+      - alert: TidemarkLedgerTimeOff
+        expr: abs(tidemark_ledger_time_ahead_seconds) > 10
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} dates payments by another time than the clocks show."
+          runbook: docs/runbooks.md#wrong-time
+
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -16,6 +16,7 @@ import io.tidemark.cli.operate.ReplaceCommand;
 import io.tidemark.cli.operate.RestoreCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.Unfinished;
+import io.tidemark.cli.user.AdvanceTimeCommand;
 import io.tidemark.cli.user.AppCommand;
 import io.tidemark.cli.user.CallCommand;
 import io.tidemark.cli.user.ClientCommand;
@@ -85,6 +86,7 @@ public final class Main {
           ExportCommand.class,
           HotCommand.class,
           TransferLeaderCommand.class,
+          AdvanceTimeCommand.class,
           RecoverCommand.class,
           CompareCommand.class,
           InitCommand.class,

@@ -133,7 +133,7 @@ final class Accounts {
     tx.put(Tables.AVAILABLE, Keys.balance(name, currency), Bytes.ofLong(balance));
     addFunded(tx, Keys.bankOf(name), currency, balance);
     if (balance != 0) {
-      tx.append(Tables.FUNDINGS, Keys.bank(Keys.bankOf(name)), Funding.encode(tx, wanted));
+      Origin.append(tx, Tables.FUNDINGS, Keys.bank(Keys.bankOf(name)), Funding.encode(tx, wanted));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Retired;
@@ -70,24 +71,27 @@ final class BankRecords {
         .forEach(owner -> sources.add(new Source(owner)));
   }
 
-  /** A place before which all records are older than this time, and not by much. */
-  Position before(long atMs) {
-    long kept = Listing.firstSeqnoKept(reader, atMs);
-    long seqno = seqnoBefore(atMs);
-    // Just before the record that was found, so that a cursor names it and notices if it is undone.
-    return seqno > 0
-        ? Position.after(Math.max(kept, seqno - 1))
-        : new Position(Origin.firstKeyAt(Bytes.EMPTY, atMs), -1, null);
-  }
-
-  /** The last transaction that is well older than this time, as far as a search by halves shows. */
-  long seqnoBefore(long atMs) {
-    long seqno = Listing.firstSeqnoKept(reader, atMs);
-    requireKept(Position.after(seqno));
-    for (Source source : sources) {
-      seqno = Listing.seqnoBefore(reader, source.owner.table(), source.owner.key(), seqno, atMs);
+  /**
+   * A place from which the first entry that is not older than this time is its {@linkplain Edges
+   * edge}.
+   *
+   * @param fromSeqno from where entries count for that
+   */
+  Position before(long atMs, long fromSeqno) {
+    long low = Math.max(0, fromSeqno - 1);
+    long seqno = low;
+    if (Edges.isInOrder(LedgerTime.start(reader), atMs)) {
+      low = Math.max(low, Listing.firstSeqnoKept(reader, atMs));
+      requireKept(Position.after(low));
+      seqno = low;
+      for (Source source : sources) {
+        seqno = Listing.seqnoBefore(reader, source.owner.table(), source.owner.key(), seqno, atMs);
+      }
     }
-    return seqno;
+    // Just before the record that was found, so that a cursor names it and notices if it is undone.
+    return fromSeqno > 0
+        ? Position.after(Math.max(low, seqno - 1))
+        : new Position(Origin.firstKeyAt(Bytes.EMPTY, atMs), -1, null);
   }
 
   /**

@@ -43,6 +43,14 @@ final class Encoder {
     return nameFrom(owned, owned.indexOf('/') + 1);
   }
 
+  /** Leaves room for bytes that the store fills in. */
+  Encoder blank(int length) {
+    for (int i = 0; i < length; i++) {
+      put(0);
+    }
+    return this;
+  }
+
   /** A zigzag varint. */
   Encoder number(long number) {
     long rest = (number << 1) ^ (number >> 63);

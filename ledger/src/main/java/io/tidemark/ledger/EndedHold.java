@@ -44,7 +44,8 @@ public record EndedHold(Origin origin, String hold, How how, long returned, @Nul
   static void append(Transaction tx, Hold hold, How how, long returned) {
     String payer = Keys.bankOf(hold.from());
     Encoder out = Origin.encode(tx, payer).localPart(hold.hold());
-    tx.append(
+    Origin.append(
+        tx,
         Tables.ENDED_HOLDS,
         Keys.payments(payer, Keys.bankOf(hold.to())),
         out.number(how.ordinal()).number(returned).finish(null));

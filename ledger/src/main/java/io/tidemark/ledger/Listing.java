@@ -7,6 +7,7 @@ import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Retired;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * owner: the place from which to go on. Whatever commits later sorts after it, so none is missed.
  */
 record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> decoder) {
-  /** How far the times of neighbouring records may be out of order, as far as a search goes. */
-  static final long DISORDER_MS = 5_000;
-
   /** A search looks at no more than this many pages of records that are a little too old. */
   private static final int SKIPPED_PAGES = 40;
 
@@ -257,14 +255,22 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
    */
   static long firstSeqnoKept(Reader reader, long atMs) {
     Retired retired = reader.retired();
-    return atMs > retired.sealedAt().toEpochMilli() + DISORDER_MS ? retired.through().seqno() : 0;
+    return atMs - disorderMs(reader, atMs) > retired.sealedAt().toEpochMilli()
+        ? retired.through().seqno()
+        : 0;
+  }
+
+  /** How far the dates of the records around this time may be out of order. */
+  private static long disorderMs(Reader reader, long atMs) {
+    return Edges.isInOrder(LedgerTime.start(reader), atMs) ? 0 : LedgerTime.OLD_DISORDER_MILLIS;
   }
 
   /**
-   * The owner's last record that is surely older than this time, or {@code low} if that is later.
+   * The owner's last record that is older than this time, or {@code low} if that is later. The
+   * records after {@code low} must be in the order of their dates.
    */
   static long seqnoBefore(Reader reader, Table table, Bytes owner, long low, long atMs) {
-    return new Listing<>(reader, table, owner, row -> row).bisect(low, atMs - DISORDER_MS);
+    return new Listing<>(reader, table, owner, row -> row).bisect(low, atMs);
   }
 
   /**
@@ -280,6 +286,11 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
 
   private Bytes firstKeySince(long sinceMs) {
     long keptAfter = firstSeqnoKept(reader, sinceMs);
+    LedgerTime.Start start = LedgerTime.start(reader);
+    if (start != null && Edges.isInOrder(start, sinceMs)) {
+      long low = Math.max(keptAfter, start.seqno() - 1);
+      return RecordKey.after(owner, bisect(low, sinceMs)).from();
+    }
     Bytes byTime =
         keptAfter > 0
             ? RecordKey.after(owner, keptAfter).from()
@@ -288,7 +299,8 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     if (first.isEmpty() || first.get(0).key().byteAt(owner.length()) != RecordKey.MARK) {
       return byTime;
     }
-    Bytes from = RecordKey.after(owner, bisect(keptAfter, sinceMs - DISORDER_MS)).from();
+    Bytes from =
+        RecordKey.after(owner, bisect(keptAfter, sinceMs - LedgerTime.OLD_DISORDER_MILLIS)).from();
     for (int pages = 0; pages < SKIPPED_PAGES; pages++) {
       List<Row> rows = scan(from, Queries.PAGE_ROWS);
       for (Row row : rows) {

@@ -54,7 +54,7 @@ public record NettingShare(
       @Nullable String message) {
     for (int from = 0; from == 0 || from < legs.size(); from += ROW_LEGS) {
       Bytes value = encode(tx, party, currency, rowOf(legs, from), from == 0 ? message : null);
-      tx.append(Tables.NETTINGS, Keys.bank(party), value);
+      Origin.append(tx, Tables.NETTINGS, Keys.bank(party), value);
     }
   }
 

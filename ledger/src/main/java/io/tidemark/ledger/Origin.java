@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.RequestId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -15,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The request behind a payment, a netting or a funding. It starts the record's value. Version 0.1.0
  * kept it in the key instead, after the owner, and those rows are still read.
  *
- * @param atMs when the request arrived, in milliseconds since 1970. Records are in commit order,
- *     which is only roughly the order of these times
+ * @param atMs the transaction's {@linkplain LedgerTime date}, in milliseconds since 1970. Releases
+ *     up to 0.2.0 gave the time at which the request arrived, which is only roughly in commit order
  * @param sender who sent the request
  * @param requestId its ID, if that is text
  * @param requestIdBase64 its ID otherwise
@@ -25,11 +27,19 @@ public record Origin(
     long atMs, String sender, @Nullable String requestId, @Nullable Bytes requestIdBase64) {
   private static final int KEY_TIME_BYTES = 6;
 
+  /** The date follows the format byte. Release 0.2.0 reads it as any other number. */
+  private static final int DATE_OFFSET = 1;
+
+  /** Appends a record whose value was started by {@link #encode}. */
+  static void append(Transaction tx, Table table, Bytes owner, Bytes value) {
+    tx.appendDated(table, owner, value, DATE_OFFSET);
+  }
+
   /** Starts the value of a record. The sender is left out if it is the key's first bank. */
   static Encoder encode(Transaction tx, String bank) {
     String sender = tx.caller().name();
     return new Encoder(Encoder.RECORD_FORMAT)
-        .number(tx.now().toEpochMilli())
+        .blank(LedgerTime.DATE_BYTES)
         .name(sender.equals(bank) ? "" : sender)
         .bytes(RequestId.pack(tx.requestId()));
   }

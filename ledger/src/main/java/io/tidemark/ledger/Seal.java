@@ -39,6 +39,12 @@ record Seal(Bytes key, TxId txid) {
     return row == null ? 0 : Json.read(row.value(), Period.class).sealedMs();
   }
 
+  /** How many periods have been sealed. */
+  static long count(Reader reader) {
+    Row row = newestRow(reader);
+    return row == null ? 0 : Json.read(row.value(), Period.class).number() + 1;
+  }
+
   private static @Nullable Row newestRow(Reader reader) {
     List<Row> rows = reader.scan(Table.PERIODS, KeyRange.ALL, Order.REVERSE, 1);
     return rows.isEmpty() ? null : rows.get(0);

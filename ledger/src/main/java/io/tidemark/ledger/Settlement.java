@@ -54,7 +54,7 @@ final class Settlement {
       addPosition(tx, payer, paid.currency(), -paid.amount());
       addPosition(tx, payee, paid.currency(), paid.amount());
     }
-    tx.append(Tables.PAYMENTS, Keys.payments(payer, payee), Payment.encode(tx, paid, hold));
+    Origin.append(tx, Tables.PAYMENTS, Keys.payments(payer, payee), Payment.encode(tx, paid, hold));
   }
 
   /**
@@ -179,7 +179,7 @@ final class Settlement {
   private static void changeSupply(Transaction tx, Fund fund, long amount) {
     String bank = Keys.bankOf(fund.account());
     Accounts.addFunded(tx, bank, fund.currency(), amount);
-    tx.append(Tables.FUNDINGS, Keys.bank(bank), Funding.encode(tx, fund, amount));
+    Origin.append(tx, Tables.FUNDINGS, Keys.bank(bank), Funding.encode(tx, fund, amount));
   }
 
   /** Declines the transaction unless the account exists in the currency and covers a debit. */

@@ -7,6 +7,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.time.Instant;
@@ -43,7 +44,7 @@ public final class Statements {
    * Asks for the statement of either an {@code account} or a {@code bank}. Its span is a closed
    * {@code cycle}, or lies between two times, either of which may be left open.
    *
-   * @param since starts with the first entry that arrived at or after this time
+   * @param since starts with the first entry that is dated at or after this time
    * @param until ends before the first such entry, so that adjacent spans neither miss nor share
    *     any
    * @param cursor the {@code next} of the page before
@@ -120,8 +121,8 @@ public final class Statements {
    *
    * @param question tells a cursor of another statement
    * @param end the cycle's closing ID, if the span is a cycle
-   * @param untilAfter the place from which {@code until} counts. It is where a span since that time
-   *     would start its search, so the two meet even if the clocks have gone back
+   * @param untilAfter the sequence number from which entries count for the {@linkplain Edges edge}
+   *     of {@code until}
    * @param foldsOpenings whether the span's opening balances count as before it, with no entry
    * @param within the sums of the span's entries so far, by currency
    * @param after the same for those after the span
@@ -155,32 +156,17 @@ public final class Statements {
     private final boolean foldsOpenings;
     private final Map<String, Long> within = new TreeMap<>();
     private final Map<String, Long> after = new TreeMap<>();
-    private final SpanEdge since;
-    private final SpanEdge until;
+    private final Edges.From edges;
     private Part part = Part.BEFORE;
 
-    /** {@code cycle} is the one that the query names, if any. */
-    public Archived(Query query, Cycles.@Nullable Closed cycle) {
+    /**
+     * {@code cycle} is the one that the query names, if any, and {@code edges} are of its times.
+     */
+    public Archived(Query query, Cycles.@Nullable Closed cycle, Edges.From edges) {
       this.query = query;
       end = cycle == null ? null : cycle.txid();
       foldsOpenings = foldsOpenings(query, cycle == null ? null : cycle.previousTxid());
-      since = new SpanEdge(query.since() == null ? 0 : millis(query.since()));
-      until = new SpanEdge(query.until() == null ? 0 : millis(query.until()));
-    }
-
-    /** Whether the span has a time, whose place must first be found by a {@link #survey}. */
-    public boolean needsSurvey() {
-      return query.since() != null || query.until() != null;
-    }
-
-    /** Takes each appended row in commit order, in a pass of its own before any is added. */
-    public void survey(Table table, Row row) {
-      for (Entry entry : Entry.in(table, row)) {
-        if (Keys.bankOf(entry.account()).equals(query.owner())) {
-          since.see(entry);
-          until.see(entry);
-        }
-      }
+      this.edges = edges;
     }
 
     /**
@@ -191,8 +177,8 @@ public final class Statements {
       List<Entry> listed = new ArrayList<>();
       for (Entry entry : Entry.in(table, row)) {
         if (Keys.bankOf(entry.account()).equals(query.owner())
-            && entry.txid().seqno() >= since.seqno()) {
-          part = partOf(entry, part, query, end, until.seqno());
+            && entry.txid().seqno() >= edges.sinceSeqno()) {
+          part = partOf(entry, part, query, end, edges.untilSeqno());
           boolean folded = part == Part.WITHIN && foldsOpenings && entry.opensAccount();
           if (part != Part.BEFORE && !folded && isAskedFor(entry, query)) {
             (part == Part.WITHIN ? within : after)
@@ -208,11 +194,19 @@ public final class Statements {
 
     /** The query for the rest, once all rows up to and with this transaction have been added. */
     public Query rest(TxId through) {
-      var position = BankRecords.Position.after(through.seqno());
+      var position = BankRecords.Position.after(Math.max(through.seqno(), edges.sinceSeqno() - 1));
       return query.at(
           Json.write(
               new Place(
-                  question(query), position, part, end, 0, foldsOpenings, within, after, null)));
+                  question(query),
+                  position,
+                  part,
+                  end,
+                  edges.untilSeqno(),
+                  foldsOpenings,
+                  within,
+                  after,
+                  null)));
     }
   }
 
@@ -262,8 +256,7 @@ public final class Statements {
                 place.after,
                 records.hasNext() ? null : Seal.newest(tx)));
     Instant until = query.until();
-    Boolean provisional =
-        (until == null || part == Part.AFTER || hasAllBefore(tx, until)) ? null : true;
+    Boolean provisional = (until == null || isFinal(tx, millis(until), part)) ? null : true;
     if (records.hasNext()) {
       return new Page(entries, next, true, null, null, provisional);
     }
@@ -271,10 +264,12 @@ public final class Statements {
     return new Page(entries, next, false, less(closing, place.within), closing, provisional);
   }
 
-  /** A payment is dated before it gets its ID, so one from before a time may come after it. */
-  private static boolean hasAllBefore(Transaction tx, Instant time) {
-    return Seal.newestMs(tx) - Listing.DISORDER_MS >= millis(time)
-        || tx.reaches(time.plusMillis(Listing.DISORDER_MS));
+  /** Until every node has been upgraded from 0.2.0, a later entry or seal also ends a span. */
+  private static boolean isFinal(Transaction tx, long untilMs, Part part) {
+    return (LedgerTime.start(tx) == null
+            && (part == Part.AFTER
+                || Seal.newestMs(tx) - LedgerTime.OLD_DISORDER_MILLIS >= untilMs))
+        || tx.reaches(Instant.ofEpochMilli(untilMs));
   }
 
   /** The present balances by currency, if the caller may know them. */
@@ -301,21 +296,21 @@ public final class Statements {
     var position = BankRecords.Position.START;
     TxId end = null;
     TxId previous = null;
+    Edges.From edges = Edges.of(tx, new Edges.Query(query.since(), query.until()));
     if (query.cycle() != null) {
       Row close = Cycles.find(tx, query.cycle());
       previous = Cycles.previousClose(tx, close);
       position = previous == null ? position : BankRecords.Position.after(previous.seqno());
       end = close.version();
     } else if (query.since() != null) {
-      position = records.before(millis(query.since()));
+      position = records.before(millis(query.since()), edges.sinceSeqno());
     }
-    long untilAfter = query.until() == null ? 0 : records.seqnoBefore(millis(query.until()));
     return new Place(
         question(query),
         position,
         Part.BEFORE,
         end,
-        untilAfter,
+        edges.untilSeqno(),
         foldsOpenings(query, previous),
         Map.of(),
         Map.of(),
@@ -368,7 +363,7 @@ public final class Statements {
     return soFar == Part.BEFORE && early ? Part.BEFORE : Part.WITHIN;
   }
 
-  private static long millis(Instant time) {
+  static long millis(Instant time) {
     try {
       return Math.max(0, time.toEpochMilli());
     } catch (ArithmeticException e) {

@@ -33,7 +33,8 @@ class ListingTest extends LedgerFixture {
   }
 
   @Test
-  void aTimeFindsItsFirstPaymentThoughTimesAreALittleOutOfOrder() {
+  void aTimeFindsItsFirstPaymentThoughAnEarlierReleasesTimesAreALittleOutOfOrder() {
+    store.runEarlierRelease();
     long start = store.now.toEpochMilli();
     long[] times = LongStream.range(0, 60).map(i -> start + 1000 * (i ^ 1)).toArray();
     for (long time : times) {

@@ -13,6 +13,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordKey;
@@ -42,6 +43,10 @@ final class ModelStore {
   private final Map<List<Object>, TxId> versions = new HashMap<>();
   private int requests;
   Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
+
+  /** False to date transactions as release 0.2.0 did, by {@link #now} alone. */
+  boolean keepsDatesInOrder = true;
+
   Bytes requestIdPrefix = Bytes.utf8("r");
   int readsOfLastCall;
   private Retired retired = Retired.NOTHING;
@@ -50,6 +55,9 @@ final class ModelStore {
   Object call(Principal caller, String name, Object arguments) {
     Procedure<?> procedure =
         new Ledger().procedures().stream().filter(p -> p.name().equals(name)).findAny().get();
+    if (!procedure.isQuery()) {
+      date();
+    }
     Tx tx = new Tx(caller);
     try {
       Object result = run(procedure, tx, arguments);
@@ -81,13 +89,36 @@ final class ModelStore {
 
   /** Seals a period, and returns what retires with it. */
   Retired seal() {
+    date();
+    Instant sealedAt = Instant.ofEpochMilli(dateMillis());
     int number = rows(Table.PERIODS).size();
     var last = new TxId(1, requests++);
     Bytes key = Bytes.utf8("%010d".formatted(number));
-    var period = Map.of("number", number, "last", last, "sealed_ms", now.toEpochMilli());
+    var period = Map.of("number", number, "last", last, "sealed_ms", sealedAt.toEpochMilli());
     rows(Table.PERIODS).put(key, Json.write(period));
     versions.put(List.of(Table.PERIODS.name(), key), new TxId(1, requests));
-    return new Retired(last, now);
+    return new Retired(last, sealedAt);
+  }
+
+  /** Goes on as if release 0.2.0 had written everything so far. */
+  void runEarlierRelease() {
+    keepsDatesInOrder = false;
+    rows(LedgerTime.TABLE).clear();
+  }
+
+  /** Dates the next transaction. */
+  private void date() {
+    if (keepsDatesInOrder) {
+      long millis = Math.max(dateMillis(), now.toEpochMilli());
+      var start = new LedgerTime.Start(requests + 1, millis);
+      rows(LedgerTime.TABLE).putIfAbsent(LedgerTime.START, start.encode());
+      rows(LedgerTime.TABLE).put(LedgerTime.LATEST, Bytes.ofLong(millis));
+    }
+  }
+
+  private long dateMillis() {
+    Bytes latest = rows(LedgerTime.TABLE).get(LedgerTime.LATEST);
+    return latest == null ? now.toEpochMilli() : latest.asLong();
   }
 
   /** Refuses scans of those rows from now on. They stay, for the audit. */
@@ -139,6 +170,7 @@ final class ModelStore {
       state.put(Table.REVOKED.name(), new TreeMap<>(rows(Table.REVOKED)));
       state.put(REMEMBERED.name(), new TreeMap<>(rows(REMEMBERED)));
       state.put(Table.PERIODS.name(), new TreeMap<>(rows(Table.PERIODS)));
+      state.put(LedgerTime.TABLE.name(), new TreeMap<>(rows(LedgerTime.TABLE)));
       readsOfLastCall = 0;
     }
 
@@ -217,6 +249,18 @@ final class ModelStore {
     @Override
     public void atEnd(Runnable step) {
       lastSteps.add(step);
+    }
+
+    @Override
+    public void appendDated(Table table, Bytes owner, Bytes value, int dateOffset) {
+      byte[] dated = value.array().clone();
+      LedgerTime.writeDate(dated, dateOffset, dateMillis());
+      append(table, owner, Bytes.wrap(dated));
+    }
+
+    @Override
+    public boolean reaches(Instant time) {
+      return LedgerTime.latestMillis(this) >= time.toEpochMilli();
     }
 
     @Override

@@ -9,7 +9,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.known.KnownIssue;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,7 +110,6 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
-  @KnownIssue("after the clocks go back, later payments can move the edge of a span of time")
   void theEdgeOfASpanStaysWhereItWasThoughTheClocksGoBack() {
     Instant start = store.now;
     var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
@@ -121,7 +120,39 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
-  void aSpanIsProvisionalUntilNoPaymentInFlightCanJoinIt() {
+  void aSpanIsProvisionalUntilTheVersionHasADateAtItsEnd() {
+    Instant start = store.now;
+    var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
+    store.now = start.plusMillis(9_999);
+    transfer(B, "b/1", "c/1", 1);
+    assertThat(whole(A, query).provisional()).isTrue();
+    store.now = start.plusSeconds(10);
+    transfer(B, "b/1", "c/1", 1);
+    assertThat(whole(A, query).provisional()).isNull();
+  }
+
+  @Test
+  void spansOverMisdatedEntriesOfAnEarlierReleaseStayAsTheyWereThroughTheUpgrade() {
+    store.runEarlierRelease();
+    Instant start = store.now;
+    var before = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
+    payAt(start, 1, 2, 12, 13, 14);
+    List<Entry> first = whole(A, before).entries();
+    payAt(start, 1, 1, 2, 2, 3, 3, 1_000_000);
+    assertThat(whole(A, before).entries()).hasSize(2).isEqualTo(first);
+
+    store.keepsDatesInOrder = true;
+    payAt(start, 20, 30, 40, 50);
+    assertThat(whole(A, before).entries()).isEqualTo(first);
+    var later =
+        new Statements.Query(
+            "a/1", null, null, start.plusSeconds(30), start.plusSeconds(50), null, null);
+    assertThat(whole(A, later).entries()).hasSize(2);
+  }
+
+  @Test
+  void whileAnEarlierReleaseMayLeadASpanIsProvisionalUntilNoPaymentInFlightCanJoinIt() {
+    store.runEarlierRelease();
     Instant start = store.now;
     var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
     payAt(start, 1);
@@ -140,7 +171,7 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
-  void orUntilALaterEntryHasEndedIt() {
+  void aSpanIsFinalOnceALaterEntryHasEndedIt() {
     Instant start = store.now;
     var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
     payAt(start, 1, 10);
@@ -149,7 +180,6 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
-  @KnownIssue("a payment that is held up for over 5 s can join a span that was given as final")
   void aFinalSpanStaysAsItWasThoughAPaymentWasHeldUp() {
     Instant start = store.now;
     var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
@@ -162,11 +192,12 @@ class StatementsTest extends LedgerFixture {
 
   /** An edge that stayed where it was during the jump would put these into the wrong span. */
   @Test
-  void paymentsAfterAJumpOfTheClocksAndItsRepairAreInTheSpanOfTheirTime() {
+  void paymentsAfterAJumpOfAnEarlierReleasesClocksAndItsRepairAreInTheSpanOfTheirTime() {
+    store.runEarlierRelease();
     Instant start = store.now;
     store.call(OPERATOR, Ledger.LIMIT, new Limit("a/1", 1000));
-    payAt(start, 1, 2, 1_000_000);
-    payAt(start, IntStream.range(100, 300).toArray());
+    payAndSealAtJumps(start, 1, 2, 1_000_000);
+    payAndSealAtJumps(start, IntStream.range(100, 300).toArray());
     var query =
         new Statements.Query(
             "a/1", null, null, start.plusSeconds(200), start.plusSeconds(210), null, null);
@@ -176,7 +207,9 @@ class StatementsTest extends LedgerFixture {
   @Test
   void misdatedPaymentsDoNotEmptyTheSpansThatAreReadFromTheArchive() {
     Instant start = store.now;
-    payAt(start, 10, 20, 1_000_000, 30, 40, 110, 120, 130, -1_000_000, 140, 150, 210, 220, 230);
+    store.runEarlierRelease();
+    payAndSealAtJumps(
+        start, 10, 20, 1_000_000, 30, 40, 110, 120, 130, -1_000_000, 140, 150, 210, 220, 230);
     List<Row> rows = new ArrayList<>();
     store
         .rows(Tables.PAYMENTS)
@@ -189,8 +222,8 @@ class StatementsTest extends LedgerFixture {
       Instant since = start.plusSeconds(second);
       var query =
           new Statements.Query("a/1", null, null, since, since.plusSeconds(100), null, null);
-      var archived = new Statements.Archived(query, null);
-      rows.forEach(row -> archived.survey(Tables.PAYMENTS, row));
+      var edges = (Edges.From) store.call(A, Ledger.EDGES, new Edges.Query(since, query.until()));
+      var archived = new Statements.Archived(query, null, edges);
       sizes.add(rows.stream().mapToInt(row -> archived.add(Tables.PAYMENTS, row).size()).sum());
       var rest = whole(A, archived.rest(rows.getLast().version()));
       assertThat(rest.opening()).isEqualTo(balance);
@@ -213,6 +246,17 @@ class StatementsTest extends LedgerFixture {
     transfer(A, "a/1", "b/1", 50);
     store.call(OPERATOR, Ledger.CLOSE, new Close("monday"));
     assertRefused(ErrorCode.UNAVAILABLE, A, Ledger.STATEMENT, query.at(next));
+  }
+
+  /** A leader seals the open period within a second of a jump of the clocks, either way. */
+  private void payAndSealAtJumps(Instant start, int... seconds) {
+    for (int second : seconds) {
+      boolean jumps = Duration.between(store.now, start.plusSeconds(second)).abs().toHours() > 0;
+      payAt(start, second);
+      if (jumps) {
+        var _ = store.seal();
+      }
+    }
   }
 
   private void payAt(Instant start, int... seconds) {

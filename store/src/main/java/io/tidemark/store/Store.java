@@ -33,6 +33,7 @@ public final class Store {
   private final Window window;
   private final Heads heads = new Heads();
   private volatile Backlog backlog;
+  private volatile StoredDate storedDate;
   private volatile long windowBytes;
 
   /** How much of the window is in use, for status, metrics and admission. */
@@ -48,6 +49,8 @@ public final class Store {
     this.limits = limits;
     this.window = new Window(engine.position(), limits.generationWrites());
     this.backlog = new Backlog();
+    this.storedDate = new StoredDate(engine);
+    storedDate.tryToRead();
   }
 
   /** Writer: applies a batch from the log. An empty payload has no writes. Never refuses. */
@@ -103,7 +106,21 @@ public final class Store {
   public void reset() {
     window.reset(engine.position());
     backlog = new Backlog();
+    storedDate = new StoredDate(engine);
     windowBytes = 0;
+  }
+
+  /**
+   * Writer: no transaction up to the head has a later date. Zero if none is dated in order. It
+   * reads the disk unless {@link #knowsLatestDate}.
+   */
+  public long latestDateMillis() {
+    return window.dateMillis() > 0 ? window.dateMillis() : storedDate.millis();
+  }
+
+  /** Writer: false from a reset until the next drain, and while the state cannot be read. */
+  public boolean knowsLatestDate() {
+    return window.dateMillis() > 0 || storedDate.isKnown();
   }
 
   /**
@@ -112,6 +129,7 @@ public final class Store {
    * engine throws, nothing is lost and the next call offers the same batches.
    */
   public boolean drain() {
+    storedDate.tryToRead();
     return backlog.drainTo(engine);
   }
 

@@ -19,7 +19,8 @@ public interface Transaction extends Reader {
 
   /**
    * When this run began, within 2 s of the time that a majority of the nodes' wall clocks support.
-   * A first run that asked, and is 2 s old before it gets its ID, is made again.
+   * A first run that asked, and is 2 s old before it gets its ID, is made again. This time follows
+   * clocks that are set back, so it is not the transaction's {@linkplain LedgerTime date}.
    */
   Instant now();
 
@@ -33,9 +34,10 @@ public interface Transaction extends Reader {
   }
 
   /**
-   * Whether this version is known to have all that got its ID before a time. If that is up to 6 s
-   * ahead, a call is refused as {@code UNAVAILABLE} until then. A query is run again then, at a
-   * newer version, unless it names its version or its node cannot catch up.
+   * Whether this version has every transaction that is {@linkplain LedgerTime dated} before a time,
+   * or ever will be. A report up to that time is then final. If the time is up to a second ahead, a
+   * call is refused as {@code UNAVAILABLE} until then. A query that was told "no" is run again once
+   * a later date is Committed, unless it names its version or that takes over 2 s.
    */
   default boolean reaches(Instant time) {
     return false;
@@ -53,6 +55,19 @@ public interface Transaction extends Reader {
    * @param owner the start of the key, such as {@code BANK/ACCOUNT/}. It may not hold the byte 0xFF
    */
   void append(Table table, Bytes owner, Bytes value);
+
+  /**
+   * Like {@link #append}, for a row that holds its transaction's {@linkplain LedgerTime date}. An
+   * owner's rows are then in the order of their dates, which is not so for {@link #now}.
+   *
+   * @param dateOffset where the value has {@link LedgerTime#DATE_BYTES} to be overwritten. Read the
+   *     date with {@link LedgerTime#readDate}
+   */
+  default void appendDated(Table table, Bytes owner, Bytes value, int dateOffset) {
+    byte[] dated = value.array().clone();
+    LedgerTime.writeDate(dated, dateOffset, now().toEpochMilli());
+    append(table, owner, Bytes.wrap(dated));
+  }
 
   /**
    * Remembers a key for at least the cluster's request retention, and about twice that at most. Use

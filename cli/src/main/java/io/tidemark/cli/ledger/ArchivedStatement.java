@@ -10,6 +10,7 @@ import io.tidemark.client.Snapshot;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.ledger.Cycles;
+import io.tidemark.ledger.Edges;
 import io.tidemark.ledger.Entry;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Ledger;
@@ -23,16 +24,12 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Lists the start of a statement that reaches into the archive, in a pass over the log, or two for
- * a time.
- */
+/** Lists the start of a statement that reaches into the archive, in one pass over the log. */
 final class ArchivedStatement {
   private record Owned(RecordOwner owner, Row row) {}
 
@@ -61,7 +58,7 @@ final class ArchivedStatement {
             ? null
             : ask(Ledger.CYCLE, new Cycles.Query(query.cycle(), bank), Cycles.Closed.class);
     after = cycle == null ? null : cycle.previousTxid();
-    statement = new Statements.Archived(query, cycle);
+    statement = new Statements.Archived(query, cycle, edges(query));
   }
 
   /** Returns the query for the entries that the nodes still have. */
@@ -71,20 +68,19 @@ final class ArchivedStatement {
             .scanUnarchived(Tables.FUNDINGS.name(), KeyRange.prefix(Keys.bank(bank)))
             .archivedThrough();
     TxId from = after == null ? TxId.ZERO : after;
-    if (statement.needsSurvey()) {
-      pass(from, through, progress.apply(through.seqno()), statement::survey);
-    }
     if (after == null) {
       firstFormatRows().forEachRemaining(old -> add(old.owner.table(), old.row));
     }
-    pass(from, through, progress.apply(through.seqno()), this::gather);
+    ProgressBar bar = progress.apply(through.seqno());
+    var _ = RetiredRows.read(client, Entry.TABLES, from, through, since, bar, this::gather);
     endTransaction();
     return statement.rest(from.seqno() > through.seqno() ? from : through);
   }
 
-  private void pass(TxId from, TxId through, ProgressBar progress, BiConsumer<Table, Row> action)
-      throws InterruptedException {
-    var _ = RetiredRows.read(client, Entry.TABLES, from, through, since, progress, action);
+  private Edges.From edges(Statements.Query query) {
+    return query.since() == null && query.until() == null
+        ? new Edges.From(0, 0)
+        : ask(Ledger.EDGES, new Edges.Query(query.since(), query.until()), Edges.From.class);
   }
 
   private Iterator<Owned> firstFormatRows() {

@@ -37,6 +37,7 @@ record ClusterStatus(
     @Nullable TxId oldestPin,
     @Nullable Archive archive,
     DiskStatus disk,
+    @Nullable TimeStatus time,
     List<Node> nodes,
     List<VersionStatus> applications) {
 
@@ -151,6 +152,7 @@ record ClusterStatus(
             .orElse(null),
         Archive.of(answers.values(), key),
         DiskStatus.of(answers.values()),
+        TimeStatus.of(best, answers.values()),
         best.getReplicasList().stream()
             .map(replica -> node(replica, answers.get(replica.getName()), best))
             .toList(),
@@ -167,6 +169,7 @@ record ClusterStatus(
             List.of("Disk", disk.text()),
             List.of("Leader", Objects.requireNonNullElse(leader, "none") + ", term " + term),
             List.of("Committed", committed + ", with " + pending + " pending"),
+            List.of("Time", time == null ? "unknown" : time.text()),
             List.of("Archive", archive == null ? "none" : archive.text()),
             List.of("Oldest pin", Objects.toString(oldestPin, "none")));
     List<List<String>> rows = new ArrayList<>();

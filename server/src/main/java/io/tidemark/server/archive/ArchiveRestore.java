@@ -5,7 +5,6 @@ import io.tidemark.log.Entry;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.replica.Batches;
 import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Trees;
@@ -22,12 +21,6 @@ import java.util.function.Consumer;
 /** Rebuilds the state at an ID or a time: the newest copy before it, and then the log. */
 public final class ArchiveRestore {
   private static final int READ_BYTES = 8 << 20;
-
-  /** How far neighbouring entries' times may be out of order with sound clocks. */
-  private static final long DISORDER_MILLIS = 5_000;
-
-  /** A search of the log skips at most this fraction of the way that it has come. */
-  private static final int SAMPLED_SHARE = 16;
 
   private final Archive archive;
   private final ArchivedLog log;
@@ -255,14 +248,14 @@ public final class ArchiveRestore {
   public TermHistory into(Engine engine, Path scratch, AtOnce atOnce, Consumer<String> progress)
       throws IOException {
     loadCopy(engine, scratch, atOnce, progress);
-    var reader = new BatchReader();
+    var cut = new TimeCut(lastMillis, engine);
     for (boolean inTime = true; inTime && engine.position().seqno() < lastSeqno; ) {
       log.prefetch(terms, engine.position().seqno(), atOnce);
       List<Batch> batches = new ArrayList<>();
       for (Entry entry : entriesAfter(engine.position())) {
         if (inTime && entry.firstSeqno() <= lastSeqno) {
           Batch batch = Batches.of(ArchivedLog.through(entry, lastSeqno));
-          inTime = reader.open(batch).wallMillis() <= lastMillis;
+          inTime = cut.admits(batch);
           if (inTime) {
             batches.add(batch);
           }
@@ -274,36 +267,8 @@ public final class ArchiveRestore {
       }
       progress.accept("Replayed the log through " + engine.position());
     }
-    requireNothingLaterInTime(engine.position());
+    cut.requireNothingLaterInTime(log, terms, engine.position(), lastSeqno);
     return terms.truncateAfter(engine.position().seqno());
-  }
-
-  /**
-   * If the clocks went back, the time names several places in the log, and to take the first would
-   * drop commits in silence. The rest of the log may be years long, so the steps grow with the way.
-   */
-  private void requireNothingLaterInTime(TxId reached) throws IOException {
-    var reader = new BatchReader();
-    long inTime = 0;
-    for (long seqno = reached.seqno(); seqno < lastSeqno; ) {
-      long next = seqno + 1 + (seqno - reached.seqno()) / SAMPLED_SHARE;
-      try {
-        for (Entry entry : log.read(terms, seqno, READ_BYTES)) {
-          long millis = reader.open(Batches.of(entry)).wallMillis();
-          inTime = millis > 0 && millis < lastMillis - DISORDER_MILLIS ? entry.lastSeqno() : inTime;
-          next = Math.max(next, entry.lastSeqno());
-        }
-      } catch (DamagedObjectException _) {
-        // The restore itself does not need this part.
-      }
-      seqno = next;
-    }
-    if (inTime > 0) {
-      throw new IOException(
-          ("the clocks went back: what follows %s is dated after that time, and the later %s before"
-                  + " it. Give the ID to restore to")
-              .formatted(reached, new TxId(terms.termAt(inTime), inTime)));
-    }
   }
 
   private List<Entry> entriesAfter(TxId position) throws IOException {

@@ -35,6 +35,13 @@ final class StatusMeters {
         "The age of the oldest pending version",
         s -> s.getOldestPendingMs() / 1e3);
     gauge(
+        "ledger.time.ahead.seconds",
+        "How far the ledger's time is ahead of the majority's wall clocks",
+        s ->
+            s.getClocks().hasLedgerMs()
+                ? (s.getClocks().getLedgerMs() - s.getClocks().getMajorityMs()) / 1e3
+                : 0);
+    gauge(
         "failures.survivable",
         "How many more replicas may fail",
         NodeStatus::getFailuresSurvivable);

@@ -29,6 +29,7 @@ import io.tidemark.server.replica.Rehearsal;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.start.StartDecision;
+import io.tidemark.server.time.AdvanceTime;
 import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.Store;
@@ -88,7 +89,7 @@ final class Assembly implements AutoCloseable {
     this.config = config;
     this.storage = own(storage);
     history = new History(storage.engine());
-    history.holdUntil(clock::isKnown);
+    history.holdUntil(() -> clock.hasRunSteadilyFor(config.budget().historyRetention()));
     try {
       var dataFolder = new FileDisk(storage.folder().path());
       keptPins = new KeptPins(dataFolder, history);
@@ -100,6 +101,7 @@ final class Assembly implements AutoCloseable {
           new CallMonitor(System::nanoTime, procedureMeters::bindRuns, suspects::refuseIfSuspect);
       List<Application> builtIn = new ArrayList<>(applications.builtIn().applications());
       builtIn.add(new HotKeysQuery(monitor.hotKeys()));
+      builtIn.add(new AdvanceTime(clock.ledger()));
       var catalog = new DeployedCatalogs(store, builtIn, applications);
       var revocations = new Revocations(store, catalog.builtIn());
       keptRevocations = new KeptRevocations(dataFolder, revocations);
@@ -172,6 +174,7 @@ final class Assembly implements AutoCloseable {
               history,
               reader,
               revocations,
+              clock,
               archive);
       Startup.awaitArmeria();
       own(Front.start(new Front.Parts(() -> this.config, tls, sources, peers, meters)));

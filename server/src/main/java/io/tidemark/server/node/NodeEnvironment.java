@@ -21,6 +21,7 @@ import io.tidemark.server.replica.ReadIndex;
 import io.tidemark.server.replica.Sequenced;
 import io.tidemark.wire.v1.Peer;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -151,6 +152,16 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   @Override
   public Duration clockDoubt() {
     return storage.clock().doubt();
+  }
+
+  @Override
+  public InstantSource wallClock() {
+    return InstantSource.system();
+  }
+
+  @Override
+  public long dateAfter(long latestMillis) {
+    return storage.clock().ledger().dateAfter(latestMillis);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.time.Sealer;
+import io.tidemark.server.time.Ticks;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a {@link Sealer} its thread, and tells it of the archive and the disk. */
+/** Gives a {@link Sealer} and the daily tick a thread, and tells it of the archive and the disk. */
 final class Sealing implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sealing.class);
   private static final long CHECK_NANOS = Duration.ofSeconds(1).toNanos();
@@ -45,8 +46,13 @@ final class Sealing implements AutoCloseable {
     var keeper =
         new PeriodKeeper(config.budget().requestRetention(), config.budget().recordRetention());
     var sealer = new Sealer(new Principal(config.name(), Role.NODE), keeper, clock, store, replica);
+    var ticks = new Ticks(replica, store);
     File data = config.data().toFile();
-    loop = new DutyLoop("sealer", () -> check(sealer, catalogs, archive, data), onFailure);
+    loop =
+        new DutyLoop(
+            "sealer",
+            () -> check(sealer, () -> ticks.keepRecent(clock.ledger()), catalogs, archive, data),
+            onFailure);
     loop.execute(() -> Scheduler.yieldBy(NICENESS));
     loop.start();
   }
@@ -56,8 +62,10 @@ final class Sealing implements AutoCloseable {
     loop.close();
   }
 
-  private static long check(Sealer sealer, Catalogs catalogs, ArchiveService archive, File data) {
+  private static long check(
+      Sealer sealer, Runnable tickIfDue, Catalogs catalogs, ArchiveService archive, File data) {
     try {
+      tickIfDue.run();
       boolean isShort = data.getUsableSpace() < SHORT_SHARE * data.getTotalSpace();
       sealer.check(archive::retirableAfter, isShort);
       // The archive's writer is one node, and a follower if there is one.

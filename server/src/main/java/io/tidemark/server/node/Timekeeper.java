@@ -76,9 +76,13 @@ final class Timekeeper implements AutoCloseable {
         clock.inherit(message.getSettledMillis(), message.getStamp());
       }
       clock.update(self, voters());
+      if (message.hasLedgerMillis() && clock.isKnown()) {
+        clock.ledger().hear(message.getLedgerMillis());
+      }
     } else if (lane != null) { // A question may come before the constructor has returned.
       Peer.Clock.Builder answer = message.toBuilder().setEpochMillis(clock.ownMillis());
       clock.settledMillis().ifPresent(answer::setSettledMillis);
+      clock.ledger().reading().ifPresent(answer::setLedgerMillis);
       lane.send(from, answer.build());
     }
   }

@@ -10,6 +10,7 @@ import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
@@ -72,6 +73,12 @@ public interface Environment {
   default Duration clockDoubt() {
     return Duration.ZERO;
   }
+
+  /** This machine's own wall clock, which only ever shortens a lease. */
+  InstantSource wallClock();
+
+  /** The date for the next entry, given the latest so far or zero. See {@code LedgerClock}. */
+  long dateAfter(long latestMillis);
 
   /** Until it does, only its own clock would date what it runs. */
   default boolean knowsTime() {

@@ -51,6 +51,7 @@ public final class Replica {
   private final Recency recency = new Recency();
   private final Reporter reporter;
   private final Utilization utilization;
+  private final WallLease wallLease;
 
   private long catchUpSeqno = Long.MAX_VALUE;
   private long appliedSeqno = -1;
@@ -86,6 +87,7 @@ public final class Replica {
     headChecks = new HeadChecks(consensus, log, environment);
     reporter = new Reporter(consensus, store, applier, writes, environment);
     utilization = new Utilization(clock.getAsLong());
+    wallLease = new WallLease(environment.wallClock(), settings.lease(), clock.getAsLong());
     standing = currentStanding();
   }
 
@@ -286,6 +288,7 @@ public final class Replica {
         log.terms(),
         applier.newest(),
         partial ? Long.MIN_VALUE : leaseEndNanos,
+        wallLease.endOf(leaseEndNanos, nowNanos),
         consensus.ancestry(),
         consensus.head(),
         consensus.headAt(applier.committed()),

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param terms the term history of the log, which reaches at least to {@code applied}
  * @param newest the highest ID ever applied; above {@code applied} just after a rollback
  * @param leaseEndNanos when the lease runs out; {@link Long#MIN_VALUE} if there is none
+ * @param wallEnd when it runs out by the wall clock, should the monotonic one stand still
  * @param ancestry the node's history; null on a disk that waits to be founded or filled
  * @param head the newest head that the node may sign: Committed, and on its own disk
  * @param committedHead the head at {@code committed}, which may not be on its disk yet
@@ -40,6 +41,7 @@ public record Standing(
     TermHistory terms,
     TxId newest,
     long leaseEndNanos,
+    WallLease.End wallEnd,
     @Nullable Ancestry ancestry,
     @Nullable Head head,
     @Nullable Head committedHead,
@@ -67,6 +69,7 @@ public record Standing(
         terms,
         newest,
         leaseEndNanos,
+        WallLease.End.NEVER,
         null,
         null,
         null,
@@ -74,7 +77,7 @@ public record Standing(
   }
 
   public boolean hasLease(long nowNanos) {
-    return serving && nowNanos < leaseEndNanos;
+    return serving && nowNanos < leaseEndNanos && !wallEnd.hasPassed();
   }
 
   /**

@@ -7,6 +7,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
+import io.tidemark.log.Membership;
 import io.tidemark.server.replica.Receipts.Receipt;
 import io.tidemark.server.replica.Sequenced.Why;
 import io.tidemark.store.Store;
@@ -114,6 +115,7 @@ final class WritePath {
     able = consensus.canPropose() && environment.knowsTime() && store.head().equals(last);
     // A follower that cannot reach the archive still proposes, and a restore would lose its writes.
     able = able && environment.mayServe(log.terms(), consensus.committed());
+    able = able && store.knowsLatestDate();
     boolean hasRoom = able && !store.isFull();
     if (hasRoom || !consensus.isLeader()) {
       lastAbleNanos = nowNanos;
@@ -276,6 +278,16 @@ final class WritePath {
       consensus.propose(
           new Entry(number, batch.firstSeqno(), batch.count(), Entry.Kind.DATA, batch.payload()));
       proposedBytes += batch.payload().length;
+    }
+
+    @Override
+    public boolean keepsDatesInOrder() {
+      return consensus.protocol() >= Membership.HEADS_PROTOCOL;
+    }
+
+    @Override
+    public long dateAfter(long latestMillis, long wallMillis) {
+      return environment.dateAfter(latestMillis);
     }
 
     @Override

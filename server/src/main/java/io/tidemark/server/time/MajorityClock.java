@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
  * from its own wall clock or the log's time, whichever is later. Whatever cannot be undone waits
  * for {@link #supportedMillis}.
  */
-public final class MajorityClock implements InstantSource {
+public final class MajorityClock implements InstantSource, LedgerClock.Sources {
   /** How often a node should ask its peers. */
   public static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
 
@@ -55,6 +55,10 @@ public final class MajorityClock implements InstantSource {
   private volatile Duration doubt = ChronoUnit.FOREVER.getDuration();
   private boolean everClear;
   private volatile long loggedMillis;
+  private final LedgerClock ledger = new LedgerClock(this);
+
+  /** When the time last stepped forward, by the monotonic clock. */
+  private volatile OptionalLong steppedAtNanos = OptionalLong.empty();
 
   /** Takes the machine's own wall clock, and a monotonic one that counts suspended time. */
   public MajorityClock(InstantSource wall, LongSupplier nanos) {
@@ -63,17 +67,24 @@ public final class MajorityClock implements InstantSource {
     this.agreed = new Reading(wall.millis(), nanos.getAsLong());
   }
 
+  /** The clock that dates transactions, which follows this one but never goes back. */
+  public LedgerClock ledger() {
+    return ledger;
+  }
+
   /** Takes the time of the log's last transaction. A clock that is behind that is a wrong one. */
   public synchronized void recall(long millis) {
     loggedMillis = millis;
   }
 
   /** What this node reports: its own wall clock, uncorrected. */
+  @Override
   public long ownMillis() {
     return wall.millis();
   }
 
   /** Marks the moment of a question, for {@link #hear}. */
+  @Override
   public long stamp() {
     return nanos.getAsLong();
   }
@@ -95,8 +106,7 @@ public final class MajorityClock implements InstantSource {
   public synchronized void inherit(long millis, long stamp) {
     long now = nanos.getAsLong();
     if (!everClear && isPrompt(stamp, now)) {
-      agreed = new Reading(millis, now);
-      hasAgreed = true;
+      agreeOn(millis, now);
       everClear = true;
       doubt = Duration.ZERO;
     }
@@ -134,12 +144,29 @@ public final class MajorityClock implements InstantSource {
             .filter(time -> time >= loggedMillis - AGREEMENT_MILLIS)
             .findFirst()
             .orElse(reached);
-    agreed =
-        new Reading(everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : earliest, now);
-    hasAgreed = true;
+    agreeOn(everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : earliest, now);
     everClear |= highest - earliest <= AGREEMENT_MILLIS;
     doubt = Duration.ofMillis(everClear ? 0 : highest - earliest);
     supported = highest - reached <= DISAGREEMENT_MILLIS;
+  }
+
+  private void agreeOn(long millis, long now) {
+    if (hasAgreed && millis - agreed.millisAt(now) > AGREEMENT_MILLIS) {
+      steppedAtNanos = OptionalLong.of(now);
+    }
+    agreed = new Reading(millis, now);
+    hasAgreed = true;
+  }
+
+  /**
+   * Whether the time is known, and has not stepped forward for this long. What seems that old by
+   * this clock then really is.
+   */
+  public boolean hasRunSteadilyFor(Duration elapsed) {
+    OptionalLong stepped = steppedAtNanos;
+    return hasAgreed
+        && (stepped.isEmpty()
+            || Duration.ofNanos(stamp() - stepped.getAsLong()).compareTo(elapsed) >= 0);
   }
 
   /** The time, if a majority's recent reports support it. */
@@ -153,6 +180,7 @@ public final class MajorityClock implements InstantSource {
   }
 
   /** How far the time may be off: not at all once a majority's clocks have agreed. */
+  @Override
   public Duration doubt() {
     return doubt;
   }

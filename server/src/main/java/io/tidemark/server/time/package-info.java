@@ -1,6 +1,7 @@
 /**
- * The time that expiry goes by: one that a majority of the nodes' wall clocks support. It starts no
- * thread and is given its clocks, so the simulator runs it too.
+ * The cluster's two times. Expiry goes by the {@code MajorityClock}, which one wrong wall clock
+ * cannot move. Transactions are dated by the {@code LedgerClock}, which follows it but never goes
+ * back. Both are given their clocks, so the simulator runs them too.
  */
 @NullMarked
 package io.tidemark.server.time;

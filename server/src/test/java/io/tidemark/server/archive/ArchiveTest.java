@@ -197,6 +197,43 @@ class ArchiveTest {
   }
 
   @Test
+  void oneEarlierDateFarOnInTheLogOfAnEarlierReleaseIsFound() throws IOException {
+    for (int distance : new int[] {60, 61, 62}) {
+      store.objects.clear();
+      ArchivedCluster cluster = withChunks(founded(null), 2);
+      long time = cluster.millis;
+      cluster.millis += 1000;
+      withChunks(cluster, distance);
+      long back = cluster.millis - time + 60_000;
+      cluster.millis -= back;
+      cluster.commit();
+      TxId misdated = cluster.committed.position();
+      cluster.millis += back;
+      withChunks(cluster, 9);
+
+      ArchiveRestore plan = ArchiveRestore.to(archive, time);
+      assertThatThrownBy(() -> restore(plan, new MemoryEngine()))
+          .hasMessageContainingAll("the clocks went back", misdated.toString());
+    }
+  }
+
+  @Test
+  void aRestoreToATimeNeedsNoLogBeyondItWhereDatesAreInOrder() throws IOException {
+    ArchivedCluster cluster = founded(null);
+    cluster.keepsDatesInOrder = true;
+    withChunks(cluster, 2);
+    long time = cluster.millis;
+    TxId last = cluster.committed.position();
+    cluster.millis += 1;
+    withChunks(cluster, 6);
+    store.damage(store.names("/log/").reversed().get(1));
+
+    var engine = new MemoryEngine();
+    restore(ArchiveRestore.to(archive, time), engine);
+    assertThat(engine.position()).isEqualTo(last);
+  }
+
+  @Test
   void aChunkThatIsDamagedForeignOrGoneIsReportedAndWrittenAgain() throws IOException {
     ArchivedCluster cluster = founded(null);
     cluster.keepsLog = true;

@@ -46,6 +46,7 @@ final class ArchivedCluster {
   final List<Node> nodes = new ArrayList<>();
   final List<IOException> damage = new ArrayList<>();
   final Map<TxId, Long> times = new TreeMap<>();
+  boolean keepsDatesInOrder;
   boolean keepsLog;
 
   /** The size of a row that each transaction appends to {@link #RECORD}, if any. */
@@ -115,7 +116,11 @@ final class ArchivedCluster {
 
   private Entry entry(long ofTerm, long firstSeqno) {
     var writer = new BatchWriter();
-    writer.begin(ofTerm, firstSeqno, millis);
+    if (keepsDatesInOrder) {
+      writer.beginDated(ofTerm, firstSeqno, millis, true);
+    } else {
+      writer.begin(ofTerm, firstSeqno, millis);
+    }
     for (int left = 1 + random.nextInt(4); left > 0; left--) {
       byte[] value =
           random.nextInt(5) == 0 ? null : ("secret " + random.nextLong()).getBytes(UTF_8);

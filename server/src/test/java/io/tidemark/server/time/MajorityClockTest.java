@@ -2,7 +2,6 @@ package io.tidemark.server.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -132,13 +131,25 @@ class MajorityClockTest {
     assertThat(clock.millis()).isEqualTo(trueMillis);
   }
 
+  /** Nothing tells this from a start beside a fast clock, so the time may be wrong at first. */
   @Test
-  @KnownIssue("a bare majority goes by a clock that is slow by less than the cluster was idle")
-  void norDoesASlowClockWinAfterALongerStop() {
-    clock.recall(trueMillis - 2 * DAY);
+  void aSlowClockThatWinsAStartLeavesDatesInOrderIsReportedAndShortensNoHistory() {
+    long logged = trueMillis - 2 * DAY;
+    Duration retention = Duration.ofMinutes(15);
+    clock.recall(logged);
     clock.hear("b", trueMillis - DAY, clock.stamp());
     clock.update("a", VOTERS);
+    assertThat(clock.ledger().dateAfter(logged)).isBetween(logged, trueMillis);
+    assertThat(clock.doubt()).isEqualTo(Duration.ofDays(1));
+
+    clock.hear("c", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
     assertThat(clock.millis()).isEqualTo(trueMillis);
+    assertThat(clock.ledger().dateAfter(logged)).isEqualTo(trueMillis);
+    trueMillis += retention.toMillis() - 1;
+    assertThat(clock.hasRunSteadilyFor(retention)).isFalse();
+    trueMillis += 1;
+    assertThat(clock.hasRunSteadilyFor(retention)).isTrue();
   }
 
   @Test

@@ -1,10 +1,13 @@
 package io.tidemark.store.data;
 
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.LedgerTime;
+
 /**
  * The constants of a batch's payload. Numbers are variable-length, and signed ones are zigzagged.
  *
  * <pre>
- * payload     = VERSION, wall-clock millis, transaction*
+ * payload     = version, millis, transaction*
  * transaction = [envelope], write*, END
  * envelope    = tag, signed millis since the payload's, caller, name of the procedure,
  *               [sized packed request ID, eight bytes of fingerprint], [sized body]
@@ -27,12 +30,20 @@ package io.tidemark.store.data;
  *
  * <p>The rows that remember a request are not sent. Every reader makes them from the envelope.
  *
+ * <p>In {@link #DATED_VERSION} the payload's time is the date of all its transactions, and is never
+ * earlier than that of a payload before it. It is stored doubled, plus one if the first transaction
+ * writes it to the row {@link #DATE_KEY}. That row is not sent either. {@link #VERSION} has a plain
+ * wall-clock time, and is written while a node of release 0.2.0 may still lead.
+ *
  * <p>Release 0.1.0 wrote {@link #FIRST_VERSION}. It has no envelopes, names, counters or stamps; a
  * table's index always follows the tag, and a key is sized.
  */
 final class BatchFormat {
+  static final int DATED_VERSION = 3;
   static final int VERSION = 2;
   static final int FIRST_VERSION = 1;
+
+  static final Bytes DATE_KEY = Bytes.wrap(Space.of(LedgerTime.TABLE).key(LedgerTime.LATEST));
 
   static final int END = 0;
   static final int PUT = 1;

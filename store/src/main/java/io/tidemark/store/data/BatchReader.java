@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Walks a batch in order. Call {@link #open}, and then {@link #next} for every write until it says
  * no; or {@link #nextTransaction}, and {@link #nextWrite} within each. The rows that remember a
- * request come as its transaction's first writes. Reuse one reader for many batches. Malformed
- * bytes are a {@link FormatException}.
+ * request come as its transaction's first writes, after that of a new date. Reuse one reader for
+ * many batches. Malformed bytes are a {@link FormatException}.
  */
 public final class BatchReader {
   /** What a write says about the state that it replaced. */
@@ -20,6 +20,7 @@ public final class BatchReader {
 
   /** What the open transaction has yet to give. */
   private enum Next {
+    DATE_ROW,
     REQUEST_ROW,
     RESULT_ROW,
     WRITE,
@@ -42,6 +43,8 @@ public final class BatchReader {
 
   private int indexes;
   private boolean isFirstVersion;
+  private boolean isDated;
+  private boolean owesDateRow;
   private long term;
   private long seqno;
   private long lastSeqno;
@@ -95,16 +98,22 @@ public final class BatchReader {
     next = Next.NOTHING;
     wallMillis = 0;
     latestMillis = 0;
+    isDated = false;
+    owesDateRow = false;
     if (in.remaining() > 0) {
       int version = in.getByte();
       isFirstVersion = version == BatchFormat.FIRST_VERSION;
-      if (version != BatchFormat.VERSION && !isFirstVersion) {
+      isDated = version == BatchFormat.DATED_VERSION;
+      if (version != BatchFormat.VERSION && !isFirstVersion && !isDated) {
         throw new FormatException(
-            "batch %s has format %d, and this release reads formats %d and %d"
-                .formatted(batch.last(), version, BatchFormat.FIRST_VERSION, BatchFormat.VERSION));
+            "batch %s has format %d, and this release reads formats %d to %d"
+                .formatted(
+                    batch.last(), version, BatchFormat.FIRST_VERSION, BatchFormat.DATED_VERSION));
       }
       seqno = batch.firstSeqno() - 1;
-      wallMillis = in.getNumber();
+      long time = in.getNumber();
+      wallMillis = isDated ? time >>> 1 : time;
+      owesDateRow = isDated && (time & 1) == 1;
     }
     return this;
   }
@@ -137,13 +146,23 @@ public final class BatchReader {
       envelope.read(in.getByte(), in, wallMillis);
       latestMillis = Math.max(latestMillis, envelope.millis());
     }
-    next = hasEnvelope && envelope.hasRequestId() ? Next.REQUEST_ROW : Next.WRITE;
+    next = owesDateRow ? Next.DATE_ROW : firstOwnWrite();
+    owesDateRow = false;
     return true;
+  }
+
+  private Next firstOwnWrite() {
+    return hasEnvelope && envelope.hasRequestId() ? Next.REQUEST_ROW : Next.WRITE;
   }
 
   /** Moves to this transaction's next write, if it has one. */
   public boolean nextWrite() {
     switch (next) {
+      case DATE_ROW -> {
+        derive(BatchFormat.DATE_KEY.array(), Bytes.ofLong(wallMillis).array(), 0, Long.BYTES);
+        tag = BatchFormat.PUT; // Its prior is not known.
+        next = firstOwnWrite();
+      }
       case REQUEST_ROW -> {
         byte[] row = envelope.requestRow(seqno);
         derive(envelope.requestKey(), row, 0, row.length);
@@ -166,7 +185,14 @@ public final class BatchReader {
     return next != Next.NOTHING;
   }
 
-  /** The wall-clock time at which the batch began, or zero for an empty payload. */
+  /**
+   * Whether {@link #wallMillis} is the date of all its transactions, which never falls in a log.
+   */
+  public boolean isDated() {
+    return isDated;
+  }
+
+  /** The time at which the batch began, or zero for an empty payload. */
   public long wallMillis() {
     return wallMillis;
   }

@@ -54,6 +54,22 @@ public final class BatchWriter {
 
   /** Starts a batch, dropping any that was not sealed. Envelopes' times count from this one. */
   public void begin(long batchTerm, long batchFirstSeqno, long batchMillis) {
+    start(batchTerm, batchFirstSeqno, batchMillis);
+    out.putByte(BatchFormat.VERSION).putNumber(batchMillis);
+  }
+
+  /**
+   * The same, for a batch whose time is its transactions' date in the ledger's order.
+   *
+   * @param storesDate whether readers are to make the row of the latest date from it
+   */
+  public void beginDated(
+      long batchTerm, long batchFirstSeqno, long dateMillis, boolean storesDate) {
+    start(batchTerm, batchFirstSeqno, dateMillis);
+    out.putByte(BatchFormat.DATED_VERSION).putNumber(2 * dateMillis + (storesDate ? 1 : 0));
+  }
+
+  private void start(long batchTerm, long batchFirstSeqno, long batchMillis) {
     term = batchTerm;
     firstSeqno = batchFirstSeqno;
     wallMillis = batchMillis;
@@ -62,7 +78,6 @@ public final class BatchWriter {
     spaces.clear();
     names.clear();
     out.truncate(0);
-    out.putByte(BatchFormat.VERSION).putNumber(wallMillis);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
@@ -77,18 +78,21 @@ public final class PeriodKeeper {
     long generationMillis =
         row == null ? latestMillis : Math.min(horizon.generationOpenedMs(), latestMillis);
     boolean turnsOver = millis - generationMillis >= requestMillis;
+    // The ledger's time does not jump with the clocks, and forgetting cannot be undone.
+    long dateMillis = LedgerTime.latestMillis(committed);
+    long surelyPassed = dateMillis == 0 ? millis : Math.min(millis, dateMillis);
     var next =
         new Horizon(
             horizon.period() + 1,
             facts.nowMillis,
-            Math.max(horizon.forgottenBeforeMs(), millis - requestMillis),
+            Math.max(horizon.forgottenBeforeMs(), surelyPassed - requestMillis),
             retired == null ? horizon.retiredPeriods() : retired.number() + 1,
             retired == null ? horizon.retiredThrough() : retired.last(),
             retired == null ? horizon.retiredSealedMs() : retired.sealedMs(),
             horizon.generation() + (turnsOver ? 1 : 0),
             turnsOver ? latestMillis : generationMillis,
             Forgetting.asked(committed));
-    var sealed = new Period(horizon.period(), last, facts.nowMillis);
+    var sealed = new Period(horizon.period(), last, Math.max(facts.nowMillis, dateMillis));
     return new Operation.Inline(tx -> write(tx, horizon, next, sealed));
   }
 

@@ -30,6 +30,8 @@ final class Access {
     VERSION
   }
 
+  static final int UNDATED = -1;
+
   private static final int LARGE_BYTES = 64;
   private static final long OWN_BYTES = 160;
 
@@ -49,6 +51,9 @@ final class Access {
   boolean isSet;
 
   byte @Nullable [] value;
+
+  /** Where the sequencer writes the transaction's date into {@link #value}, if anywhere. */
+  int dateOffset = UNDATED;
 
   /** The key just before this transaction, if known. Set by the sequencer. */
   @Nullable Versioned prior;
@@ -136,6 +141,7 @@ final class Access {
   void dropWrites() {
     isSet = false;
     value = null;
+    dateOffset = UNDATED;
     delta = 0;
     bound = null;
     otherBounds = null;

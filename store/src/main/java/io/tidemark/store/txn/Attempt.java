@@ -57,6 +57,9 @@ final class Attempt<T> {
   /** Whether it runs on a follower, as a head start. */
   boolean isEarly;
 
+  /** Whether a run counted on a date that the ledger's time had not reached. */
+  boolean isAheadOfDates;
+
   /** Whether its caller is a thread of this process. */
   boolean isEmbedded;
 

@@ -12,6 +12,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Retired;
@@ -36,7 +37,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,7 +70,7 @@ final class Draft implements StoredTransaction {
   private final boolean hasForecast;
   private final Thread thread = Thread.currentThread();
   private @Nullable Reader rights;
-  private @Nullable Predicate<Instant> reached;
+  private @Nullable Reach reach;
   private @Nullable Catalog catalog;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
@@ -80,6 +80,7 @@ final class Draft implements StoredTransaction {
   private @Nullable RunningCall running;
   private int steps;
   private long expiryMillis = Prepared.NEVER;
+  private long earliestMillis;
 
   /**
    * The procedure that another has called, while it runs. Its application decides what it writes.
@@ -120,8 +121,8 @@ final class Draft implements StoredTransaction {
   }
 
   /** For a query, whose version is not the newest just because it runs now. */
-  void findReachIn(Predicate<Instant> times) {
-    reached = times;
+  void findReachIn(Reach judge) {
+    reach = judge;
   }
 
   @Override
@@ -202,15 +203,37 @@ final class Draft implements StoredTransaction {
 
   @Override
   public boolean reaches(Instant time) {
-    if (reached != null) {
-      return reached.test(time);
+    long latestMillis;
+    try {
+      latestMillis = reads.time(() -> LedgerTime.latestMillis(snapshot));
+    } catch (RuntimeException e) {
+      throw failed(e);
     }
-    Duration left = Instant.ofEpochMilli(nowMillis).until(time);
-    if (left.isPositive() && left.compareTo(Preparer.LONGEST_WAIT_FOR_TIME) <= 0) {
-      String message = "the answer is not final before %s; ask again then".formatted(time);
-      throw failed(new TidemarkException(ErrorCode.UNAVAILABLE, message, left, null));
+    if (reach != null) {
+      return reach.covers(latestMillis, time);
     }
-    return !left.isPositive();
+    if (Reach.BY_DATE.covers(latestMillis, time)) {
+      return true;
+    }
+    Duration wait = Reach.waitFor(time, nowMillis, latestMillis);
+    if (wait == null || attempt.isAheadOfDates) {
+      return false;
+    }
+    if (wait.isPositive()) {
+      Instant then = Instant.ofEpochMilli(nowMillis).plus(wait);
+      String message = "the answer is not final before %s; ask again then".formatted(then);
+      throw failed(new TidemarkException(ErrorCode.UNAVAILABLE, message, wait, null));
+    }
+    // The call's own date will close the span, and the sequencer checks that it does.
+    if (time.isAfter(Instant.ofEpochMilli(earliestMillis))) {
+      earliestMillis = time.plusNanos(999_999).toEpochMilli(); // Rounded up.
+    }
+    return true;
+  }
+
+  /** The earliest date with which the run holds. */
+  long earliestMillis() {
+    return earliestMillis;
   }
 
   /** From when on the run no longer holds, because of what it was told of the time. */
@@ -267,10 +290,21 @@ final class Draft implements StoredTransaction {
 
   @Override
   public void append(Table table, Bytes owner, Bytes value) {
+    appendRow(table, owner, value, Access.UNDATED);
+  }
+
+  @Override
+  public void appendDated(Table table, Bytes owner, Bytes value, int dateOffset) {
+    Objects.checkFromIndexSize(dateOffset, LedgerTime.DATE_BYTES, value.length());
+    // A copy, since the sequencer writes into it.
+    appendRow(table, owner, Bytes.wrap(value.array().clone()), dateOffset);
+  }
+
+  private void appendRow(Table table, Bytes owner, Bytes value, int dateOffset) {
     try {
       StoredKey key = requireOwn(enter(table)).appendedKey(owner, appended++);
       Limits.require("a value's size", value.length(), Limits.VALUE_BYTES);
-      footprint.insertDerived(key, value.array());
+      footprint.insertDerived(key, value.array()).dateOffset = dateOffset;
       insideOperation = false;
     } catch (RuntimeException e) {
       throw failed(e);

@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Order;
@@ -255,12 +256,14 @@ final class Footprint implements StoredReader {
   /**
    * Puts a key without looking it up, because a row that this run has read shows it to be absent.
    */
-  void insertDerived(StoredKey key, byte[] value) {
+  @CanIgnoreReturnValue
+  Access insertDerived(StoredKey key, byte[] value) {
     // If a run ahead of this one removes the key, the snapshot may still have it.
     if (forecast.find(key) == null) {
       access(key).isFetched = true;
     }
     set(key, value, true);
+    return access(key);
   }
 
   /** The key's access, ready for an add. */

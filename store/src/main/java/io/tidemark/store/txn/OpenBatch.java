@@ -1,13 +1,16 @@
 package io.tidemark.store.txn;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
+import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.window.StoredKey;
@@ -24,12 +27,20 @@ final class OpenBatch {
   /** A call that only reads keeps its result if that costs about what a payment does. */
   private static final int LONGEST_READ_RESULT = 1024;
 
+  private static final StoredKey LATEST_DATE = timeKey(LedgerTime.LATEST);
+  private static final StoredKey FIRST_DATE = timeKey(LedgerTime.START);
+
   private final Store store;
   private final Window window;
   private final long term;
   private final BatchWriter writer = new BatchWriter();
   private long firstSeqno;
   private int count;
+  private long dateMillis;
+  private boolean isInOrder;
+
+  /** The date that this term last wrote to the state. */
+  private long storedMillis;
 
   /** How many rows the open transaction has appended. */
   private int appended;
@@ -53,11 +64,30 @@ final class OpenBatch {
     return count >= FULL_COUNT || (count > 0 && writer.sizeBytes() >= FULL_BYTES);
   }
 
+  /**
+   * Sets the date of the next batch's transactions.
+   *
+   * @param inOrder whether this and all later dates are promised never to fall
+   */
+  void setDate(long millis, boolean inOrder) {
+    Check.that(count == 0, "a batch has one date");
+    dateMillis = millis;
+    isInOrder = inOrder;
+  }
+
+  long dateMillis() {
+    return dateMillis;
+  }
+
   /** Makes the next transaction of the resolved writes and the request's record. */
-  TxId add(List<Access> accesses, RequestRecord record, Result result, long wallMillis) {
+  TxId add(List<Access> accesses, RequestRecord record, Result result) {
     if (count == 0) {
       firstSeqno = store.head().seqno() + 1;
-      writer.begin(term, firstSeqno, wallMillis);
+      if (isInOrder) {
+        writer.beginDated(term, firstSeqno, dateMillis, dateMillis != storedMillis);
+      } else {
+        writer.begin(term, firstSeqno, dateMillis);
+      }
     }
     long seqno = firstSeqno + count++;
     describe(seqno, record, verdictOf(accesses, record, result), result);
@@ -67,6 +97,9 @@ final class OpenBatch {
       if (access.isWrite()) {
         write(seqno, access);
       }
+    }
+    if (isInOrder && dateMillis != storedMillis) {
+      storeDate(seqno);
     }
     writer.endTransaction();
     return new TxId(term, seqno);
@@ -113,8 +146,28 @@ final class OpenBatch {
     }
   }
 
+  /** The date is a row, so that it is in every version, checkpoint and backup. */
+  private void storeDate(long seqno) {
+    if (store.latestDateMillis() == 0) {
+      byte[] start = new LedgerTime.Start(seqno, dateMillis).encode().array();
+      window.write(term, seqno, FIRST_DATE, start);
+      writer.insert(FIRST_DATE.bytes(), start);
+    }
+    // Other replicas make this row from the batch's header.
+    window.write(term, seqno, LATEST_DATE, Bytes.ofLong(dateMillis).array());
+    window.noteDate(seqno, dateMillis);
+    storedMillis = dateMillis;
+  }
+
+  private static StoredKey timeKey(Bytes key) {
+    return new StoredKey(Space.of(LedgerTime.TABLE).key(key));
+  }
+
   private void write(long seqno, Access access) {
     if (Stamp.isUnsequenced(access.key.bytes())) {
+      if (access.dateOffset != Access.UNDATED && access.resolved != null) {
+        LedgerTime.writeDate(access.resolved, access.dateOffset, dateMillis);
+      }
       byte[] key = Stamp.restamped(access.key.bytes(), seqno, appended++);
       window.write(term, seqno, new StoredKey(key), access.resolved);
       writer.insert(key, access.resolved);

@@ -52,6 +52,9 @@ public final class Prepared<T> {
   /** The wall time from which on the run no longer holds. */
   long expiryMillis = NEVER;
 
+  /** The run holds only if it gets this date or a later one. */
+  long earliestMillis;
+
   Prepared(
       Attempt<T> attempt,
       Snapshot snapshot,

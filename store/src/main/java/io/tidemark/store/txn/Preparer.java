@@ -24,18 +24,13 @@ import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs requests against snapshots. Thread-safe; a call runs user code and may wait for the disk.
  */
 public final class Preparer {
-  /** How far ahead a time may be for {@link Transaction#reaches} to wait for it. */
-  public static final Duration LONGEST_WAIT_FOR_TIME = Duration.ofSeconds(6);
-
   /** The outcome of a shipped run that cannot be validated. The request itself must be sent. */
   public static final Outcome RUN_IT_HERE =
       new Outcome.Refused(
@@ -49,7 +44,7 @@ public final class Preparer {
   private final RequestAge age;
   private final BusyReruns busyReruns;
   private final RunFailures failures;
-  private final Predicate<Instant> reached;
+  private final Reach reach;
 
   public Preparer(Catalogs catalogs) {
     this(catalogs, TransactionOptions.DEFAULT);
@@ -74,10 +69,10 @@ public final class Preparer {
     this.busyReruns = new BusyReruns(options.nanoClock());
     this.age = new RequestAge(options.requestRetention());
     this.failures = new RunFailures();
-    this.reached = _ -> false;
+    this.reach = Reach.BY_DATE;
   }
 
-  private Preparer(Preparer same, Predicate<Instant> reached) {
+  private Preparer(Preparer same, Reach reach) {
     this.monitor = same.monitor;
     this.code = same.code;
     this.catalogs = same.catalogs;
@@ -85,12 +80,12 @@ public final class Preparer {
     this.busyReruns = same.busyReruns;
     this.age = same.age;
     this.failures = same.failures;
-    this.reached = reached;
+    this.reach = reach;
   }
 
   /** The same, for a query of whose version it is known what it {@link Transaction#reaches}. */
-  public Preparer reaching(Predicate<Instant> times) {
-    return new Preparer(this, times);
+  public Preparer reaching(Reach judge) {
+    return new Preparer(this, judge);
   }
 
   /** The same, but its runs and their lost races show in no monitor. */
@@ -156,6 +151,7 @@ public final class Preparer {
     Request request = prepared.attempt.request;
     if (!(prepared.ending instanceof Ending.Ran ran)
         || !prepared.ranges.isEmpty()
+        || prepared.earliestMillis > 0
         || prepared.runNanos > Reservations.LAPSE_NANOS) {
       return false;
     }
@@ -202,7 +198,7 @@ public final class Preparer {
     var attempt = new Attempt<>(this, request, request, wallMillis());
     Draft draft = new Draft(catalogs, options, attempt, snapshot, newReadTimer(), Forecast.NONE);
     draft.findRightsIn(rights);
-    draft.findReachIn(reached);
+    draft.findReachIn(reach);
     try {
       Result result =
           resultOf(
@@ -308,6 +304,7 @@ public final class Preparer {
             attempt, snapshot, ending, footprint.accesses(), footprint.ranges(), runNanos);
     prepared.asked = footprint.asked();
     prepared.expiryMillis = draft.expiryMillis();
+    prepared.earliestMillis = draft.earliestMillis();
     return prepared;
   }
 

@@ -72,6 +72,20 @@ public final class Sequencer<T> {
     default boolean isShared() {
       return true;
     }
+
+    /** False while a release that lets dates fall may still lead. */
+    default boolean keepsDatesInOrder() {
+      return true;
+    }
+
+    /**
+     * The date for the next batch. One that is before the latest is not used.
+     *
+     * @param latestMillis the latest date so far, or zero
+     */
+    default long dateAfter(long latestMillis, long wallMillis) {
+      return wallMillis;
+    }
   }
 
   private final Store store;
@@ -267,6 +281,14 @@ public final class Sequencer<T> {
       lose(prepared, null);
       return Fate.LOST;
     }
+    if (batch.isEmpty()) {
+      dateNextBatch();
+    }
+    if (batch.dateMillis() < prepared.earliestMillis) {
+      prepared.attempt.isAheadOfDates = true;
+      lose(prepared, null);
+      return Fate.LOST;
+    }
     if (reservations.parkIfBlocked(prepared)) {
       prepared.rangesSeqno = batch.lastSeqno();
       return Fate.OTHER;
@@ -276,6 +298,16 @@ public final class Sequencer<T> {
       seal();
     }
     return fate;
+  }
+
+  private void dateNextBatch() {
+    long latest = store.latestDateMillis();
+    if (latest > 0 || output.keepsDatesInOrder()) {
+      long date = Math.max(latest, output.dateAfter(latest, time.wallMillis()));
+      batch.setDate(Math.max(1, date), true); // Zero stands for none.
+    } else {
+      batch.setDate(time.wallMillis(), false);
+    }
   }
 
   /**
@@ -326,15 +358,13 @@ public final class Sequencer<T> {
         try {
           resolveWrites(prepared.accesses);
         } catch (Decline decline) {
-          hold(
-              prepared,
-              issue(prepared, List.of(), ran, Shortfalls.explain(decline, prepared.accesses)));
+          hold(prepared, issue(List.of(), ran, Shortfalls.explain(decline, prepared.accesses)));
           return Fate.OTHER;
         } catch (TidemarkException notACounter) {
           hold(prepared, new Outcome.Refused(notACounter));
           return Fate.OTHER;
         }
-        hold(prepared, issue(prepared, prepared.accesses, ran, ran.result()));
+        hold(prepared, issue(prepared.accesses, ran, ran.result()));
         return Fate.WROTE;
       }
     }
@@ -363,8 +393,8 @@ public final class Sequencer<T> {
     }
   }
 
-  private Outcome issue(Prepared<T> prepared, List<Access> writes, Ending.Ran ran, Result result) {
-    TxId id = batch.add(writes, ran.record(), result, prepared.attempt.millis);
+  private Outcome issue(List<Access> writes, Ending.Ran ran, Result result) {
+    TxId id = batch.add(writes, ran.record(), result);
     long millis = ran.record().envelope().millis();
     time.sequenced(millis);
     window.noteTime(millis);

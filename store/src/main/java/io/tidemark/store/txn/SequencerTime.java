@@ -10,13 +10,20 @@ final class SequencerTime {
   static final long TOLERANCE_MILLIS = 2000;
 
   private long millis;
+  private long wallMillis;
 
   long millis() {
     return millis;
   }
 
+  /** The last reading of the wall clock. */
+  long wallMillis() {
+    return wallMillis;
+  }
+
   /** Takes a reading of the wall clock, and follows a clock that was set back. */
   void read(long wallMillis) {
+    this.wallMillis = wallMillis;
     millis = millis > wallMillis + TOLERANCE_MILLIS ? wallMillis : Math.max(millis, wallMillis);
   }
 

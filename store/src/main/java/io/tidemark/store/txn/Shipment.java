@@ -6,6 +6,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.FormatException;
@@ -17,6 +18,7 @@ import io.tidemark.store.window.StoredKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * shipment = code, term, seqno, wall millis, life, run nanos, result, record, call, count, access*
- * access   = flags, key, [value], [term, seqno, fetched value], [sum of adds, count, bound*]
+ * access   = flags, key, [value], [date's offset], [term, seqno, fetched value],
+ *            [sum of adds, count, bound*]
  * </pre>
  *
  * <p>A rewrite of a large value crosses the link about once, and not three times. The value is a
@@ -60,6 +63,7 @@ record Shipment(
   private static final int SET = 16;
   private static final int PUT = 32;
   private static final int ADD = 64;
+  private static final int DATED = 128;
   private static final List<Dependence> DEPENDENCES = List.of(Dependence.values());
 
   private record KnownBound(Bytes encoded, Bound bound) {}
@@ -171,6 +175,9 @@ record Shipment(
     if (access.value != null) {
       Delta.put(access.value, arguments, out);
     }
+    if (access.dateOffset != Access.UNDATED) {
+      out.putNumber(access.dateOffset);
+    }
     if (access.fetched != null && !putFetched(out, access.fetched, access.value)) {
       access.forgetLargeValue();
       out.array()[start] = (byte) flagsOf(access);
@@ -200,7 +207,8 @@ record Shipment(
         | (access.fetched != null ? FOUND : 0)
         | (access.isSet ? SET : 0)
         | (access.value != null ? PUT : 0)
-        | (access.hasAdd() ? ADD : 0);
+        | (access.hasAdd() ? ADD : 0)
+        | (access.dateOffset != Access.UNDATED ? DATED : 0);
   }
 
   private static Access access(ByteReader in, byte[] arguments) {
@@ -210,6 +218,10 @@ record Shipment(
     access.isFetched = (flags & FETCHED) != 0;
     if ((flags & SET) != 0) {
       access.set((flags & PUT) != 0 ? Delta.get(in, arguments, MAX_BYTES) : null);
+    }
+    if ((flags & DATED) != 0) {
+      int room = Objects.requireNonNull(access.value).length;
+      access.dateOffset = Objects.checkFromIndexSize(in.getInt(room), LedgerTime.DATE_BYTES, room);
     }
     if ((flags & FOUND) != 0) {
       byte[] value = access.value == null ? NOTHING : access.value;

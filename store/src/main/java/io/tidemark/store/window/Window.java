@@ -40,6 +40,8 @@ public final class Window {
   private Settings settings;
   private long writtenSeqno;
   private long latestMillis;
+  private long dateMillis;
+  private long firstDatedSeqno;
   private long heldSeqno = Long.MAX_VALUE;
   private long queueSeqno = Long.MAX_VALUE;
   private volatile WindowView view;
@@ -81,6 +83,23 @@ public final class Window {
     if (reader.latestMillis() != 0) {
       noteTime(reader.latestMillis());
     }
+    if (reader.isDated()) {
+      noteDate(batch.firstSeqno(), reader.wallMillis());
+    }
+  }
+
+  /** Takes the date of the batch that starts at this sequence number. */
+  public void noteDate(long seqno, long millis) {
+    firstDatedSeqno = dateMillis == 0 ? seqno : firstDatedSeqno;
+    dateMillis = millis;
+  }
+
+  /**
+   * No batch that was written since the last reset has a later date. Zero if none of those that
+   * still stand has one.
+   */
+  public long dateMillis() {
+    return dateMillis;
   }
 
   /** Takes the wall-clock time that a written transaction saw. */
@@ -170,6 +189,9 @@ public final class Window {
       growing = null;
       writtenSeqno = position.seqno();
     }
+    if (firstDatedSeqno > position.seqno()) {
+      dateMillis = 0;
+    }
     if (settings.since() > position.seqno()) {
       settings = new Settings(position.seqno());
     }
@@ -192,6 +214,7 @@ public final class Window {
     versions = Versions.emptyAt(position.seqno());
     growing = null;
     writtenSeqno = 0;
+    dateMillis = 0;
     settings = new Settings(position.seqno());
     head = position;
     committed = position;

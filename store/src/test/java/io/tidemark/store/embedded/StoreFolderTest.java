@@ -81,12 +81,15 @@ class StoreFolderTest {
     Path database = folder.resolve("db");
     Path manifest = database.resolve(Files.readString(database.resolve("CURRENT")).strip());
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(LITTLE_ENDIAN);
+    // The last record may be a compaction's. The one before it is always of the last commit.
     int last = 0;
+    int beforeLast = 0;
     for (int at = 0; at < bytes.limit(); at += RECORD_HEADER_BYTES + bytes.getChar(at + 4)) {
+      beforeLast = last;
       last = at;
     }
     byte[] flipped = bytes.array().clone();
-    flipped[last + 5] ^= 0x40;
+    flipped[beforeLast + 5] ^= 0x40;
     Files.write(manifest, flipped);
     List<Path> files = MoreFiles.listFiles(database);
 

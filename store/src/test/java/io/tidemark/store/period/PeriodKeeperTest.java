@@ -13,6 +13,7 @@ import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -24,11 +25,16 @@ class PeriodKeeperTest {
   private static final long START = 1_800_000_000_000L;
   private static final Table PLAIN = Table.of("plain", Table.Layout.LARGE);
 
-  /** It is never told to commit, or it would seal periods by the real clock too. */
-  private final EmbeddedStore store = EmbeddedStore.inMemory();
+  private long nowMillis = START;
+
+  /** How far the wall clocks have jumped ahead of the ledger's time. */
+  private long jumpMillis;
+
+  /** It is never told to commit, or it would seal periods by itself too. */
+  private final EmbeddedStore store =
+      EmbeddedStore.inMemory(() -> Instant.ofEpochMilli(nowMillis - jumpMillis));
 
   private final PeriodKeeper keeper = new PeriodKeeper(Duration.ofDays(1), Duration.ofDays(2));
-  private long nowMillis = START;
   private long archivedSeqno = Long.MAX_VALUE;
   private boolean isDiskShort;
   private boolean summarises = true;
@@ -76,16 +82,39 @@ class PeriodKeeperTest {
   void aShortJumpOfEveryClockLetsNothingGo() {
     busyHours(3);
     long trueMillis = nowMillis;
-    nowMillis += 1000 * HOUR;
+    jumpMillis = 1000 * HOUR;
+    nowMillis += jumpMillis;
     busyHours(1);
     assertThat(horizon().lastingMs(Duration.ofDays(1))).isBetween(START, trueMillis);
     nowMillis = trueMillis;
+    jumpMillis = 0;
     busyHours(2);
 
     assertThat(horizon().forgottenBeforeMs()).isLessThan(START);
     assertThat(horizon().retiredThrough()).isEqualTo(TxId.ZERO);
     busyHours(60);
     assertThat(horizon().period() - horizon().retiredPeriods()).isBetween(48L, 50L);
+  }
+
+  @Test
+  void aLongJumpThatTheLedgersTimeDidNotFollowForgetsNoRequestId() {
+    busyHours(3);
+    jumpMillis = 1000 * HOUR;
+    nowMillis += jumpMillis;
+    busyHours(5);
+
+    assertThat(horizon().forgottenBeforeMs()).isLessThan(START);
+  }
+
+  @Test
+  void aPeriodIsSealedNoEarlierThanItsLastDate() {
+    busyHours(3);
+    nowMillis -= 1000 * HOUR;
+    busyHours(1);
+
+    try (Snapshot head = store.snapshot()) {
+      assertThat(Period.read(head, horizon().period() - 1).sealedMs()).isEqualTo(START + 3 * HOUR);
+    }
   }
 
   @Test

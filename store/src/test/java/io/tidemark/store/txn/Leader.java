@@ -52,6 +52,8 @@ final class Leader implements Sequencer.Output<Leader.Reply> {
   final List<Rerun<Reply>> reruns = new ArrayList<>();
   Sequencer<Reply> sequencer;
   boolean commitsByItself;
+  boolean keepsDatesInOrder = true;
+  long ledgerAheadMillis;
   long nanos;
   long millis = 1_800_000_000_000L;
   final Preparer preparer;
@@ -192,6 +194,16 @@ final class Leader implements Sequencer.Output<Leader.Reply> {
   @Override
   public boolean commitsByItself() {
     return commitsByItself;
+  }
+
+  @Override
+  public boolean keepsDatesInOrder() {
+    return keepsDatesInOrder;
+  }
+
+  @Override
+  public long dateAfter(long latestMillis, long wallMillis) {
+    return wallMillis + ledgerAheadMillis;
   }
 
   @Override

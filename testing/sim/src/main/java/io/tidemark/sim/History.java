@@ -90,6 +90,7 @@ final class History {
   }
 
   private final Map<TxId, Version> versions = new HashMap<>();
+  private final Dates dates = new Dates();
   private final List<TxId> issued = new ArrayList<>();
   private final List<Version> termStarts = new ArrayList<>();
   private final List<Version> committed = new ArrayList<>();
@@ -198,6 +199,7 @@ final class History {
       Violation.unless(same, Rule.UNIQUE_IDS, entry, "after", previous, "is also", known.entry);
       return;
     }
+    dates.appended(entry, previous);
     Version parent = version(previous);
     for (long seqno = entry.firstSeqno(); seqno <= entry.lastSeqno(); seqno++) {
       parent = new Version(new TxId(entry.term(), seqno), parent, entry);

@@ -15,6 +15,7 @@ import io.tidemark.store.app.Library;
 import io.tidemark.store.engine.MemoryEngine;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -42,6 +43,7 @@ final class Machine {
   private double clockRate;
   private long clockOffset;
   private Duration clockDoubt = Duration.ZERO;
+  private Duration wallClockError = Duration.ZERO;
   private Folder folder;
   private Folder backup;
   private final Set<String> revoked = new HashSet<>();
@@ -153,6 +155,16 @@ final class Machine {
   /** Whether its clock is slower than leases allow for. */
   boolean isTooSlow() {
     return clockRate < 1 - MAX_DRIFT;
+  }
+
+  Instant wallClock() {
+    return Node.EPOCH.plusNanos(world.now()).plus(wallClockError);
+  }
+
+  /** Steps its wall clock, so that it is this far ahead of the true time. */
+  void setWallClockError(Duration error) {
+    world.trace(this, "has a wall clock that is off by " + error);
+    wallClockError = error;
   }
 
   Duration clockDoubt() {

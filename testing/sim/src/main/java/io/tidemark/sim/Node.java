@@ -19,6 +19,7 @@ import io.tidemark.server.replica.Reception;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.server.replica.Sequenced;
 import io.tidemark.server.replica.Standing;
+import io.tidemark.server.time.LedgerClock;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.app.Holdings;
@@ -27,6 +28,7 @@ import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.TransactionOptions;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -46,6 +48,7 @@ final class Node implements Core {
   private final Machine machine;
   private final List<NodeId> configured;
   private final Storage storage;
+  private final LedgerClock ledgerClock;
   private final Replica replica;
   private final Reception reception;
   private final Proposer proposer;
@@ -81,8 +84,7 @@ final class Node implements Core {
             Settings.DEFAULT_LEASE,
             profile.inFlightBytes(),
             profile.hubs());
-    var clocks =
-        TransactionOptions.DEFAULT.withClocks(() -> EPOCH.plusNanos(world.now()), machine::clock);
+    var clocks = TransactionOptions.DEFAULT.withClocks(machine::wallClock, machine::clock);
     Library jars = machine.jars();
     var deployed =
         jars == null ? null : new DeployedCatalogs(storage.store(), List.of(new Bank()), jars);
@@ -90,6 +92,7 @@ final class Node implements Core {
         world
             .preparerFor(this)
             .orElseGet(() -> new Preparer(deployed == null ? CATALOG : deployed, clocks));
+    ledgerClock = new LedgerClock(new MachineClocks(machine, preparer));
     replica =
         new Replica(
             settings,
@@ -350,6 +353,16 @@ final class Node implements Core {
     @Override
     public void checkpointNeeded(String source, long throughSeqno) {
       storage.fetchCheckpoint(throughSeqno);
+    }
+
+    @Override
+    public InstantSource wallClock() {
+      return machine::wallClock;
+    }
+
+    @Override
+    public long dateAfter(long latestMillis) {
+      return ledgerClock.dateAfter(latestMillis);
     }
 
     @Override

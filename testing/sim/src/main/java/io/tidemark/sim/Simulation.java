@@ -1,6 +1,7 @@
 package io.tidemark.sim;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,8 @@ final class Simulation {
     cluster.contract().expectNoStop();
     var nemesis = new Nemesis(cluster, clients);
 
+    stepWallClocks(cluster);
+
     world.run(Duration.ofNanos(world.millis(2500, 7000)));
 
     nemesis.stop();
@@ -63,6 +66,17 @@ final class Simulation {
     progress.requireOfAll();
     if (javaClient != null) {
       javaClient.judge();
+    }
+  }
+
+  /** Steps some wall clocks while the other faults last, by anything from a moment to a month. */
+  private static void stepWallClocks(Cluster cluster) {
+    World world = cluster.world();
+    for (int steps = world.random().nextInt(6); steps > 0; steps--) {
+      long most = world.pick(List.of(300L, 3000L, 50_000L, Duration.ofDays(30).toMillis()));
+      var error = Duration.ofMillis(world.random().nextLong(-most, most));
+      world.after(
+          world.millis(100, 2500), () -> world.pick(cluster.machines()).setWallClockError(error));
     }
   }
 }

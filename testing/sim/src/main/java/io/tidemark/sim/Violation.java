@@ -37,6 +37,8 @@ final class Violation extends RuntimeException {
     UNIQUE_IDS,
     /** 6, 8: a request takes effect once at most, and a refused attempt never does. */
     ONCE_ONLY,
+    /** No transaction has an earlier date than the one before it. */
+    TIME_FALLS,
     /** 9: a confirmed majority commits, and after healing every ID is final everywhere. */
     PROGRESS,
     /** 14: a cluster that has lost nothing disputes no true head, and no confirmed node stops. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.server.replica.Standing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,8 +114,7 @@ class ClockDriftTest {
   }
 
   @Test
-  @KnownIssue("A cut-off leader whose monotonic clock stands still says Pending after Invalid")
-  void aLeaderWhoseClockHasStoppedNeverSaysPendingOfAnInvalidWrite() {
+  void aLeaderWhoseMonotonicClockHasStoppedNeverSaysPendingOfAnInvalidWrite() {
     var s = new Scenario(3);
     Machine old = s.leader();
     s.isolate(old);
@@ -128,5 +126,21 @@ class ClockDriftTest {
     assertThat(s.status(s.leaderAmong(s.allBut(old)), doomed).answer()).isEqualTo(TxStatus.INVALID);
 
     assertThat(standing.status(doomed, stoppedAt)).isNotEqualTo(TxStatus.PENDING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3600, 1, 3600})
+  void aStepOfTheWallClocksCostsNoElectionAndNoMoreThanAHeartbeatOfLease(int seconds) {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    s.run(ofSeconds(1));
+    long term = s.term();
+
+    s.cluster.machines().forEach(machine -> machine.setWallClockError(ofSeconds(seconds)));
+
+    assertThat(s.await("it has its lease", () -> Scenario.inOffice(leader)))
+        .isLessThan(ofMillis(seconds < 0 ? 1 : 150));
+    s.commit(leader);
+    assertThat(s.term()).isEqualTo(term);
   }
 }

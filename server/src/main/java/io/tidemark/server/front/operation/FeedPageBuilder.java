@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.Entry;
 import io.tidemark.store.Catalog;
@@ -121,7 +122,7 @@ final class FeedPageBuilder {
   }
 
   private void describe(TxId id, Envelope envelope, FeedTransaction.Builder transaction) {
-    transaction.setTimeMs(envelope.millis());
+    transaction.setTimeMs(batch.isDated() ? batch.wallMillis() : envelope.millis());
     if (!envelope.procedure().isEmpty()) {
       transaction.setProcedure(envelope.procedure());
     }
@@ -139,7 +140,11 @@ final class FeedPageBuilder {
 
   private Optional<Table> tableOf(Space space, Access access) {
     String name = space.name();
-    boolean isTable = !space.family().holdsRequests() && !name.contains("/");
+    // The rows of the ledger's time only repeat the transaction's own.
+    boolean isTable =
+        !space.family().holdsRequests()
+            && !name.contains("/")
+            && !name.equals(LedgerTime.TABLE.name());
     return isTable && (tables.isEmpty() || tables.contains(name))
         ? Optional.of(followed(name, access))
         : Optional.empty();

@@ -13,6 +13,7 @@ import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.metrics.Waits;
 import io.tidemark.server.replica.Report;
 import io.tidemark.server.replica.Standing;
+import io.tidemark.server.time.MajorityClock;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineStats;
@@ -163,6 +164,12 @@ public final class NodeStatuses {
             .setCounters(counters(report.counters()));
 
     sources.archive().status().ifPresent(status::setArchive);
+    MajorityClock clock = sources.clock();
+    if (clock.isKnown()) {
+      var clocks = status.getClocksBuilder();
+      clocks.setOwnMs(clock.ownMillis()).setMajorityMs(clock.millis());
+      clock.ledger().reading().ifPresent(clocks::setLedgerMs);
+    }
     pins.stream().findFirst().map(Wire::version).ifPresent(status::setOldestPin);
     node.members().forEach(member -> status.addReplicas(progress(describe(member), report)));
     report.members().stream()

@@ -4,6 +4,7 @@ import io.tidemark.log.LogReader;
 import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.time.MajorityClock;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.Engine;
@@ -25,6 +26,7 @@ public record Sources(
     History history,
     LogReader log,
     Revocations revocations,
+    MajorityClock clock,
     ArchiveService archive) {
   Sources with(Preparer other) {
     return new Sources(
@@ -38,6 +40,7 @@ public record Sources(
         history,
         log,
         revocations,
+        clock,
         archive);
   }
 }

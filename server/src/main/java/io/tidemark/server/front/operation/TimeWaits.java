@@ -2,10 +2,10 @@ package io.tidemark.server.front.operation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Comparators;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.server.front.request.Origin;
-import io.tidemark.store.txn.Preparer;
+import io.tidemark.server.time.Ticks;
+import io.tidemark.store.txn.Reach;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.QueryReply;
 import io.tidemark.wire.v1.QueryRequest;
@@ -14,73 +14,90 @@ import io.tidemark.wire.v1.View;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 
 /**
  * Gives a query that asks whether its version {@linkplain Transaction#reaches reaches} a time one
- * that does. Where that cannot be had soon, the run that was told "no" is the answer.
+ * that does: it waits for that time, commits a tick, and runs the query once more. Where that
+ * fails, the run that was told "no" is the answer.
  */
 final class TimeWaits {
-  /** Meanwhile the query is run at doubling intervals, since new rows may make it stop asking. */
-  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
-
-  /** So that a timer which is a little early costs no further pause. */
-  private static final Duration SLACK = Duration.ofMillis(10);
-
   private static final Duration CATCHING_UP = Duration.ofSeconds(2);
 
-  /** One run of a query. */
-  private interface Run {
-    CompletableFuture<QueryReply> with(ReadOptions options, Predicate<Instant> reached);
-  }
+  /** A tick is dated too early if it was already in flight, or the leader's clock is a bit slow. */
+  private static final int MOST_TICKS = 3;
 
   private final Sources sources;
   private final Versions versions;
+  private final Ticks ticks;
 
   TimeWaits(Sources sources, Versions versions) {
     this.sources = sources;
     this.versions = versions;
+    this.ticks = new Ticks(sources.replica(), sources.store());
   }
 
   CompletableFuture<QueryReply> query(Origin origin, QueryRequest request) {
-    Run run =
-        (chosen, reached) ->
-            new Reads(sources.with(sources.preparer().reaching(reached)), versions)
-                .query(origin, request.toBuilder().setOptions(chosen).build());
-    ReadOptions options = request.getOptions();
-    return options.hasAt() ? run.with(options, _ -> false) : answer(options, run, FIRST_PAUSE);
-  }
-
-  private CompletableFuture<QueryReply> answer(ReadOptions options, Run run, Duration pause) {
-    var asked = new AtomicReference<Instant>();
-    Predicate<Instant> noting =
-        time -> {
-          asked.set(time);
-          return false;
+    var missed = new AtomicReference<Instant>();
+    var committedMillis = new AtomicLong();
+    Reach noting =
+        (latestMillis, time) -> {
+          boolean isReached = isCommittedPast(latestMillis, time);
+          if (!isReached) {
+            missed.set(time);
+            committedMillis.set(ticks.committedMillis());
+          }
+          return isReached;
         };
-    return run.with(options, noting)
+    return run(origin, request, noting)
         .thenCompose(
             reply -> {
-              Instant wanted = asked.get();
-              if (wanted == null) {
-                return completedFuture(reply);
-              }
-              Instant now = Instant.ofEpochMilli(sources.preparer().wallMillis());
-              Duration left = now.until(wanted);
-              if (!left.isPositive()) {
-                return catchUp()
-                    .thenCompose(
-                        done ->
-                            done
-                                ? run.with(onceCaughtUp(options), time -> !time.isAfter(now))
-                                : completedFuture(reply));
-              }
-              return Comparators.max(left, pause).compareTo(Preparer.LONGEST_WAIT_FOR_TIME) > 0
+              Instant time = missed.get();
+              return time == null || request.getOptions().hasAt()
                   ? completedFuture(reply)
-                  : Tasks.after(Comparators.min(pause, left.plus(SLACK)))
-                      .thenCompose(_ -> answer(options, run, pause.multipliedBy(2)));
+                  : runPast(time, committedMillis.get(), origin, request, reply);
             });
+  }
+
+  private CompletableFuture<QueryReply> runPast(
+      Instant time, long committedMillis, Origin origin, QueryRequest request, QueryReply first) {
+    Duration wait = Reach.waitFor(time, sources.preparer().wallMillis(), committedMillis);
+    if (wait == null) {
+      return completedFuture(first);
+    }
+    // While release 0.2.0 may lead, no date closes a span, and only the wait speaks for it.
+    boolean isDated = committedMillis > 0;
+    Reach reach = isDated ? this::isCommittedPast : (_, asked) -> !asked.isAfter(time);
+    var again = request.toBuilder().setOptions(onceCaughtUp(request.getOptions())).build();
+    return (wait.isPositive() ? Tasks.after(wait) : Tasks.now())
+        .thenCompose(_ -> Tasks.within(CATCHING_UP, isDated ? tickPast(time, 1) : catchUp()))
+        .exceptionally(_ -> false)
+        .thenCompose(isPast -> isPast ? run(origin, again, reach) : completedFuture(first));
+  }
+
+  private CompletableFuture<QueryReply> run(Origin origin, QueryRequest request, Reach reach) {
+    return new Reads(sources.with(sources.preparer().reaching(reach)), versions)
+        .query(origin, request);
+  }
+
+  /** A date that is only Pending closes nothing: the next leader may give an earlier one. */
+  private boolean isCommittedPast(long latestMillis, Instant time) {
+    return Reach.BY_DATE.covers(latestMillis, time)
+        && Reach.BY_DATE.covers(ticks.committedMillis(), time);
+  }
+
+  private CompletableFuture<Boolean> tickPast(Instant time, int number) {
+    return ticks
+        .tick()
+        .thenComposeAsync(
+            _ -> {
+              Duration left = Instant.ofEpochMilli(ticks.committedMillis()).until(time);
+              return left.isPositive() && left.compareTo(CATCHING_UP) < 0 && number < MOST_TICKS
+                  ? Tasks.after(left).thenCompose(_ -> tickPast(time, number + 1))
+                  : completedFuture(!left.isPositive());
+            },
+            Thread::startVirtualThread);
   }
 
   /** The leader need not be asked twice. A current read stays one, as it owes its own writes. */
@@ -93,11 +110,9 @@ final class TimeWaits {
   /** Whether all that a linearizable read has, and all that is Pending here, got committed here. */
   private CompletableFuture<Boolean> catchUp() {
     var linearizable = ReadOptions.newBuilder().setView(View.VIEW_LINEARIZABLE).build();
-    return Tasks.within(
-            CATCHING_UP,
-            completedFuture(linearizable)
-                .thenCompose(options -> versions.choose(options).ready())
-                .thenCompose(_ -> versions.committed(Wire.version(sources.store().head()))))
-        .handle((_, failure) -> failure == null);
+    return completedFuture(linearizable)
+        .thenCompose(options -> versions.choose(options).ready())
+        .thenCompose(_ -> versions.committed(Wire.version(sources.store().head())))
+        .thenApply(_ -> true);
   }
 }

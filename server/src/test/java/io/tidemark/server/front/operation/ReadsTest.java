@@ -181,7 +181,18 @@ class ReadsTest {
     var revocations = new Revocations(store, Catalog.of(List.of()));
     var sources =
         new Sources(
-            replica, catalogs, null, null, preparer, store, null, null, null, revocations, null);
+            replica,
+            catalogs,
+            null,
+            null,
+            preparer,
+            store,
+            null,
+            null,
+            null,
+            revocations,
+            null,
+            null);
     try (Snapshot data = store.snapshotAt(at);
         var access = Access.to(data, new Caller(who, "01", Long.MAX_VALUE, null), sources)) {
       var call = new Operation.Call(query, Bytes.utf8("{}"));

@@ -22,6 +22,7 @@ import io.tidemark.server.replica.Standing;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.window.WindowLimits;
@@ -42,6 +43,8 @@ class TimeWaitsTest {
   private static final TxId UNDONE = new TxId(1, 2);
   private static final TxId HEAD = new TxId(2, 2);
 
+  private static final Instant FAR_AHEAD = Instant.parse("3000-01-01T00:00:00Z");
+
   record None() {}
 
   private record App(String name, List<Table> tables, List<Procedure<?>> procedures)
@@ -61,14 +64,29 @@ class TimeWaitsTest {
     assertThat(ask(View.VIEW_LINEARIZABLE)).isEqualTo("true");
   }
 
+  @Test
+  void aDateThatIsOnlyPendingMakesNothingFinal() {
+    var dated = new BatchWriter();
+    dated.beginDated(HEAD.term(), HEAD.seqno(), FAR_AHEAD.toEpochMilli(), true);
+    dated.endTransaction();
+    Batch head = dated.seal();
+
+    assertThat(ask(View.VIEW_CURRENT, FAR_AHEAD, head, new TxId(1, 1))).isEqualTo("false");
+    assertThat(ask(View.VIEW_CURRENT, FAR_AHEAD, head, HEAD)).isEqualTo("true");
+  }
+
+  private static String ask(View view) {
+    return ask(view, Instant.EPOCH, Batch.empty(HEAD), HEAD);
+  }
+
   /** A query needs no other parts of a node than these. */
   @SuppressWarnings("NullAway")
-  private static String ask(View view) {
+  private static String ask(View view, Instant time, Batch head, TxId committed) {
     var store = new Store(new MemoryEngine(), WindowLimits.defaults());
     store.apply(Batch.empty(new TxId(1, 1)));
-    store.apply(Batch.empty(HEAD));
+    store.apply(head);
     TermHistory terms = TermHistory.EMPTY.with(1, 1).with(2, 2);
-    var standing = new Standing(2, "n", true, true, HEAD, HEAD, terms, HEAD, 0);
+    var standing = new Standing(2, "n", true, true, HEAD, committed, terms, HEAD, 0);
     var replica =
         (ReplicaService)
             Proxy.newProxyInstance(
@@ -89,14 +107,25 @@ class TimeWaitsTest {
             None.class,
             (tx, _) -> {
               hasRun.set(true);
-              return tx.reaches(Instant.EPOCH);
+              return tx.reaches(time);
             });
     Catalog catalog = Catalog.of(List.of(new App("app", List.of(), List.of(report))));
     var preparer = new Preparer(catalog);
     var revocations = new Revocations(store, Catalog.of(List.of()));
     var sources =
         new Sources(
-            replica, catalog, null, null, preparer, store, null, null, null, revocations, null);
+            replica,
+            catalog,
+            null,
+            null,
+            preparer,
+            store,
+            null,
+            null,
+            null,
+            revocations,
+            null,
+            null);
     try (var reading = new ReadingAccount()) {
       var admin = new Principal("admin", Role.ADMIN);
       var origin =

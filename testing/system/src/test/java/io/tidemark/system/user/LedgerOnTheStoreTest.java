@@ -144,7 +144,7 @@ class LedgerOnTheStoreTest {
   }
 
   @Test
-  void aCallForASpanThatHasJustEndedIsToldHowLongToWait() {
+  void aCallForASpanThatIsAboutToEndIsToldHowLongToWait() {
     Instant until = Instant.ofEpochMilli(1_800_000_000_000L);
     var now = new AtomicReference<>(until.minusSeconds(60));
     try (var clocked = EmbeddedStore.inMemory(now::get, new Ledger())) {
@@ -153,11 +153,11 @@ class LedgerOnTheStoreTest {
       Supplier<String> page =
           () -> clocked.call(EAST, Ledger.STATEMENT, query).result().json().asUtf8();
       assertThat(page.get()).contains("closing", "provisional");
-      now.set(until.plusSeconds(1));
+      now.set(until.minusSeconds(1));
       assertThatThrownBy(page::get)
           .isInstanceOfSatisfying(
-              TidemarkException.class, error -> assertThat(error.retryAfter()).hasSeconds(4));
-      now.set(until.plusSeconds(5));
+              TidemarkException.class, error -> assertThat(error.retryAfter()).hasSeconds(1));
+      now.set(until);
       assertThat(page.get()).contains("closing").doesNotContain("provisional");
     }
   }
