@@ -228,6 +228,7 @@ final class HardState {
       host.note("is unconfirmed: it holds commits that a recovery gave up");
     }
     confirmed = false;
+    recovery = null;
   }
 
   /**
