@@ -15,10 +15,12 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,11 +130,11 @@ final class HeadChecks {
   /** One read at a time, so that old heads cannot take all of the threads that reruns need. */
   private void read(Check check) {
     reading = check;
-    var found = new CompletableFuture<HashCheck>();
+    var found = new AtomicReference<>(HashCheck.UNKNOWN);
     environment.offload(
-        () -> found.complete(compare(check.head, environment.logReader())),
+        () -> found.set(compare(check.head, environment.logReader())),
         () -> {
-          check.onDisk = found.join();
+          check.onDisk = Objects.requireNonNull(found.get());
           check.isRead = true;
           show(check);
         });
