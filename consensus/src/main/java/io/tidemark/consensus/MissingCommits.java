@@ -1,6 +1,7 @@
 package io.tidemark.consensus;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.log.Floor;
@@ -70,7 +71,9 @@ record MissingCommits(Roll roll, List<Floor> floors) {
     TxId proved =
         Stream.concat(
                 floors.stream().filter(floor -> !best.lacks(floor)).map(Floor::id),
-                Stream.of(committed).filter(id -> id.compareTo(best.last()) <= 0))
+                Stream.concat(
+                        Stream.ofNullable(best.proofs().head()).map(Head::id), Stream.of(committed))
+                    .filter(id -> id.compareTo(best.last()) <= 0))
             .max(TxId::compareTo)
             .orElse(TxId.ZERO);
     long last = best.last().seqno();
