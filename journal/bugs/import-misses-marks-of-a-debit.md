@@ -1,6 +1,6 @@
 # `ledger import` still opened some debits as credits
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model that tried to break the fixes.
 
@@ -17,5 +17,7 @@ Kind: wrong answer. State: partly fixed.
 **That fix made a new miss.** A second such model showed at 0b9e599 that `Soll/Haben-Vorzeichen` = `1` now opened, as "Vorzeichen" had become a plain sign, whose 1 is a credit. It also found `DR_FLAG` = `Y`, `CR_FLAG` = `N`, `-1,00` and some more.
 All are refused now. `aFlagForTheSignIsKnownByItsAbbreviationToo` was seen to fail before.
 
-**What is left.** Each wider list has met a further code. `aDebitIsRefusedUnderABanksOwnCodeToo` is the known issue: a posting key of 40 is a debit, and the same cell could be a branch's number.
-Only refusing every column that the user has not named would end it. That was rejected: 0.1.0 promised to pass over other columns, and a script that names them all once is no safer when the export changes.
+**The end of the lists.** Each wider list met a further code: a posting key of 40, Dutch `Af`, Italian `Dare`. A title "In thousands" was passed over too. `DebitMarks` is gone, and the import now [stops at any column that has the shape of signs](../import-doubts.md).
+The debits of the tests above are now cases of `ImportCommandTest.aColumnThatCouldHoldSignsOrUnitsStopsTheImport`.
+
+**Two wrong reasons** went with it. `1.234,-` was called negative, and is now the whole amount that it means. A heading with a line break was "EOF reached", and is now read.

@@ -41,6 +41,9 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
   /** The accounting formats show zero as a lone dash. */
   private static final Pattern DASH = Pattern.compile("([^\\d.,-]*)-([^\\d.,-]*)");
 
+  /** A dash in place of the cents, as in {@code 1.234,-}, marks a whole amount. */
+  private static final Pattern NO_CENTS = Pattern.compile("(?<=\\d[.,])[-–—]{1,2}(?=\\D*\\z)");
+
   /** Digits, or groups of them with one kind of separator. India's inner groups have two. */
   private static final Pattern WHOLE =
       Pattern.compile("\\d*|[1-9]\\d{0,2}([., ])(?:\\d{2,3}\\1)*\\d{3}");
@@ -48,7 +51,8 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
   /** The amount in minor units, or an {@link IllegalArgumentException} that says what to mend. */
   long parse(String cell, String currency) {
     Matcher dash = DASH.matcher(cell);
-    Matcher parts = SIGN.matcher(dash.matches() ? dash.replaceFirst("$1 0 $2") : spaced(cell));
+    String filled = NO_CENTS.matcher(cell).replaceFirst("00");
+    Matcher parts = SIGN.matcher(dash.matches() ? dash.replaceFirst("$1 0 $2") : spaced(filled));
     if (!parts.matches()) {
       throw refuse(cell, "is not an amount");
     }
@@ -158,6 +162,10 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
             () ->
                 new IllegalArgumentException(
                     code + " has no known minor unit; mend the code, or use --minor-units"));
+  }
+
+  static boolean isCurrency(String code) {
+    return find(code).isPresent();
   }
 
   private static Optional<Currency> find(String code) {

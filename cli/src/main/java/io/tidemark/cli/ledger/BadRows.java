@@ -5,6 +5,9 @@ import java.util.List;
 
 /** Counts the rows that could not be imported, and keeps the first hundred. */
 final class BadRows {
+  /** The line of a problem that no one row has. */
+  static final long WHOLE_FILE = 0;
+
   private static final int KEPT = 100;
 
   record BadRow(long line, String why) {}

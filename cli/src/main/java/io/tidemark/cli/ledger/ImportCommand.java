@@ -1,5 +1,7 @@
 package io.tidemark.cli.ledger;
 
+import io.tidemark.cli.user.Text;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -70,6 +72,19 @@ final class ImportCommand extends ClientCommand {
   @Option(names = "--new-banks", description = "Accept new banks whose names resemble known ones.")
   boolean newBanks;
 
+  @Option(
+      names = "--ignore",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Pass over a column, by its heading or as column:N, or a title, as line:N.")
+  List<String> ignored = new ArrayList<>();
+
+  @Option(
+      names = "--total",
+      paramLabel = "CURRENCY=AMOUNT",
+      description = "What the balances must add up to, from your books. Give one for each currency.")
+  List<String> controlTotals = new ArrayList<>();
+
   /** The totals are the file's balances, by currency and in minor units. */
   private record Summary(
       long accounts,
@@ -94,11 +109,9 @@ final class ImportCommand extends ClientCommand {
           file + " is read more than once, so it must be an ordinary file");
     }
     Character mark = decimal == null ? null : Character.valueOf(decimal == Mark.POINT ? '.' : ',');
-    AccountSheet sheet = new AccountSheet(file, encoding, new Amounts(mark, minorUnits));
-    List<String> ignored = sheet.read(new Checker());
-    if (!ignored.isEmpty()) {
-      remark(file + ": these columns are ignored: " + String.join(", ", ignored));
-    }
+    var amounts = new Amounts(mark, minorUnits);
+    var sheet = new AccountSheet(file, encoding, amounts, ignored);
+    checkFile(sheet, ControlTotals.parse(controlTotals, amounts));
     if (!dryRun && badRows.count() == 0) {
       checkBanks();
     }
@@ -125,6 +138,25 @@ final class ImportCommand extends ClientCommand {
       return Exit.OK;
     }
     return loader.opened() == 0 ? Exit.FAILED : Exit.INCOMPLETE;
+  }
+
+  /** Control totals that agree settle every doubt, since a misread balance would change them. */
+  private void checkFile(AccountSheet sheet, ControlTotals control) throws IOException {
+    UnreadParts unread = sheet.read(new Checker());
+    if (!control.areGiven()) {
+      for (UnreadParts.Doubt doubt : unread.doubts()) {
+        badRows.add(
+            doubt.line(),
+            "%s. If every balance is a credit and right as written, give --ignore '%s', or each currency's --total from your books"
+                .formatted(doubt.cause(), doubt.name()));
+      }
+    } else if (badRows.count() == 0) {
+      control.differences(totals).forEach(why -> badRows.add(BadRows.WHOLE_FILE, why));
+    }
+    List<String> unnamed = unread.unnamedColumns();
+    if (!unnamed.isEmpty() && badRows.count() == 0) {
+      remark(file + ": these columns are ignored: " + Text.printable(String.join(", ", unnamed)));
+    }
   }
 
   @CanIgnoreReturnValue
@@ -169,7 +201,9 @@ final class ImportCommand extends ClientCommand {
 
   private void report(long opened, long existing, String ending) {
     if (!printsJson()) {
-      badRows.first().forEach(row -> remark(file + ":" + row.line() + ": " + row.why()));
+      for (BadRows.BadRow row : badRows.first()) {
+        remark(file + (row.line() == BadRows.WHOLE_FILE ? "" : ":" + row.line()) + ": " + row.why());
+      }
     }
     String sums =
         totals.entrySet().stream()

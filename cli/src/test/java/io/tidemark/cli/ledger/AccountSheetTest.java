@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.known.KnownIssue;
 import io.tidemark.ledger.Open;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,10 +30,16 @@ class AccountSheetTest {
 
         Bank; Details ;Currency;ACCOUNT;Balance;Note
         ;;;;;
-        a;"Zoë; Co";eur;zoe;1.234,50;x;
+        a;"Zoë; Co";eur;zoe;1.234,50;main account;
         """
             .replace("\n", "\r\n");
     assertThat(read(text, UTF_8)).isEqualTo(Map.of(6L, ZOE));
+  }
+
+  @Test
+  void aHeadingMayHaveALineBreak() throws IOException {
+    String text = "account,\"Account\r\nowner\",currency,balance\r\na/1,Ann,EUR,5\r\n";
+    assertThat(read(text, UTF_8)).isEqualTo(Map.of(3L, new Open.NewAccount("a/1", "EUR", 500, null)));
   }
 
   @Test
@@ -94,21 +98,6 @@ class AccountSheetTest {
         .allSatisfy(why -> assertThat(why).asString().contains("could be the one amount"));
     assertThat(rows.get(5L)).isEqualTo(new Open.NewAccount("a/4", "EUR", 100, "250"));
     assertThat(rows.get(6L)).isEqualTo(new Open.NewAccount("a/5", "EUR", 100, "12 High Street"));
-  }
-
-  @Test
-  void aBalanceThatAnotherColumnCallsADebitIsNotOpenedAsACredit() throws IOException {
-    String text =
-        """
-        account,currency,balance,Dr/Cr,class
-        a/1,EUR,5,Dr,
-        a/2,EUR,5,D,
-        a/3,EUR,5,Cr,D
-        """;
-    Map<Long, Object> rows = read(text, UTF_8);
-    assertThat(List.of(rows.get(2L), rows.get(3L)))
-        .allSatisfy(why -> assertThat(why).asString().contains("\"dr/cr\" marks the balance"));
-    assertThat(rows.get(4L)).isEqualTo(new Open.NewAccount("a/3", "EUR", 500, null));
   }
 
   @Test
@@ -179,199 +168,6 @@ class AccountSheetTest {
   }
 
   @Test
-  void underAHeadingForTheSignOnlyAKnownCreditIsOpened() throws IOException {
-    for (String column :
-        List.of(
-            "D/C Mark;D;C",
-            "Soll/Haben;S;H",
-            "CdtDbtInd;D;CRDT",
-            "balance_sign;-;+",
-            "sign;-1;1",
-            "Dr/Cr;(Dr);(Cr)",
-            "Debit/Credit;Débit;Crédit",
-            "debit;true;12,50")) {
-      Map<Long, Object> rows =
-          read(
-              "account;currency;balance;%s\na/1;EUR;100,00;%s\na/2;EUR;100,00;%s"
-                  .formatted((Object[]) column.split(";", -1)),
-              UTF_8);
-      assertThat(rows.get(2L)).as(column).asString().contains("as a debit");
-      assertThat(rows.get(3L)).as(column).isInstanceOf(Open.NewAccount.class);
-    }
-  }
-
-  @Test
-  void aHeadingThatOnlyHoldsAWordForASignNamesNone() throws IOException {
-    for (String column :
-        List.of(
-            "branch_cd;LON",
-            "status_cd;D",
-            "acct_type_cd;S",
-            "last_debit_date;2030-01-31",
-            "last debit;2030-01-31",
-            "debit_allowed;true",
-            "Direct Debit;yes",
-            "sign_off;J. Smith",
-            "Debit (Y/N);N",
-            "DC office;Main")) {
-      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
-    }
-  }
-
-  @Test
-  void aDebitIsFoundUnderALongerHeadingToo() throws IOException {
-    for (String column :
-        List.of(
-            "ledger dr/cr at close;?",
-            "Soll-Haben-Kennzeichen;X",
-            "isDebit;Y",
-            "bal_cd;D",
-            "CD;?",
-            "nostro_dc;D",
-            "nostro_debit;true",
-            "Sign;N",
-            "Debit (Y/N);Y",
-            "Soll (J/N);J",
-            "Ledger side;Dt",
-            "Sign of the balance;Debit balance",
-            "Account sign;–",
-            "ledger_cd;D",
-            "sign of position;-")) {
-      assertThat(beside(column)).as(column).asString().contains("as a debit");
-    }
-  }
-
-  @Test
-  void aMarkOfADebitCountsUnderAnyHeadingThatIsNotKnownToMeanSomethingElse() throws IOException {
-    for (String column :
-        List.of(
-            "BalanceSign;-",
-            "BalanceSign;?",
-            "DrCrInd;D",
-            "DRCRIND;D",
-            "SollHaben;S",
-            "+/-;-",
-            "Debet/Credit;Debet",
-            "Balance type;D",
-            "Balance status;D",
-            "Vorzeichen;-",
-            "status;overdrawn",
-            "overdrawn;Y",
-            "is_credit;false")) {
-      assertThat(beside(column)).as(column).asString().contains("as a debit");
-    }
-    for (String column :
-        List.of(
-            "BalanceSign;+",
-            "DrCrInd;C",
-            "+/-;+",
-            "Balance type;C",
-            "Notes;-",
-            "MiddleInitial;D",
-            "DirectDebit;yes",
-            "overdrawn;N",
-            "is_credit;true")) {
-      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
-    }
-  }
-
-  @Test
-  void aNumberUnderAHeadingForTheSignIsACreditOnlyWhereItCanBeNothingElse() throws IOException {
-    for (String column :
-        List.of(
-            "is_debit;1",
-            "is_debit;1.0",
-            "Sign (0=credit 1=debit);1",
-            "Sign (0=debit 1=credit);0",
-            "Debit/Credit;0",
-            "D/C;2 Debit",
-            "D/C;40",
-            "D/C;100,00 DR")) {
-      assertThat(beside(column)).as(column).asString().contains("as a debit");
-    }
-    for (String column : List.of("is_debit;0", "Sign;+1", "debits;250", "debits;0,00")) {
-      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
-    }
-  }
-
-  @Test
-  void aFlagForTheSignIsKnownByItsAbbreviationToo() throws IOException {
-    List<String> opened = new ArrayList<>();
-    for (String column :
-        List.of(
-            "Soll/Haben-Vorzeichen;1",
-            "S/H Vorzeichen;1",
-            "DrCr Sign;1",
-            "DR_FLAG;Y",
-            "is_dr;true",
-            "OD_FLAG;Y",
-            "NEGFLAG;Y",
-            "CR_FLAG;N",
-            "is_credit_balance;false",
-            "SIGNIND;N",
-            "Balance Type;Overdraft",
-            "Factor;-1,00",
-            "Status;In debit",
-            "Type;Débiteur")) {
-      if (beside(column) instanceof Open.NewAccount) {
-        opened.add(column);
-      }
-    }
-    assertThat(opened).isEmpty();
-    for (String column :
-        List.of(
-            "DR_FLAG;N",
-            "is_dr;false",
-            "OD_FLAG;0",
-            "CR_FLAG;Y",
-            "Vorzeichen;1",
-            "active_flag;Y",
-            "product;Overdraft")) {
-      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
-    }
-  }
-
-  @Test
-  @KnownIssue("ledger import opens a debit as a credit if only a bank's own code marks it")
-  void aDebitIsRefusedUnderABanksOwnCodeToo() throws IOException {
-    assertThat(beside("BSCHL;40")).isNotInstanceOf(Open.NewAccount.class);
-  }
-
-  @Test
-  void aDebitIsRefusedHoweverItsHeadingAndMarkAreSpelled() throws IOException {
-    List<String> opened = new ArrayList<>();
-    for (String column :
-        List.of(
-            "BALANCESIGN;-1",
-            "balancesign;N",
-            "DRCRIND;1",
-            "Vorzeichen;-1",
-            "Notes;Debit balance",
-            "Status;OD",
-            "Indicator;Debit Bal",
-            "is_debit;1.00",
-            "credit_flag;false",
-            "details;DR")) {
-      if (beside(column) instanceof Open.NewAccount) {
-        opened.add(column);
-      }
-    }
-    assertThat(opened).isEmpty();
-    for (String column :
-        List.of(
-            "BALANCESIGN;1",
-            "Vorzeichen;+",
-            "DRCRIND;C",
-            "credit_flag;true",
-            "details;Dr Smith",
-            "details;D",
-            "credit_limit;-1",
-            "designation;N")) {
-      assertThat(beside(column)).as(column).isInstanceOf(Open.NewAccount.class);
-    }
-  }
-
-  @Test
   void aSplitAmountIsFoundBeforeLongerWordsToo() throws IOException {
     String row = "account,currency,balance,details\na/1,EUR,5,";
     for (String rest :
@@ -406,12 +202,6 @@ class AccountSheetTest {
     }
   }
 
-  /** What becomes of an account that has one more column, given as its heading and its cell. */
-  private Object beside(String column) throws IOException {
-    return read("account;currency;balance;" + column.replace(";", "\na/1;EUR;100,00;"), UTF_8)
-        .get(2L);
-  }
-
   @Test
   void penceAreNotReadAsPounds() throws IOException {
     assertThat(read("account,currency,balance\na/1,GBp,500\na/2,GBP,500 GBp", UTF_8).values())
@@ -426,7 +216,7 @@ class AccountSheetTest {
   private Map<Long, Object> read(String text, Charset charset, Amounts amounts) throws IOException {
     Path file = Files.writeString(folder.resolve("accounts.csv"), text, charset);
     Map<Long, Object> rows = new TreeMap<>();
-    new AccountSheet(file, UTF_8, amounts)
+    UnreadParts unread = new AccountSheet(file, UTF_8, amounts, List.of())
         .read(
             new AccountSheet.Visitor() {
               @Override
@@ -439,6 +229,7 @@ class AccountSheetTest {
                 rows.put(line, why);
               }
             });
+    unread.doubts().forEach(doubt -> rows.put(doubt.line(), doubt));
     return rows;
   }
 }

@@ -34,6 +34,9 @@ class AmountsTest {
           12,50 лв.    | BGN | 1250
           Rs.1,250.00  | LKR | 125000
           1234         | JPY | 1234
+          1.234,-      | EUR | 123400
+          1.234,-- €   | EUR | 123400
+          CHF 1'234.–  | CHF | 123400
           0.125        | KWD | 125
           """)
   void readsWhatSpreadsheetsShow(String cell, String currency, long minorUnits) {
@@ -50,6 +53,9 @@ class AmountsTest {
           0.125                | whole number
           1.23E+15             | exponent
           -5                   | negative
+          -5,-                 | negative
+          5,00-                | negative
+          5-                   | negative
           (5.00)               | negative
           $5                   | not an amount in EUR
           $-                   | not an amount in EUR
