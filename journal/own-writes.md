@@ -24,6 +24,16 @@ The identity's notice goes to its first current read without `after`, which may 
 that wrote is told as well. Reads with `after` are spared the identity's notice: the manual has always told pools to pass it,
 and such a program may take any `ROLLED_BACK` to be about the ID that it named. The lab's own probe did.
 
+**A token tells programs apart.** Two programs with one certificate and one address could take each other's notice. With the header
+`Tidemark-Client`, a request's reads get and settle only that token's notices, and not even the connection's, which a proxy may share.
+It is a header so that one rule in the gate serves HTTPS and unary gRPC, and a client sets it once.
+
+- Its writes are also owed to reads with no token. Otherwise a program that sent the token only with its writes would miss a loss in silence.
+- A token is one more source in `pending-N`, with no new kind of line.
+- Tokens share the bound of 256 sources. The open writes of one that is crowded out go to a notice that all tokens share. Keeping every
+  token until it is told was rejected: programs that crash under random tokens would fill the table for good.
+- Requiring a token for `wait=pending` was rejected, as it would stop every program of 0.2.0 that uses it.
+
 **A look-up counts.** A client that has been told "your payment is Committed" must find it in its next read, whichever call told
 it. A node's look-up is linearizable, so its later reads have the write. The Java client, which may read elsewhere, notes the ID.
 

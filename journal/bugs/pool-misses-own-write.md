@@ -1,6 +1,6 @@
 # Behind a connection pool, a read could lack the client's own write in silence
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model reading the manual against the brief at a67a63e. The manual admitted it.
 
@@ -15,10 +15,13 @@ It now also keeps them [through a restart](restart-forgets-a-notice.md), and for
 another machine, or with a certificate of its own, no longer uses up the writer's notice: `PooledWritesTest.aProgramElsewhereDoesNotUseUpTheWritersNotice`.
 That test needs the new class, so it was not run on the old code.
 
-**What remains, and why no fix exists.** Take a lost write, and then two reads on new connections with the same certificate and address. If one
+**Programs with one certificate and one address** now name themselves with [a token](../own-writes.md).
+`CutOffIT.theNoticeOfAWriteWithATokenGoesToThatTokenAlone` was seen to fail without that.
+
+**What cannot be prevented without a token.** Take a lost write, and then two reads on new connections with the same certificate and address. If one
 program sent both, the second must succeed, as the notice says. If another sent the first, the second must fail. The node gets the same bytes either
-way. `PooledWritesTest.norDoesOneWithTheSameCertificateAndAddress` is the known issue. A notice whose reply is lost on the way is the same case. A
-proxy that spreads requests over nodes is outside the promise, which is for one node. All three need `after`.
+way. That is now an assumption of the guarantees, and `PooledWritesTest.programsWithoutATokenShareOneNoticeThatNoTokenTakes` shows it. A notice whose reply is lost on the way is the same case. A
+proxy that spreads requests over nodes is outside the promise, which is for one node. Those two need `after`.
 
 **Test.** `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`. On the old code that test fails at an earlier line. A
 tester's script showed this case there. The outside check used to forbid `ROLLED_BACK` for another connection's write. It now

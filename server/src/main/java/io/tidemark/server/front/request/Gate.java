@@ -1,5 +1,9 @@
 package io.tidemark.server.front.request;
 
+import io.tidemark.api.Principal;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.api.Names;
+import java.util.List;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -31,6 +35,9 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 public final class Gate {
   private static final AttributeKey<Client> CLIENT = AttributeKey.valueOf(Gate.class, "client");
   private static final AttributeKey<Visit> VISIT = AttributeKey.valueOf(Gate.class, "visit");
+
+  /** By this a program tells itself from others with its certificate. */
+  private static final String TOKEN_HEADER = "tidemark-client";
 
   /** How many refusals an identity may leave untaken before its connections are closed. */
   private static final int UNTAKEN_REFUSALS = 2048;
@@ -131,13 +138,15 @@ public final class Gate {
     if (!calls.hasRoomFor(-UNTAKEN_REFUSALS)) {
       var _ = connection.pipeline().firstContext().close();
     }
+    List<String> tokens = context.request().headers().getAll(TOKEN_HEADER);
+    String token = tokens.size() == 1 && Names.isValid(tokens.getFirst()) ? tokens.getFirst() : null;
     var visit =
         new Visit(
             caller,
             mailboxes.computeIfAbsent(context.eventLoop().withoutContext(), Mailbox::new),
             protocol.streamsRequests(context)
                 ? pooled.ofSession(client.own())
-                : pooled.ofSingle(client.own(), caller.principal(), client.source()),
+                : ofSingle(client, token),
             protocol.streamsRequests(context));
     context.setAttr(VISIT, visit);
     var _ = context.log().whenComplete().thenRun(visit::end);
@@ -146,8 +155,19 @@ public final class Gate {
       throw TidemarkException.overloaded(
           "this identity has too many calls open on this node", Duration.ofSeconds(1));
     }
+    if (token == null && !tokens.isEmpty()) {
+      throw TidemarkException.badRequest(
+          "give one Tidemark-Client of up to 64 letters, digits, '.', '-' or '_', starting with a letter or digit");
+    }
     protocol.checkHeaders(context);
     return visit;
+  }
+
+  private PendingWrites ofSingle(Client client, @Nullable String token) {
+    Principal identity = client.caller().principal();
+    return token == null
+        ? pooled.ofSingle(client.own(), identity, client.source())
+        : pooled.ofToken(identity, client.source(), token);
   }
 
   private Client newClient(ServiceRequestContext context) {

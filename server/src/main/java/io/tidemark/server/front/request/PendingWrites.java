@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 final class PendingWrites {
   private final Supplier<Standing> standing;
 
-  /** The connection's, and for a single request also those of {@link PooledWrites}. */
+  /** Those whose notices a read gets, as {@link PooledWrites} chose them. The narrowest is first. */
   private final List<OwnWrites> scopes;
 
   /** The newest write from before this start, which the node may not have got back yet. */
@@ -38,6 +38,11 @@ final class PendingWrites {
   interface Keeper {
     /** Puts a write on disk that no read is told of yet, since its caller has not heard of it. */
     Hold hold(TxId id);
+
+    /** The scopes that a write joins, which may be more than those that the request's reads ask. */
+    default List<OwnWrites> scopesOfWrite(List<OwnWrites> ofReads) {
+      return ofReads;
+    }
 
     /** Has the scopes written to disk. */
     void changed();
@@ -62,7 +67,7 @@ final class PendingWrites {
 
   /** The caller is about to be told that this write is Pending. */
   void add(TxId id) {
-    inEachScope(own -> own.pending(id));
+    inEach(keeper.scopesOfWrite(scopes), own -> own.pending(id));
   }
 
   Hold hold(TxId id) {
@@ -139,12 +144,12 @@ final class PendingWrites {
 
   /** The reply does not wait for the disk: a notice had better come twice than never. */
   private void told(Consumer<OwnWrites> news) {
-    inEachScope(news);
+    inEach(scopes, news);
     keeper.changed();
   }
 
-  private void inEachScope(Consumer<OwnWrites> action) {
-    for (OwnWrites own : scopes) {
+  private void inEach(List<OwnWrites> chosen, Consumer<OwnWrites> action) {
+    for (OwnWrites own : chosen) {
       synchronized (own) {
         settle(own, standing.get());
         action.accept(own);

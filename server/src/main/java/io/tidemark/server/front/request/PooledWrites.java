@@ -1,5 +1,6 @@
 package io.tidemark.server.front.request;
 
+import java.util.stream.Stream;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -26,13 +27,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The Pending writes of single requests, whose clients may read on any connection, and after a
  * restart. They are kept for the identity, and for the <em>source</em>: a certificate at an
- * address, which is as near as a node can come to telling programs apart. Thread-safe.
+ * address, which is as near as a node can come to telling programs apart by itself. A
+ * program that names itself with a <em>token</em> is a source of its own. Thread-safe.
  */
 public final class PooledWrites {
-  /** Past this, an identity's longest unused source is left with the identity's notice. */
+  /** Past this, an identity's longest unused source is left with a notice that it shares. */
   static final int MOST_SOURCES = 256;
 
   private static final String ANY_SOURCE = "*";
+
+  /** Comes before a token in its source. Alone, it has the writes of tokens that were crowded out. */
+  private static final String TOKEN = "#";
 
   private static final PendingWrites.Keeper IN_MEMORY =
       new PendingWrites.Keeper() {
@@ -51,11 +56,19 @@ public final class PooledWrites {
   /** One request's. */
   private final class Saving implements PendingWrites.Keeper {
     private final Principal identity;
-    private final String source;
 
-    Saving(Principal identity, String source) {
+    /** Those that its write is kept for, the narrowest first. */
+    private final List<String> sources;
+
+    Saving(Principal identity, List<String> sources) {
       this.identity = identity;
-      this.source = source;
+      this.sources = sources;
+    }
+
+    /** They are looked up anew, as one may have been crowded out while the write ran. */
+    @Override
+    public List<OwnWrites> scopesOfWrite(List<OwnWrites> ofReads) {
+      return Stream.concat(Stream.of(ofReads.getFirst()), sources.stream().map(pool(identity)::of)).toList();
     }
 
     @Override
@@ -73,7 +86,7 @@ public final class PooledWrites {
 
     @Override
     public void requireRemembered(boolean heard) {
-      if (file.isInDoubt() && pool(identity).isOwedDoubt(source, heard)) {
+      if (file.isInDoubt() && pool(identity).isOwedDoubt(sources.getFirst(), heard)) {
         throw new TidemarkException(
             ErrorCode.ROLLED_BACK,
             "this node's list of Pending writes was damaged, so a write that it answered as Pending"
@@ -85,6 +98,7 @@ public final class PooledWrites {
   /** One identity's. */
   private static final class Pool {
     private final OwnWrites shared = new OwnWrites();
+    private final OwnWrites crowdedOutTokens = new OwnWrites();
     private final SequencedMap<String, OwnWrites> bySource = new LinkedHashMap<>(4, 0.75f, true);
     private final Set<String> toldOfDoubt = new HashSet<>();
 
@@ -95,11 +109,27 @@ public final class PooledWrites {
       if (source.equals(ANY_SOURCE)) {
         return shared;
       }
+      if (source.equals(TOKEN)) {
+        return crowdedOutTokens;
+      }
       OwnWrites own = bySource.computeIfAbsent(source, _ -> new OwnWrites());
       if (bySource.size() > MOST_SOURCES) {
-        toldOfDoubt.remove(bySource.pollFirstEntry().getKey());
+        crowdOut(bySource.pollFirstEntry());
       }
       return own;
+    }
+
+    private void crowdOut(Map.Entry<String, OwnWrites> source) {
+      toldOfDoubt.remove(source.getKey());
+      if (source.getKey().startsWith(TOKEN)) {
+        Set<TxId> open;
+        synchronized (source.getValue()) {
+          open = source.getValue().open();
+        }
+        synchronized (crowdedOutTokens) {
+          open.forEach(crowdedOutTokens::pending);
+        }
+      }
     }
 
     /** Whether the source has yet to be told that the file was damaged. */
@@ -110,6 +140,7 @@ public final class PooledWrites {
     synchronized Map<String, OwnWrites> all() {
       Map<String, OwnWrites> all = new LinkedHashMap<>(bySource);
       all.put(ANY_SOURCE, shared);
+      all.put(TOKEN, crowdedOutTokens);
       return all;
     }
   }
@@ -141,7 +172,20 @@ public final class PooledWrites {
         standing,
         List.of(connection, pool.of(source), pool.shared),
         pool.recalled,
-        new Saving(identity, source));
+        new Saving(identity, List.of(source, ANY_SOURCE)));
+  }
+
+  /**
+   * The same for a request with a token, whose reads neither get nor use up another program's
+   * notices. Its write is owed to reads without a token as well, in case the program leaves it out.
+   */
+  PendingWrites ofToken(Principal identity, String source, String token) {
+    Pool pool = pool(identity);
+    return new PendingWrites(
+        standing,
+        List.of(pool.of(TOKEN + token), pool.crowdedOutTokens),
+        pool.recalled,
+        new Saving(identity, List.of(TOKEN + token, source, ANY_SOURCE)));
   }
 
   /** A session ends with its connection, so nothing of it is kept here. */
@@ -181,8 +225,7 @@ public final class PooledWrites {
     // These first, as a write joins its pool before its hold ends.
     held.forEach(
         (own, by) ->
-            text.append(line(by.identity, by.source, own))
-                .append(line(by.identity, ANY_SOURCE, own)));
+            by.sources.forEach(source -> text.append(line(by.identity, source, own))));
     pools.forEach(
         (identity, pool) ->
             pool.all().forEach((source, own) -> text.append(line(identity, source, own))));

@@ -6,7 +6,6 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
@@ -200,12 +199,49 @@ class PooledWritesTest {
   }
 
   @Test
-  @KnownIssue("a program can take the notice of another with the same certificate and address")
-  void norDoesOneWithTheSameCertificateAndAddress() {
+  void aProgramWithATokenKeepsItsNoticeFromOthersWithItsCertificateAndAddress() {
+    write(withToken("writer"), "1.12");
+    rollBack();
+    assertThat(read(withToken("other"))).isEqualTo("ok");
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+    restart();
+
+    assertThat(read(pooled.ofToken(BANK, THERE, "writer"))).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(read(withToken("writer"))).isEqualTo("ok");
+  }
+
+  @Test
+  void programsWithoutATokenShareOneNoticeThatNoTokenTakes() {
     write("1.12");
     rollBack();
-    var _ = read(HERE);
+
+    assertThat(read(withToken("other"))).isEqualTo("ok");
     assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(read(HERE)).isEqualTo("ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTokenThatIsCrowdedOutDuringOrAfterItsWriteIsStillTold(boolean during) {
+    PendingWrites request = withToken("writer");
+    if (!during) {
+      write(request, "1.12");
+    }
+    for (int i = 0; i < PooledWrites.MOST_SOURCES; i++) {
+      assertThat(read(withToken("other-" + i))).isEqualTo("ok");
+    }
+    if (during) {
+      write(request, "1.12");
+    }
+    write("1.13");
+    restart();
+    rollBack();
+
+    assertThat(read(withToken("writer"))).isEqualTo("ROLLED_BACK 1.12");
+  }
+
+  private PendingWrites withToken(String token) {
+    return pooled.ofToken(BANK, HERE, token);
   }
 
   private PooledWrites start() {
@@ -231,12 +267,15 @@ class PooledWritesTest {
 
   private void write(String... ids) {
     for (String id : ids) {
-      PendingWrites request = request(HERE);
-      var hold = request.hold(TxId.parse(id));
-      runSaves();
-      assertThat(hold.saved()).isDone();
-      request.release(hold, true);
+      write(request(HERE), id);
     }
+  }
+
+  private void write(PendingWrites request, String id) {
+    var hold = request.hold(TxId.parse(id));
+    runSaves();
+    assertThat(hold.saved()).isDone();
+    request.release(hold, true);
   }
 
   private void runSaves() {

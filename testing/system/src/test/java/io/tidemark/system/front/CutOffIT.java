@@ -1,5 +1,6 @@
 package io.tidemark.system.front;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -145,6 +146,39 @@ class CutOffIT {
   @Test
   void theNoticeOfALostWriteOutlastsARestartOfItsNode(Rig rig) throws Exception {
     rig.untilJudged(take -> judgeARestart(rig, "restarted-" + take));
+  }
+
+  @Test
+  void theNoticeOfAWriteWithATokenGoesToThatTokenAlone(Rig rig) throws Exception {
+    rig.untilJudged(take -> judgeTokens(rig, "tokens-" + take));
+  }
+
+  /** All requests share one connection, as behind a proxy. */
+  private static boolean judgeTokens(Rig rig, String name) throws Exception {
+    String path = "/v1/kv/notices/" + name + "/k";
+    String old = rig.leader();
+    Https proxy = rig.https(old, rig.member(name));
+    Function<String, Answer> readAs =
+        token ->
+            await()
+                .atMost(PATIENCE)
+                .until(() -> proxy.send("GET", path, "", "Tidemark-Client", token), got -> got.code() != 503);
+    proxy.put(path, "before").ok();
+    rig.cluster.network().partition(List.of(old));
+    Answer lost = proxy.send("PUT", path + "?wait=pending", "lost", "Tidemark-Client", "writer");
+    if (lost.code() != 200) {
+      return false;
+    }
+    rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
+    rig.cluster.network().heal();
+    rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
+
+    assertThat(readAs.apply("other").ok().value()).isEqualTo("before");
+    assertTold(read(proxy, path), lost.text("txid"));
+    assertTold(readAs.apply("writer"), lost.text("txid"));
+    assertThat(readAs.apply("writer").ok().value()).isEqualTo("before");
+    assertThat(readAs.apply("two words").text("message")).contains("Tidemark-Client");
+    return true;
   }
 
   private static boolean judgeARestart(Rig rig, String name) throws Exception {
