@@ -26,7 +26,8 @@ import org.apache.commons.io.input.BOMInputStream;
 /**
  * A CSV file of accounts. The header row names the columns {@code account}, {@code currency} and
  * {@code balance}, and perhaps {@code bank} and {@code details}, in any order; it also shows the
- * delimiter. Titles above it, empty rows and other columns are passed over, and checked by {@link UnreadParts}.
+ * delimiter. Titles above it, empty rows and other columns are passed over, and checked by {@link
+ * UnreadParts}.
  */
 final class AccountSheet {
   private static final int TITLE_LINES = 100;
@@ -143,13 +144,16 @@ final class AccountSheet {
     }
     String repeated = header.repeatedHeading();
     if (repeated != null) {
-      throw new IOException("%s:%d: two columns are named %s".formatted(file, header.firstLine(), repeated));
+      throw new IOException(
+          "%s:%d: two columns are named %s".formatted(file, header.firstLine(), repeated));
     }
     header.requireIgnoredExist();
     return header;
   }
 
-  private void visit(SheetHeader header, CSVRecord row, long line, Visitor visitor, UnreadParts unread) throws IOException {
+  private void visit(
+      SheetHeader header, CSVRecord row, long line, Visitor visitor, UnreadParts unread)
+      throws IOException {
     Open.NewAccount account;
     try {
       account = account(header, row);
@@ -220,7 +224,8 @@ final class AccountSheet {
           || SPLIT_NUMBER.matcher(before(joined, currency)).matches()
           || (SPLIT_AMOUNT.matcher(joined).matches()
               && !ADDRESS.matcher(trim(row.get(i))).matches())
-          || (i == header.headings().indexOf("details") && SPLIT_NUMBER.matcher(joined).matches())) {
+          || (i == header.headings().indexOf("details")
+              && SPLIT_NUMBER.matcher(joined).matches())) {
         throw new IllegalArgumentException(
             ("the balance and the cell after it could be the one amount %s; if so put it in quotes,"
                     + " and if not write %s with its decimals")

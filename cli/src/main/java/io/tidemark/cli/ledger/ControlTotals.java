@@ -52,7 +52,8 @@ record ControlTotals(Map<String, BigInteger> expected) {
         differences.add("there are balances in %s too; give its --total".formatted(currency));
       } else if (total != null && !total.equals(sum)) {
         differences.add(
-            "the balances in %s add up to %s in minor units, but the --total is %s".formatted(currency, sum, total));
+            "the balances in %s add up to %s in minor units, but the --total is %s"
+                .formatted(currency, sum, total));
       }
     }
     return differences;

@@ -1,7 +1,5 @@
 package io.tidemark.cli.ledger;
 
-import io.tidemark.cli.user.Text;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +10,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
+import io.tidemark.cli.user.Text;
 import io.tidemark.client.View;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Open;
@@ -21,6 +20,7 @@ import java.math.BigInteger;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,7 +82,8 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--total",
       paramLabel = "CURRENCY=AMOUNT",
-      description = "What the balances must add up to, from your books. Give one for each currency.")
+      description =
+          "What the balances must add up to, from your books. Give one for each currency.")
   List<String> controlTotals = new ArrayList<>();
 
   /** The totals are the file's balances, by currency and in minor units. */
@@ -202,7 +203,8 @@ final class ImportCommand extends ClientCommand {
   private void report(long opened, long existing, String ending) {
     if (!printsJson()) {
       for (BadRows.BadRow row : badRows.first()) {
-        remark(file + (row.line() == BadRows.WHOLE_FILE ? "" : ":" + row.line()) + ": " + row.why());
+        remark(
+            file + (row.line() == BadRows.WHOLE_FILE ? "" : ":" + row.line()) + ": " + row.why());
       }
     }
     String sums =

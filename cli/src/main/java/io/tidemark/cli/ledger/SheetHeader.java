@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param ignored the columns and titles that the operator has said to pass over, in the same form
  */
 record SheetHeader(
-    List<String> titles, long lastLine, CSVFormat format, List<String> headings, Set<String> ignored) {
+    List<String> titles,
+    long lastLine,
+    CSVFormat format,
+    List<String> headings,
+    Set<String> ignored) {
   static final List<String> REQUIRED = List.of("account", "currency", "balance");
 
   private static final List<String> OPTIONAL = List.of("bank", "details");
@@ -37,13 +41,21 @@ record SheetHeader(
       String rest = String.join("\n", lines.subList(at, lines.size()));
       for (char delimiter : DELIMITERS) {
         CSVFormat format =
-            CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get();
+            CSVFormat.RFC4180
+                .builder()
+                .setDelimiter(delimiter)
+                .setIgnoreSurroundingSpaces(true)
+                .get();
         List<String> cells = firstRow(rest, format);
         List<String> headings = normalised(cells.stream());
         if (headings.containsAll(REQUIRED)) {
           long breaks = String.join("", cells).chars().filter(c -> c == '\n').count();
           return new SheetHeader(
-              lines.subList(0, at), at + 1 + breaks, format, headings, Set.copyOf(normalised(ignored.stream())));
+              lines.subList(0, at),
+              at + 1 + breaks,
+              format,
+              headings,
+              Set.copyOf(normalised(ignored.stream())));
         }
       }
     }
@@ -67,7 +79,9 @@ record SheetHeader(
   }
 
   private static List<String> normalised(Stream<String> cells) {
-    return cells.map(cell -> trim(cell).replaceAll("[\\h\\v]+", " ").toLowerCase(Locale.ROOT)).toList();
+    return cells
+        .map(cell -> trim(cell).replaceAll("[\\h\\v]+", " ").toLowerCase(Locale.ROOT))
+        .toList();
   }
 
   long firstLine() {
@@ -80,7 +94,8 @@ record SheetHeader(
   }
 
   boolean isIgnored(int column) {
-    return !ignored.isEmpty() && (ignored.contains(headings.get(column)) || ignored.contains(numbered(column)));
+    return !ignored.isEmpty()
+        && (ignored.contains(headings.get(column)) || ignored.contains(numbered(column)));
   }
 
   /** The column's heading if that is easy to type in a shell, and otherwise its number. */
@@ -117,7 +132,8 @@ record SheetHeader(
     }
     if (!unknown.isEmpty()) {
       throw new IllegalArgumentException(
-          "--ignore names no title or column that can be passed over: " + String.join(", ", unknown));
+          "--ignore names no title or column that can be passed over: "
+              + String.join(", ", unknown));
     }
   }
 

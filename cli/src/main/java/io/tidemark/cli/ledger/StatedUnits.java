@@ -22,7 +22,8 @@ final class StatedUnits {
           + "|10(\\^\\d|[³⁶])";
 
   /** As in {@code k€} and {@code $m}. */
-  private static final String SCALED_SYMBOL = "(k|t|mm?)\\h?\\p{Sc}|\\p{L}{0,2}\\p{Sc}\\h?(k|mm?|b)";
+  private static final String SCALED_SYMBOL =
+      "(k|t|mm?)\\h?\\p{Sc}|\\p{L}{0,2}\\p{Sc}\\h?(k|mm?|b)";
 
   private static final Pattern SCALE =
       Pattern.compile(

@@ -45,13 +45,17 @@ final class UnreadParts {
     columns.forEach((index, column) -> column.add(cells.apply(index)));
     String details = account.details();
     if (inDetails == null && details != null && UnusedColumn.saysDebit(details)) {
-      inDetails = new Doubt(line, "details", "the details are " + UnusedColumn.quoted(details) + SIGNS);
+      inDetails =
+          new Doubt(line, "details", "the details are " + UnusedColumn.quoted(details) + SIGNS);
     }
   }
 
   /** The headings of the columns that are passed over, and that the operator has not named. */
   List<String> unnamedColumns() {
-    return columns.keySet().stream().map(header.headings()::get).filter(name -> !name.isEmpty()).toList();
+    return columns.keySet().stream()
+        .map(header.headings()::get)
+        .filter(name -> !name.isEmpty())
+        .toList();
   }
 
   /** Call it after the last row. */
@@ -71,7 +75,11 @@ final class UnreadParts {
           String cause = values != null ? values + SIGNS : statedUnit(heading);
           if (cause != null) {
             String shown = heading.isEmpty() ? "without a heading" : UnusedColumn.quoted(heading);
-            doubts.add(new Doubt(header.firstLine(), header.columnName(index), "the column " + shown + " " + cause));
+            doubts.add(
+                new Doubt(
+                    header.firstLine(),
+                    header.columnName(index),
+                    "the column " + shown + " " + cause));
           }
         });
     if (inDetails != null) {
@@ -84,6 +92,8 @@ final class UnreadParts {
     String words = StatedUnits.conflict(text, currencies, minorUnits);
     return words == null
         ? null
-        : "says " + UnusedColumn.quoted(words) + ", which the import does not apply to the balances";
+        : "says "
+            + UnusedColumn.quoted(words)
+            + ", which the import does not apply to the balances";
   }
 }

@@ -39,7 +39,8 @@ class AccountSheetTest {
   @Test
   void aHeadingMayHaveALineBreak() throws IOException {
     String text = "account,\"Account\r\nowner\",currency,balance\r\na/1,Ann,EUR,5\r\n";
-    assertThat(read(text, UTF_8)).isEqualTo(Map.of(3L, new Open.NewAccount("a/1", "EUR", 500, null)));
+    assertThat(read(text, UTF_8))
+        .isEqualTo(Map.of(3L, new Open.NewAccount("a/1", "EUR", 500, null)));
   }
 
   @Test
@@ -216,19 +217,20 @@ class AccountSheetTest {
   private Map<Long, Object> read(String text, Charset charset, Amounts amounts) throws IOException {
     Path file = Files.writeString(folder.resolve("accounts.csv"), text, charset);
     Map<Long, Object> rows = new TreeMap<>();
-    UnreadParts unread = new AccountSheet(file, UTF_8, amounts, List.of())
-        .read(
-            new AccountSheet.Visitor() {
-              @Override
-              public void account(long line, Open.NewAccount account) {
-                rows.put(line, account);
-              }
+    UnreadParts unread =
+        new AccountSheet(file, UTF_8, amounts, List.of())
+            .read(
+                new AccountSheet.Visitor() {
+                  @Override
+                  public void account(long line, Open.NewAccount account) {
+                    rows.put(line, account);
+                  }
 
-              @Override
-              public void badRow(long line, String why) {
-                rows.put(line, why);
-              }
-            });
+                  @Override
+                  public void badRow(long line, String why) {
+                    rows.put(line, why);
+                  }
+                });
     unread.doubts().forEach(doubt -> rows.put(doubt.line(), doubt));
     return rows;
   }

@@ -42,76 +42,76 @@ class ImportCommandTest {
         "Factor;1.000.000",
         "Note;a;b;c;d;e;f;g;h;i;j;k;l;m;n;overdrawn",
         "Dr/Cr;Dr",
-"Dr/Cr;D",
-"BSCHL;40",
-"D/C Mark;D",
-"Soll/Haben;S",
-"CdtDbtInd;D",
-"balance_sign;-",
-"sign;-1",
-"Dr/Cr;(Dr)",
-"Debit/Credit;Débit",
-"debit;true",
-"ledger dr/cr at close;?",
-"Soll-Haben-Kennzeichen;X",
-"isDebit;Y",
-"bal_cd;D",
-"CD;?",
-"nostro_dc;D",
-"nostro_debit;true",
-"Sign;N",
-"Debit (Y/N);Y",
-"Soll (J/N);J",
-"Ledger side;Dt",
-"Sign of the balance;Debit balance",
-"Account sign;–",
-"ledger_cd;D",
-"sign of position;-",
-"BalanceSign;-",
-"BalanceSign;?",
-"DrCrInd;D",
-"DRCRIND;D",
-"SollHaben;S",
-"+/-;-",
-"Debet/Credit;Debet",
-"Balance type;D",
-"Balance status;D",
-"Vorzeichen;-",
-"status;overdrawn",
-"overdrawn;Y",
-"is_credit;false",
-"is_debit;1",
-"is_debit;1.0",
-"Sign (0=credit 1=debit);1",
-"Sign (0=debit 1=credit);0",
-"Debit/Credit;0",
-"D/C;2 Debit",
-"D/C;40",
-"D/C;100,00 DR",
-"Soll/Haben-Vorzeichen;1",
-"S/H Vorzeichen;1",
-"DrCr Sign;1",
-"DR_FLAG;Y",
-"is_dr;true",
-"OD_FLAG;Y",
-"NEGFLAG;Y",
-"CR_FLAG;N",
-"is_credit_balance;false",
-"SIGNIND;N",
-"Balance Type;Overdraft",
-"Factor;-1,00",
-"Status;In debit",
-"Type;Débiteur",
-"BALANCESIGN;-1",
-"balancesign;N",
-"DRCRIND;1",
-"Vorzeichen;-1",
-"Notes;Debit balance",
-"Status;OD",
-"Indicator;Debit Bal",
-"is_debit;1.00",
-"credit_flag;false",
-"details;DR"
+        "Dr/Cr;D",
+        "BSCHL;40",
+        "D/C Mark;D",
+        "Soll/Haben;S",
+        "CdtDbtInd;D",
+        "balance_sign;-",
+        "sign;-1",
+        "Dr/Cr;(Dr)",
+        "Debit/Credit;Débit",
+        "debit;true",
+        "ledger dr/cr at close;?",
+        "Soll-Haben-Kennzeichen;X",
+        "isDebit;Y",
+        "bal_cd;D",
+        "CD;?",
+        "nostro_dc;D",
+        "nostro_debit;true",
+        "Sign;N",
+        "Debit (Y/N);Y",
+        "Soll (J/N);J",
+        "Ledger side;Dt",
+        "Sign of the balance;Debit balance",
+        "Account sign;–",
+        "ledger_cd;D",
+        "sign of position;-",
+        "BalanceSign;-",
+        "BalanceSign;?",
+        "DrCrInd;D",
+        "DRCRIND;D",
+        "SollHaben;S",
+        "+/-;-",
+        "Debet/Credit;Debet",
+        "Balance type;D",
+        "Balance status;D",
+        "Vorzeichen;-",
+        "status;overdrawn",
+        "overdrawn;Y",
+        "is_credit;false",
+        "is_debit;1",
+        "is_debit;1.0",
+        "Sign (0=credit 1=debit);1",
+        "Sign (0=debit 1=credit);0",
+        "Debit/Credit;0",
+        "D/C;2 Debit",
+        "D/C;40",
+        "D/C;100,00 DR",
+        "Soll/Haben-Vorzeichen;1",
+        "S/H Vorzeichen;1",
+        "DrCr Sign;1",
+        "DR_FLAG;Y",
+        "is_dr;true",
+        "OD_FLAG;Y",
+        "NEGFLAG;Y",
+        "CR_FLAG;N",
+        "is_credit_balance;false",
+        "SIGNIND;N",
+        "Balance Type;Overdraft",
+        "Factor;-1,00",
+        "Status;In debit",
+        "Type;Débiteur",
+        "BALANCESIGN;-1",
+        "balancesign;N",
+        "DRCRIND;1",
+        "Vorzeichen;-1",
+        "Notes;Debit balance",
+        "Status;OD",
+        "Indicator;Debit Bal",
+        "is_debit;1.00",
+        "credit_flag;false",
+        "details;DR"
       })
   void aColumnThatCouldHoldSignsOrUnitsStopsTheImport(String column) throws IOException {
     assertStops(run(sheetWith(column)), "could be a balance's sign", "--ignore", "--total");
@@ -143,7 +143,8 @@ class ImportCommandTest {
   void theImportGoesOnOnceEachColumnThatItNamesIsIgnored() throws IOException {
     String sheet = "account;currency;balance;Af Bij;\na/1;EUR;5;Bij;x\n";
 
-    assertStops(run(sheet), "\"af bij\" holds only \"Bij\"", "--ignore 'af bij'", "--ignore 'column:5'");
+    assertStops(
+        run(sheet), "\"af bij\" holds only \"Bij\"", "--ignore 'af bij'", "--ignore 'column:5'");
     assertStops(run(sheet, "--ignore", "Af Bij"), "column:5");
     assertPasses(run(sheet, "--ignore", "Af Bij,column:5"));
   }
@@ -213,7 +214,14 @@ class ImportCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--ignore=balance", "--ignore=typo", "--ignore=line:1", "--total=100", "--total=EUR=1,000"})
+  @ValueSource(
+      strings = {
+        "--ignore=balance",
+        "--ignore=typo",
+        "--ignore=line:1",
+        "--total=100",
+        "--total=EUR=1,000"
+      })
   void aMistakenOptionIsRefusedByName(String option) throws IOException {
     Run run = run(PLAIN, option);
 
@@ -233,7 +241,8 @@ class ImportCommandTest {
 
   private Run run(String sheet, String... options) throws IOException {
     Path file = Files.writeString(folder.resolve("accounts.csv"), sheet);
-    List<String> arguments = new ArrayList<>(List.of("ledger", "import", "--dry-run", file.toString()));
+    List<String> arguments =
+        new ArrayList<>(List.of("ledger", "import", "--dry-run", file.toString()));
     arguments.addAll(List.of(options));
     var output = new StringWriter();
     var out = new PrintWriter(output, true);

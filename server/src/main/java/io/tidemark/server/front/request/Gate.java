@@ -1,9 +1,5 @@
 package io.tidemark.server.front.request;
 
-import io.tidemark.api.Principal;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.api.Names;
-import java.util.List;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -15,6 +11,8 @@ import io.netty.channel.Channel;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.api.Names;
+import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
@@ -22,11 +20,13 @@ import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.wire.OwnWrites;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands before every service: identifies the caller, opens a {@link Visit} or refuses it, and
@@ -139,7 +139,8 @@ public final class Gate {
       var _ = connection.pipeline().firstContext().close();
     }
     List<String> tokens = context.request().headers().getAll(TOKEN_HEADER);
-    String token = tokens.size() == 1 && Names.isValid(tokens.getFirst()) ? tokens.getFirst() : null;
+    String token =
+        tokens.size() == 1 && Names.isValid(tokens.getFirst()) ? tokens.getFirst() : null;
     var visit =
         new Visit(
             caller,

@@ -26,7 +26,9 @@ import java.util.function.Supplier;
 final class PendingWrites {
   private final Supplier<Standing> standing;
 
-  /** Those whose notices a read gets, as {@link PooledWrites} chose them. The narrowest is first. */
+  /**
+   * Those whose notices a read gets, as {@link PooledWrites} chose them. The narrowest is first.
+   */
   private final List<OwnWrites> scopes;
 
   /** The newest write from before this start, which the node may not have got back yet. */

@@ -1,6 +1,5 @@
 package io.tidemark.server.front.request;
 
-import java.util.stream.Stream;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -22,13 +21,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The Pending writes of single requests, whose clients may read on any connection, and after a
  * restart. They are kept for the identity, and for the <em>source</em>: a certificate at an
- * address, which is as near as a node can come to telling programs apart by itself. A
- * program that names itself with a <em>token</em> is a source of its own. Thread-safe.
+ * address, which is as near as a node can come to telling programs apart by itself. A program that
+ * names itself with a <em>token</em> is a source of its own. Thread-safe.
  */
 public final class PooledWrites {
   /** Past this, an identity's longest unused source is left with a notice that it shares. */
@@ -36,7 +36,9 @@ public final class PooledWrites {
 
   private static final String ANY_SOURCE = "*";
 
-  /** Comes before a token in its source. Alone, it has the writes of tokens that were crowded out. */
+  /**
+   * Comes before a token in its source. Alone, it has the writes of tokens that were crowded out.
+   */
   private static final String TOKEN = "#";
 
   private static final PendingWrites.Keeper IN_MEMORY =
@@ -68,7 +70,8 @@ public final class PooledWrites {
     /** They are looked up anew, as one may have been crowded out while the write ran. */
     @Override
     public List<OwnWrites> scopesOfWrite(List<OwnWrites> ofReads) {
-      return Stream.concat(Stream.of(ofReads.getFirst()), sources.stream().map(pool(identity)::of)).toList();
+      return Stream.concat(Stream.of(ofReads.getFirst()), sources.stream().map(pool(identity)::of))
+          .toList();
     }
 
     @Override
@@ -224,8 +227,7 @@ public final class PooledWrites {
     var text = new StringBuilder();
     // These first, as a write joins its pool before its hold ends.
     held.forEach(
-        (own, by) ->
-            by.sources.forEach(source -> text.append(line(by.identity, source, own))));
+        (own, by) -> by.sources.forEach(source -> text.append(line(by.identity, source, own))));
     pools.forEach(
         (identity, pool) ->
             pool.all().forEach((source, own) -> text.append(line(identity, source, own))));

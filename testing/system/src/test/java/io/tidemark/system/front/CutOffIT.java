@@ -1,6 +1,5 @@
 package io.tidemark.system.front;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -162,7 +162,9 @@ class CutOffIT {
         token ->
             await()
                 .atMost(PATIENCE)
-                .until(() -> proxy.send("GET", path, "", "Tidemark-Client", token), got -> got.code() != 503);
+                .until(
+                    () -> proxy.send("GET", path, "", "Tidemark-Client", token),
+                    got -> got.code() != 503);
     proxy.put(path, "before").ok();
     rig.cluster.network().partition(List.of(old));
     Answer lost = proxy.send("PUT", path + "?wait=pending", "lost", "Tidemark-Client", "writer");

@@ -62,12 +62,15 @@ class RequestsIT {
   @Test
   void aQuotedIdIsRefusedOverHttpsAndGrpc() throws Exception {
     String path = "/v1/kv/requests/asker/quoted";
-    var cancel = WriteRequest.newBuilder().setRequestId(ByteString.copyFromUtf8("\"q\"")).setCancel(true);
+    var cancel =
+        WriteRequest.newBuilder().setRequestId(ByteString.copyFromUtf8("\"q\"")).setCancel(true);
     Reply reply =
-        rig.grpc(rig.follower(), rig.member("asker")).ask(Request.newBuilder().setWrite(cancel).build());
+        rig.grpc(rig.follower(), rig.member("asker"))
+            .ask(Request.newBuilder().setWrite(cancel).build());
 
     assertThat(reply.getFailure().getMessage()).contains("double quotes");
-    assertThat(follower.send("PUT", path, "x", "Idempotency-Key", "\"q\"").text("message")).contains("double quotes");
+    assertThat(follower.send("PUT", path, "x", "Idempotency-Key", "\"q\"").text("message"))
+        .contains("double quotes");
     assertThat(leader.get(path).code()).isEqualTo(404);
   }
 
