@@ -74,6 +74,7 @@ independent testers are given.
 | [The link emulator](link-emulator.md) | Regions on one machine are TCP proxies, and a cut is silence |
 | [The history checker](history-checker.md) | Replay the Committed IDs in order, rather than search for an order |
 | [An independent check](independent-check.md) | A second checker, written from the promises alone and in another language |
+| [A net for the rewrite](safety-net.md) | The check runs its parts side by side, runs every planted bug, and upgrades a real cluster of the last release |
 | [Tests that do not fail by chance](steady-tests.md) | Test clusters have a long lease, and a run that missed its case plays on |
 | [What the drills found](drill-findings.md) | Faults between the components, and their fixes |
 | [The first hour](first-hour.md) | The manual was followed on separate machines; commands that could quietly do harm now refuse |

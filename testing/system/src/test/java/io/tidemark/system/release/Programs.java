@@ -21,6 +21,11 @@ public final class Programs {
     if ("true".equals(System.getenv("CI"))) {
       fail(reason + ", and CI skips nothing");
     }
+    skip(reason);
+  }
+
+  /** Skips the calling test, and says why. */
+  static void skip(String reason) {
     System.err.println("SKIPPED a test, because " + reason);
     abort(reason);
   }
