@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
@@ -45,6 +46,26 @@ class HoldsTest extends LedgerFixture {
     capture(A, 30L, true);
     assertThat(statement("a/1").available()).isEqualTo(70);
     assertThat(openHolds()).isEmpty();
+  }
+
+  /** The ledger has no versions, so nothing would build a new index, or rebuild a changed one. */
+  @Test
+  void theLedgersIndexesAreThoseThatEarlierReleasesFilled() {
+    assertThat(
+            new Ledger()
+                .tables().stream()
+                    .flatMap(
+                        table ->
+                            table.indexes().stream()
+                                .map(index -> table.name() + "/" + index.name())))
+        .containsExactly("l.ho/l.payee");
+    for (Hold hold :
+        List.of(
+            new Hold("a/h", "a/1", "b/1", 1, "EUR", null, null),
+            new Hold("a/i", "a/2", "b/2", 900, "USD", 5L, "rent"))) {
+      assertThat(Tables.HOLDS_BY_PAYEE.extractor().indexKey(Bytes.utf8(hold.hold()), hold.encode()))
+          .isEqualTo(Bytes.utf8("b/"));
+    }
   }
 
   @Test

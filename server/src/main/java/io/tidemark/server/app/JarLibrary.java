@@ -86,6 +86,7 @@ public final class JarLibrary implements Library {
   public JarLibrary(Path folder, List<Path> jars, BuiltIn builtIn) throws IOException {
     this.folder = folder;
     this.builtIn = builtIn;
+    builtIn.requireUnchangedIndexes(folder);
     if (Files.isDirectory(folder)) {
       readManifests();
     }

@@ -1,5 +1,7 @@
 package io.tidemark.server.app;
 
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,11 +11,14 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -31,7 +36,7 @@ class JarLibraryTest {
   @TempDir Path folder;
 
   /** Found on the class path, so that a jar need only name it. */
-  public static final class Shop implements Application {
+  public static class Shop implements Application {
     @Override
     public String name() {
       return "shop";
@@ -51,6 +56,66 @@ class JarLibraryTest {
     public void total(Table table, Row row, ObjLongConsumer<String> totals) {
       totals.accept("sold", row.value().asLong());
     }
+  }
+
+  /** A shop with an index, for a class in a jar to extend. */
+  public static class IndexedShop extends Shop {
+    @Override
+    public List<Table> tables() {
+      Index byValue = Index.of("by_value", (_, value) -> value);
+      return List.of(Table.of("stock", Table.Layout.LARGE).withIndex(byValue));
+    }
+  }
+
+  /** Starts as a node does whose {@code lib} folder has this build of an application's jar. */
+  private void startWithOnClassPath(Class<? extends Shop> base, int build) throws Exception {
+    ClassDesc parent = ClassDesc.of(base.getName());
+    byte[] type =
+        ClassFile.of()
+            .build(
+                ClassDesc.of("example.Dropped"),
+                built ->
+                    built
+                        .withSuperclass(parent)
+                        .withMethodBody(
+                            INIT_NAME,
+                            MTD_void,
+                            ClassFile.ACC_PUBLIC,
+                            code ->
+                                code.aload(0)
+                                    .invokespecial(parent, INIT_NAME, MTD_void)
+                                    .return_()));
+    Path jar =
+        jar(
+            build + ".jar",
+            Map.of("example/Dropped.class", type, "rules", new byte[] {(byte) build}));
+    try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, base.getClassLoader())) {
+      var shop =
+          loader
+              .loadClass("example.Dropped")
+              .asSubclass(Application.class)
+              .getConstructor()
+              .newInstance();
+      var _ = new JarLibrary(folder.resolve("kept"), List.of(), new BuiltIn(List.of(shop), 0));
+    }
+  }
+
+  @Test
+  void aChangedJarOnTheClassPathStopsTheStartIfItHasAnIndex() throws Exception {
+    startWithOnClassPath(IndexedShop.class, 1);
+
+    assertThatThrownBy(() -> startWithOnClassPath(IndexedShop.class, 2))
+        .hasMessageContainingAll("2.jar", "indexes", "applications");
+    startWithOnClassPath(IndexedShop.class, 1);
+  }
+
+  @Test
+  void aJarOnTheClassPathMayChangeUntilItGainsAnIndex() throws Exception {
+    startWithOnClassPath(Shop.class, 1);
+    startWithOnClassPath(Shop.class, 2);
+
+    assertThatThrownBy(() -> startWithOnClassPath(IndexedShop.class, 3))
+        .hasMessageContaining("3.jar");
   }
 
   private Path jar(String name, Map<String, byte[]> entries) throws IOException {
