@@ -72,25 +72,33 @@ public record Envelope(String magic, int oldestVersion, int version, String what
   }
 
   /** Like {@link #unwrap}, for the envelope that starts a file. */
-  @Override
   public Optional<ByteBuffer> read(Disk.File file) {
+    return read(file, 0);
+  }
+
+  @Override
+  public Optional<ByteBuffer> read(Disk.File file, long offset) {
     try {
-      return readWhole(file);
+      return readWhole(file, offset);
     } catch (UnreadableException _) {
       return Optional.empty();
     }
   }
 
-  /** The same, but it throws {@link UnreadableException}. */
+  /** Like {@link #read(Disk.File)}, but it throws {@link UnreadableException}. */
   Optional<ByteBuffer> readWhole(Disk.File file) {
+    return readWhole(file, 0);
+  }
+
+  private Optional<ByteBuffer> readWhole(Disk.File file, long offset) {
     var prefix = ByteBuffer.allocate(PREFIX_BYTES);
-    file.read(0, prefix);
+    file.read(offset, prefix);
     long total = (long) prefix.getInt(LENGTH_OFFSET) + OVERHEAD_BYTES;
-    if (total < OVERHEAD_BYTES || total > Math.min(file.size(), Entry.MAX_PAYLOAD_BYTES)) {
+    if (total < OVERHEAD_BYTES || total > Math.min(file.size() - offset, Entry.MAX_PAYLOAD_BYTES)) {
       return Optional.empty();
     }
     var whole = ByteBuffer.allocate((int) total);
-    file.read(0, whole);
+    file.read(offset, whole);
     return unwrap(whole.flip());
   }
 

@@ -1,9 +1,13 @@
 package io.tidemark.log;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.log.meta.Framing;
+import io.tidemark.log.meta.MetaFile;
 import io.tidemark.log.meta.Stored;
+import io.tidemark.log.meta.TwoCopies;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -20,80 +24,130 @@ import org.slf4j.LoggerFactory;
  */
 public final class Logbook {
   private static final Logger LOG = LoggerFactory.getLogger(Logbook.class);
-  private static final Envelope FORMAT = new Envelope("TMLB", 1, "logbook");
+
+  /** Release 0.2.0 reads and writes the ID in the first copy, and ignores the rest. */
+  private static final Framing FORMAT = new TwoCopies(new Envelope("TMLB", 1, "logbook"));
+
+  /**
+   * A commit that was on the node's disk.
+   *
+   * @param head null until the cluster keeps heads. The ID alone shows that a log is too short, but
+   *     not that it has gone on in another history
+   */
+  public record Note(TxId id, @Nullable Head head) {
+    /** A bare ID never replaces a head, which would be the only proof of a fork. */
+    private boolean replaces(Note earlier) {
+      int order = id.compareTo(earlier.id);
+      return earlier.head == null
+          ? order > 0 || (order == 0 && head != null)
+          : order > 0 && head != null;
+    }
+
+    private ByteBuffer encode() {
+      var out = ByteBuffer.allocate(StoredHead.BYTES);
+      return (head == null ? StoredHead.putId(out, id) : StoredHead.put(out, head)).flip();
+    }
+
+    private static Note decode(ByteBuffer in) {
+      TxId id = StoredHead.getId(in.duplicate());
+      return new Note(id, in.remaining() > StoredHead.ID_BYTES ? StoredHead.get(in) : null);
+    }
+  }
 
   private final Supplier<Disk> folder;
   private final String name;
-  private @Nullable TxId noted;
+  private @Nullable MetaFile<Note> file;
+  private @Nullable Logbook former;
+  private Stored<Note> stored = new Stored.Absent<>();
   private boolean failing;
 
   /** Reads the note of this name, if there is one. Getting the folder may fail. */
   public Logbook(Supplier<Disk> folder, String name) {
     this.folder = folder;
     this.name = name;
-    try {
-      noted =
-          FORMAT
-              .readIfPresent(folder.get(), name)
-              .map(body -> new TxId(body.getLong(), body.getLong()))
-              .orElse(null);
-    } catch (UncheckedIOException | DiskFullException e) {
-      failed(e);
-    }
+    attempt(() -> stored = file().read());
   }
 
-  /** The last commit on the disk of a node that has been confirmed. Ask on the log's own thread. */
-  public static Optional<TxId> heldIn(Log log) {
+  /**
+   * The same, for a node that has had its logbook in another folder. That one counts too, and is
+   * kept up to date until the first head, because until then the node may go back to release 0.2.0.
+   */
+  public Logbook(Supplier<Disk> folder, String name, Supplier<Disk> formerFolder) {
+    this(folder, name);
+    former = new Logbook(formerFolder, name);
+  }
+
+  /**
+   * What there is to note about a log. Ask on the log's own thread.
+   *
+   * @param head the newest that is Committed and on this disk, if the node has one
+   */
+  public static Optional<Note> heldIn(Log log, @Nullable Head head) {
+    if (head != null) {
+      return Optional.of(new Note(head.id(), head));
+    }
     long seqno = Math.min(log.released(), log.durable().seqno());
     return log.durableVote().intact() && seqno > 0
-        ? Optional.of(new TxId(log.terms().termAt(seqno), seqno))
+        ? Optional.of(new Note(new TxId(log.terms().termAt(seqno), seqno), null))
         : Optional.empty();
   }
 
   /** Whether nothing shows that the node has run here, in a cluster that was founded. */
   public boolean isBlank() {
-    return noted == null;
+    return held().isAbsent();
   }
 
-  /** The last commit that was noted. */
+  /** The highest commit that was noted. */
   public Stored<TxId> held() {
-    return noted == null ? new Stored.Absent<>() : new Stored.Present<>(noted);
+    Stored<TxId> here = stored.map(Note::id);
+    Stored<TxId> there = former == null ? here : former.held();
+    boolean isLaterThere =
+        there.ifSound().orElse(TxId.ZERO).compareTo(here.ifSound().orElse(TxId.ZERO)) > 0;
+    return here.isAbsent() || isLaterThere ? there : here;
+  }
+
+  /** The last head that was noted. */
+  public Optional<Head> head() {
+    return stored.ifSound().map(Note::head);
   }
 
   /** Notes durably what {@link #heldIn} gave, unless that is no news. */
-  public void note(TxId held) {
-    if (noted != null && noted.compareTo(held) >= 0) {
-      return;
+  public void note(Note held) {
+    if (stored.ifSound().map(held::replaces).orElse(true)) {
+      attempt(
+          () -> {
+            file().overwrite(held);
+            stored = new Stored.Present<>(held);
+          });
     }
-    var body = ByteBuffer.allocate(2 * Long.BYTES).putLong(held.term()).putLong(held.seqno());
+    Logbook old = former;
+    if (old != null && head().isPresent()) {
+      old.attempt(() -> old.file().delete());
+      former = null;
+    } else if (old != null) {
+      old.note(new Note(held.id(), null));
+    }
+  }
+
+  private MetaFile<Note> file() {
+    if (file == null) {
+      file = new MetaFile<>(folder.get(), name, FORMAT, Note::encode, Note::decode);
+    }
+    return file;
+  }
+
+  private void attempt(Runnable access) {
     try {
-      write(FORMAT.wrap(body.flip()));
-      noted = held;
+      access.run();
       failing = false;
     } catch (UncheckedIOException | DiskFullException e) {
-      failed(e);
+      if (!failing) {
+        LOG.warn(
+            "Cannot keep a logbook, so an old image of the data folder may go unnoticed: {}",
+            e.getMessage());
+      }
+      failing = true;
+      file = null; // The folder may have to be made again.
     }
-  }
-
-  /** In place where it can: that is one sector, and spares the file system's journal. */
-  private void write(ByteBuffer content) {
-    Disk disk = folder.get();
-    if (noted == null || failing) {
-      disk.replace(name, content);
-      return;
-    }
-    try (Disk.File file = disk.open(name)) {
-      file.write(0, content);
-      file.sync();
-    }
-  }
-
-  private void failed(RuntimeException cause) {
-    if (!failing) {
-      LOG.warn(
-          "Cannot keep a logbook, so an old image of the data folder may go unnoticed: {}",
-          cause.getMessage());
-    }
-    failing = true;
   }
 }

@@ -1,11 +1,11 @@
 package io.tidemark.log;
 
+import static io.tidemark.log.StoredHead.getId;
+import static io.tidemark.log.StoredHead.putId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.TxId;
-import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
-import io.tidemark.api.history.HistoryId;
 import io.tidemark.log.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,8 +22,7 @@ final class VoteFile {
   /** Release 0.2.0 reads this version. It has room for one floor with no head. */
   private static final Envelope WITHOUT_HEADS = new Envelope("TMVT", 1, 2, "vote file");
 
-  private static final int MAX_FLOOR_BYTES =
-      4 + 6 * Long.BYTES + HistoryId.BYTES + 2 * Floor.MAX_TEXT_BYTES;
+  private static final int MAX_FLOOR_BYTES = 4 + StoredHead.BYTES + 2 * Floor.MAX_TEXT_BYTES;
   private static final int MAX_BOOT_BYTES = 1 + 255 + Integer.BYTES + Long.BYTES;
 
   /** Ends the boots if floors or a loss follow. Release 0.2.0 reads only the ID after it. */
@@ -61,30 +60,17 @@ final class VoteFile {
     disk.replace(NAME, (hasHeads ? FORMAT : WITHOUT_HEADS).wrap(body.flip()));
   }
 
-  private static ByteBuffer putId(ByteBuffer out, TxId id) {
-    return out.putLong(id.term()).putLong(id.seqno());
-  }
-
-  private static TxId getId(ByteBuffer in) {
-    return new TxId(in.getLong(), in.getLong());
-  }
-
   private static void putIfItHasAHead(ByteBuffer out, Floor floor) {
     Head head = floor.head();
     if (head != null) {
-      putId(out, head.id()).put(head.epoch().history().bytes()).putLong(head.epoch().firstTerm());
-      out.putLong(head.logHash()).putLong(head.termStart()).putLong(head.termHash());
+      StoredHead.put(out, head);
       putText(putText(out, floor.holder()), floor.serial()).put((byte) (floor.forked() ? 1 : 0));
     }
   }
 
   private static Floor getFloor(ByteBuffer in) {
-    TxId id = getId(in);
-    byte[] history = new byte[HistoryId.BYTES];
-    in.get(history);
-    var epoch = new Epoch(HistoryId.of(history), in.getLong());
-    var head = new Head(epoch, id, in.getLong(), in.getLong(), in.getLong());
-    return new Floor(id, head, getText(in), getText(in), in.get() != 0);
+    Head head = StoredHead.get(in);
+    return new Floor(head.id(), head, getText(in), getText(in), in.get() != 0);
   }
 
   private static ByteBuffer putText(ByteBuffer out, String text) {

@@ -9,6 +9,9 @@ public interface Framing {
   /** Frames the remaining bytes of {@code body}. */
   ByteBuffer wrap(ByteBuffer body);
 
-  /** The body of the frame that starts the file, or empty if the frame is damaged or unreadable. */
-  Optional<ByteBuffer> read(Disk.File file);
+  /**
+   * The body of the frame that starts at the offset, or empty if the frame is damaged or
+   * unreadable.
+   */
+  Optional<ByteBuffer> read(Disk.File file, long offset);
 }

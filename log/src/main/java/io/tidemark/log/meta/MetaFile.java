@@ -82,7 +82,7 @@ public final class MetaFile<T> {
       return new Stored.Absent<>();
     }
     try (Disk.File file = disk.openToRead(name)) {
-      known = framing.read(file).map(decoder).orElse(null);
+      known = framing.read(file, 0).map(decoder).orElse(null);
     }
     return known == null ? new Stored.Damaged<>() : new Stored.Present<>(known);
   }

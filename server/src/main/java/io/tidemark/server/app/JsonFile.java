@@ -27,10 +27,10 @@ record JsonFile(Class<?> type) implements Framing {
   }
 
   @Override
-  public Optional<ByteBuffer> read(Disk.File file) {
+  public Optional<ByteBuffer> read(Disk.File file, long offset) {
     try {
-      var body = ByteBuffer.allocate(Math.toIntExact(file.size()));
-      file.read(0, body);
+      var body = ByteBuffer.allocate(Math.toIntExact(file.size() - offset));
+      file.read(offset, body);
       var _ = parse(body.flip(), type);
       return Optional.of(body.rewind());
     } catch (UnreadableException | TidemarkException _) {

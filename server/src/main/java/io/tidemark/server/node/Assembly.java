@@ -6,6 +6,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.Settings;
+import io.tidemark.log.Logbook;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
@@ -56,6 +57,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -178,6 +180,8 @@ final class Assembly implements AutoCloseable {
               archive);
       Startup.awaitArmeria();
       own(Front.start(new Front.Parts(() -> this.config, tls, sources, peers, meters)));
+      // Clients can now show their heads, before a roll call or an election goes by old disks.
+      core.onClientPortOpen();
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -281,8 +285,24 @@ final class Assembly implements AutoCloseable {
     proposing.start(proposer);
     core.afterStep(() -> members = replica.membership());
     disks.start();
-    own(core).start(replica);
+    keepLogbook(replica, core, onFailure);
+    own(core).attach(replica);
+    // Its peers may need its vote. Any other start waits for the client port, in the constructor.
+    if (storage.decision() instanceof StartDecision.Resume) {
+      core.start();
+    }
     return reception;
+  }
+
+  /** The last head that this machine noted is a floor like any other. */
+  private void keepLogbook(Replica replica, CoreThread core, Consumer<Throwable> onFailure) {
+    Logbook logbook = storage.logbook();
+    logbook.head().ifPresent(head -> replica.show(head, config.name(), ""));
+    Supplier<Optional<Logbook.Note>> held =
+        () -> Logbook.heldIn(storage.log().log(), replica.standing().head());
+    LogbookKeeper keeper = own(new LogbookKeeper(logbook, held, onFailure));
+    core.afterStep(keeper::look);
+    keeper.start();
   }
 
   /**

@@ -15,15 +15,34 @@ final class CoreThread implements Core, AutoCloseable {
   private final List<Runnable> preludes = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
   private final DutyLoop loop;
+  private boolean started;
+  private volatile boolean takesClients;
 
   CoreThread(Consumer<Throwable> onFailure) {
     loop = new DutyLoop("core", this::step, onFailure);
   }
 
-  void start(Replica owned) {
+  void attach(Replica owned) {
     replica.complete(owned);
-    loop.execute(Scheduler::takeShortTurns);
-    loop.start();
+  }
+
+  /** Starts to step the replica that was attached. Only the first call does anything. */
+  void start() {
+    if (!started) {
+      started = true;
+      loop.execute(Scheduler::takeShortTurns);
+      loop.start();
+    }
+  }
+
+  /** Starts the thread if it does not run yet. */
+  void onClientPortOpen() {
+    takesClients = true;
+    start();
+  }
+
+  boolean takesClients() {
+    return takesClients;
   }
 
   void post(Consumer<Replica> task) {

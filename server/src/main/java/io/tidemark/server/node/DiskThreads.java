@@ -2,7 +2,6 @@ package io.tidemark.server.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.log.Log;
-import io.tidemark.log.Logbook;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
@@ -14,7 +13,7 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The threads that write to disk: the log's writer and trimmer, the drain, and the logbook's. */
+/** The threads that write to disk: the log's writer and trimmer, and the drain. */
 final class DiskThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskThreads.class);
 
@@ -33,7 +32,6 @@ final class DiskThreads implements AutoCloseable {
   private final DutyLoop logWriter;
   private final DutyLoop logTrimmer;
   private final DutyLoop drain;
-  private final LogbookKeeper logbook;
 
   private volatile long followersNeedAfter;
   private volatile boolean logIsGone;
@@ -65,9 +63,6 @@ final class DiskThreads implements AutoCloseable {
     logWriter = new DutyLoop("log-writer", this::writeLog, onLogFailure);
     logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onLogFailure);
     drain = new DutyLoop("drain", this::drain, onFailure);
-    logbook =
-        new LogbookKeeper(storage.logbook(), () -> Logbook.heldIn(storage.log().log()), onFailure);
-    core.afterStep(logbook::look);
   }
 
   void start() {
@@ -78,7 +73,6 @@ final class DiskThreads implements AutoCloseable {
     logWriter.start();
     logTrimmer.start();
     drain.start();
-    logbook.start();
   }
 
   /** Runs tasks between two drains, on the thread that may change the engine. */
@@ -91,7 +85,6 @@ final class DiskThreads implements AutoCloseable {
     drain.close();
     logTrimmer.close();
     logWriter.close();
-    logbook.close();
     if (logIsGone) {
       storage.log().close(); // Frees the deleted file's room.
       flushOnceThereIsRoom();

@@ -1,7 +1,6 @@
 package io.tidemark.server.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.api.TxId;
 import io.tidemark.log.Logbook;
 import java.time.Duration;
 import java.util.Optional;
@@ -14,13 +13,13 @@ final class LogbookKeeper implements AutoCloseable {
   private static final Duration LAST_NOTE = Duration.ofSeconds(2);
 
   private final Logbook logbook;
-  private final Supplier<Optional<TxId>> heldInLog;
+  private final Supplier<Optional<Logbook.Note>> heldInLog;
   private final DutyLoop loop;
-  private volatile Optional<TxId> held = Optional.empty();
+  private volatile Optional<Logbook.Note> held = Optional.empty();
   private long dueNanos = System.nanoTime();
 
   LogbookKeeper(
-      Logbook logbook, Supplier<Optional<TxId>> heldInLog, Consumer<Throwable> onFailure) {
+      Logbook logbook, Supplier<Optional<Logbook.Note>> heldInLog, Consumer<Throwable> onFailure) {
     this.logbook = logbook;
     this.heldInLog = heldInLog;
     loop = new DutyLoop("logbook", this::write, onFailure);
@@ -33,7 +32,7 @@ final class LogbookKeeper implements AutoCloseable {
   /** Call it once the core thread has stopped. It does not wait long for a disk that hangs. */
   @Override
   public void close() {
-    Optional<TxId> last = heldInLog.get();
+    Optional<Logbook.Note> last = heldInLog.get();
     Runnable finish =
         () -> {
           loop.close();

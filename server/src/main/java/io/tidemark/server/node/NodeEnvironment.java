@@ -190,6 +190,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public boolean takesClients() {
+    return core.takesClients();
+  }
+
+  @Override
   public void checkpointNeeded(String source, long throughSeqno) {
     onCheckpointNeeded.accept(source, throughSeqno);
   }

@@ -97,6 +97,10 @@ final class Machine {
     return logbook;
   }
 
+  void setLogbook(Logbook other) {
+    logbook = other;
+  }
+
   /** Does to the data folder alone what would otherwise befall the whole machine. */
   void toTheDataOnly(Consumer<Machine> loss) {
     Logbook kept = logbook;

@@ -102,6 +102,7 @@ final class Node implements Core {
             new NodeEnvironment(),
             this::coreClock,
             world.random());
+    machine.logbook().head().ifPresent(head -> replica.show(head, machine.name(), ""));
     var proposing = new Proposing(cluster, this);
     proposer =
         new Proposer(

@@ -171,7 +171,7 @@ final class Storage {
   }
 
   private void drain() {
-    Logbook.heldIn(log()).ifPresent(machine.logbook()::note);
+    Logbook.heldIn(log(), node.standing().head()).ifPresent(machine.logbook()::note);
     if (!machine.engineStalled() && !replacing) {
       store.drain();
       if (world.chance(0.5)) {

@@ -10,7 +10,9 @@ import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.history.Verdict;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.LogOptions;
+import io.tidemark.log.Logbook;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +38,28 @@ class ReissuedIdsTest {
     s.run(ofSeconds(1));
     assertThat(s.cluster.machines())
         .allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.FORKED);
+  }
+
+  /** The volume ran on another machine meanwhile, so its last ID is above the logbook's. */
+  @Test
+  void aLogbookOfTheFirstTimeStopsANodeWhoseDataVolumeHasGoneOnFromAnOldImage() {
+    Scenario s = withLogOf(1, KEEPS_ALL);
+    Machine alone = s.leader();
+    alone.backUp();
+    Head first = s.commitAndSign(rebootOntoImages(s, List.of(alone)));
+    Logbook logbook = alone.logbook();
+    s.await("a note", () -> logbook.head().equals(Optional.of(first)));
+    rebootOntoImages(s, List.of(alone));
+    s.commit(alone);
+    s.commit(alone);
+
+    alone.powerOff();
+    alone.setLogbook(logbook);
+    alone.start();
+    s.run(ofSeconds(5));
+
+    assertThat(s.stopOf(alone).kind()).isEqualTo(Stop.Kind.FORKED);
+    assertThat(logbook.head()).contains(first);
   }
 
   /** A leader that is resumed with its memory goes on in the same term, with no election. */

@@ -6,11 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Nodes;
+import io.tidemark.api.TxId;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.server.config.Logbooks;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.RecoverRequest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -108,6 +114,54 @@ class LostMajorityIT {
       assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
       shell.eventually("tidemark status --dir c", "restore a backup");
     }
+  }
+
+  @Test
+  void aLoneNodeWhoseNewestSegmentWasShortenedStopsAndNamesTheMissingCommit() throws IOException {
+    var shell = new Shell(folder);
+    try (LocalCluster cluster =
+        LocalCluster.options().voters(1).small().folder(folder.resolve("c")).start()) {
+      shell.ok("tidemark put --dir c notes k first");
+      String lost = shell.ok("tidemark put --dir c notes k second").strip().split(" ", -1)[0];
+      var logbooks = new Logbooks(cluster.process("east-1").logbooks());
+      NodeConfig config = ConfigFile.read(cluster.folder().configFile("east-1"));
+      Await.until(
+          "a head in the logbook",
+          Duration.ofMinutes(1),
+          () ->
+              logbooks
+                  .open(config)
+                  .head()
+                  .filter(h -> h.id().equals(TxId.parse(lost)))
+                  .isPresent());
+      cluster.powerOff("east-1");
+      cutLogAt(folder.resolve("c/east-1/data/log"), "second");
+      // The state is rebuilt from the log, so that nothing in the data folder shows the loss.
+      LocalCluster.delete(folder.resolve("c/east-1/data/engine"));
+
+      cluster.start(List.of("east-1"));
+
+      Await.until(
+          "a stop that names " + lost,
+          Duration.ofMinutes(1),
+          () -> cluster.nodes().awaitStatus("east-1").getLimitedBy().contains(lost));
+      assertThat(cluster.nodes().awaitStatus("east-1").getConfirmed()).isFalse();
+    }
+  }
+
+  /** Shortens the segment that holds the text, so that it looks like a write that was torn. */
+  private static void cutLogAt(Path log, String text) throws IOException {
+    try (var segments = Files.newDirectoryStream(log, "*.seg")) {
+      for (Path segment : segments) {
+        String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
+        if (content.contains(text)) {
+          Files.writeString(
+              segment, content.substring(0, content.indexOf(text)), StandardCharsets.ISO_8859_1);
+          return;
+        }
+      }
+    }
+    throw new AssertionError("no segment holds " + text);
   }
 
   /** Waits until the two nodes that call the roll have heard from all that run. */

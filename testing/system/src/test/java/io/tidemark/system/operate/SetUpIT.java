@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.TxId;
 import io.tidemark.known.KnownIssue;
+import io.tidemark.log.Logbook;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Logbooks;
@@ -190,7 +191,7 @@ class SetUpIT {
     shell
         .logbooks()
         .open(ConfigFile.read(folder.resolve("d/east-1/node.toml")))
-        .note(new TxId(1, 1));
+        .note(new Logbook.Note(new TxId(1, 1), null));
 
     assertThat(mayFound("elsewhere/node.toml")).isFalse();
     assertThat(shell.run(RESTORE + "elsewhere/node.toml").output()).contains("has run");
