@@ -6,6 +6,9 @@ info:
     The HTTPS interface, which api.md explains. Any node takes any request. An unknown parameter or
     field is an error. HTTP 200 on a write does not mean that it took effect: read `status` and
     `declined`.
+
+    Every read and write takes the headers `Tidemark-Head` and `Tidemark-Signed-Head`, and its reply may
+    have them, as described at `/v1/head`. Send back whatever you last got in each.
 servers:
   - url: https://{node}
     variables:
@@ -394,6 +397,41 @@ paths:
       operationId: releasePin
       summary: Releases a pin.
       responses: *pinned
+
+  /v1/head:
+    get:
+      operationId: head
+      summary: A signed head that reaches all that this node has reported Committed.
+      parameters:
+        - name: Tidemark-Head
+          in: header
+          description: If the cluster lacks this head, the request fails with `LOST`.
+          schema: {type: string}
+        - name: Tidemark-Signed-Head
+          in: header
+          description: If the cluster lacks this head, it stops.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The head. Until every node is upgraded there is none, and the reply is 404.
+          headers:
+            Tidemark-Head:
+              description: The newest head, unsigned. On every reply, unless a shown head was not found.
+              schema: {type: string}
+            Tidemark-Signed-Head:
+              description: The note in Base64. On other replies only if the request showed an older one.
+              schema: {type: string}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, committed, signer, note]
+                properties:
+                  epoch: {type: string, description: "The history's ID, a slash, and the term of its last recovery or 0."}
+                  committed: {$ref: "#/components/schemas/TxId"}
+                  signer: {type: string}
+                  note: {type: string, description: "A C2SP checkpoint, as formats.md describes."}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
     get:

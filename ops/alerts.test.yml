@@ -68,6 +68,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidemarkLedgerTimeOff"}', value: 1}
 
+  - name: a node that has stopped pages
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_stopped{instance="a"}', values: 1x2}
+      - {series: 'tidemark_stopped{instance="b"}', values: 0x2}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidemarkStopped", alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}
+
   - name: a lost majority is one alert, and not one for each node that is left
     interval: 1m
     input_series:

@@ -11,6 +11,14 @@ groups:
           summary: No leader is in touch with a majority, so nothing commits.
           runbook: docs/runbooks.md#lost-majority
 
+      - alert: TidemarkStopped
+        expr: tidemark_stopped == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped for the sake of a Committed write. Keep every disk."
+          runbook: docs/runbooks.md#missing-commits
+
       - alert: TidemarkNoMargin
         expr: tidemark_failures_survivable == 0 and tidemark_leader == 1
         for: 1m

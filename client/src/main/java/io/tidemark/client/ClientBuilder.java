@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ public final class ClientBuilder {
   private Duration timeout = Duration.ofSeconds(30);
   private int maxInFlight = 100_000;
   private boolean confirmOnceReadable;
+  private KeptHeads heads = KeptHeads.NONE;
+  private Consumer<HistoryBreak> onBreak = HeadKeeper::warn;
 
   ClientBuilder() {}
 
@@ -139,6 +142,23 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** What an earlier client knew to be Committed, from {@link TidemarkClient#heads}. */
+  @CanIgnoreReturnValue
+  public ClientBuilder heads(KeptHeads heads) {
+    this.heads = requireNonNull(heads);
+    return this;
+  }
+
+  /**
+   * Told when the client follows the cluster across a recovery or a restore. It runs on a network
+   * thread, and must not block. The default logs a warning.
+   */
+  @CanIgnoreReturnValue
+  public ClientBuilder onBreak(Consumer<HistoryBreak> listener) {
+    this.onBreak = requireNonNull(listener);
+    return this;
+  }
+
   /** Threads shared with other clients. The default is one thread of the client's own. */
   @CanIgnoreReturnValue
   public ClientBuilder transport(Transport transport) {
@@ -168,7 +188,9 @@ public final class ClientBuilder {
             leastIncarnation,
             timeout,
             maxInFlight,
-            confirmOnceReadable);
+            confirmOnceReadable,
+            heads,
+            onBreak);
     if (environment != null) {
       return new TidemarkClient(Dispatcher.start(settings, environment), null);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -25,6 +26,7 @@ final class Dispatcher {
   private final boolean confirmsOnceReadable;
   private final Allowance allowance;
   private final Scheduler scheduler;
+  private final HeadKeeper keeper;
   private final OwnWrites ownWrites = new OwnWrites();
   private final Queue<Operation<?>> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -36,7 +38,8 @@ final class Dispatcher {
     timeout = settings.timeout();
     confirmsOnceReadable = settings.confirmOnceReadable();
     allowance = new Allowance(settings.maxInFlight());
-    scheduler = new Scheduler(settings, environment, allowance);
+    keeper = new HeadKeeper(settings.heads(), settings.onBreak());
+    scheduler = new Scheduler(settings, environment, allowance, keeper);
   }
 
   static Dispatcher start(Settings settings, Environment environment) {
@@ -49,6 +52,7 @@ final class Dispatcher {
     return submit(operation, timeout);
   }
 
+  @CanIgnoreReturnValue
   <T> CompletableFuture<T> submit(Operation<T> operation, Duration timeout) {
     try {
       allowance.acquire(operation);
@@ -97,14 +101,13 @@ final class Dispatcher {
 
   /** Runs a task on the loop after a delay, unless the client is closed by then. */
   void later(Duration delay, Runnable task) {
-    var unused =
-        environment.schedule(
-            () -> {
-              if (!closed) {
-                task.run();
-              }
-            },
-            delay.toNanos());
+    environment.schedule(
+        () -> {
+          if (!closed) {
+            task.run();
+          }
+        },
+        delay.toNanos());
   }
 
   Duration timeout() {
@@ -134,6 +137,10 @@ final class Dispatcher {
     return scheduler.nodeNames();
   }
 
+  KeptHeads heads() {
+    return keeper.kept();
+  }
+
   OwnWrites ownWrites() {
     return ownWrites;
   }
@@ -147,7 +154,7 @@ final class Dispatcher {
     ownWrites.committed(id);
     if (before.term() < id.term() && !before.equals(TxId.ZERO)) {
       ownWrites.pending(before);
-      var unused = submit(new Watch(before, this), Duration.ofNanos(Alarm.NEVER));
+      submit(new Watch(before, this), Duration.ofNanos(Alarm.NEVER));
     }
   }
 

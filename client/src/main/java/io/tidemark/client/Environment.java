@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Channel;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.v1.ClientMessage;
@@ -22,6 +23,7 @@ public interface Environment extends Executor {
   boolean inLoop();
 
   /** Runs the task after a delay, unless the returned action is run first. */
+  @CanIgnoreReturnValue
   Runnable schedule(Runnable task, long delayNanos);
 
   /** Begins to open a session with the node at this address. */

@@ -24,6 +24,7 @@ final class Exchange {
   private static final double DETOUR_GROWTH = 0.5;
 
   final Environment.Connection connection;
+  final HeadExchange heads;
   final Outstanding outstanding = new Outstanding();
 
   /** When writes were sent, for those later than any that has been answered. */
@@ -36,8 +37,9 @@ final class Exchange {
   private double detourWrites = LEAST_DETOUR_WRITES;
   private long writeAnsweredAtNanos;
 
-  Exchange(Environment.Connection connection) {
+  Exchange(Environment.Connection connection, HeadKeeper keeper) {
     this.connection = connection;
+    heads = new HeadExchange(keeper, connection);
   }
 
   void grant(long cumulativeBytes) {

@@ -182,8 +182,10 @@ public final class Feed implements AutoCloseable {
               new Query<>(
                   Route.avoiding(refusals.keySet()),
                   Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()),
-                  (reply, link) ->
-                      new Source(link.name(), link.channel(), dispatcher.nodeNames())));
+                  (reply, link) -> {
+                    link.exchange().heads.requirePassed();
+                    return new Source(link.name(), link.channel(), dispatcher.nodeNames());
+                  }));
     }
     CompletableFuture<Source> search = source;
     try {

@@ -36,7 +36,9 @@ final class Link implements Environment.Listener {
   private static final long REDIAL_AFTER_NANOS = SECONDS.toNanos(10);
 
   private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(50);
-  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(2);
+
+  /** Nodes that start cold wait 2 s for their clients' heads before they elect a leader. */
+  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
 
   /** What a link reports. */
   interface Owner {
@@ -52,6 +54,9 @@ final class Link implements Environment.Listener {
 
     /** The session has ended, with this attempt unanswered. */
     void abandoned(Link link, Operation<?> operation);
+
+    /** The session has ended or gone silent, and its node may have led. */
+    default void lostTouch() {}
 
     /** An event has been handled, and there may be more to do. */
     void step();
@@ -89,6 +94,7 @@ final class Link implements Environment.Listener {
   private final Alarm alarm;
   private final Lateness lateness;
   private final Owner owner;
+  private final HeadKeeper keeper;
 
   private State state = State.DOWN;
   private @Nullable Exchange exchange;
@@ -113,6 +119,7 @@ final class Link implements Environment.Listener {
       Environment environment,
       Alarm alarm,
       Lateness lateness,
+      HeadKeeper keeper,
       Owner owner) {
     this.name = name;
     this.givenUrl = givenUrl;
@@ -120,6 +127,7 @@ final class Link implements Environment.Listener {
     this.alarm = alarm;
     this.lateness = lateness;
     this.owner = owner;
+    this.keeper = keeper;
   }
 
   /** Empty for a seed that has never answered. */
@@ -197,6 +205,9 @@ final class Link implements Environment.Listener {
 
   /** Begins an attempt, which leaves by the next {@link #flush}. */
   void send(Operation<?> operation) {
+    if (operation.showsHeadsFirst()) {
+      exchange().heads.show();
+    }
     expect(operation);
     operation.tag = exchange().add(operation, alarm.now());
     operation.openAttempts++;
@@ -256,7 +267,8 @@ final class Link implements Environment.Listener {
     state = State.CONNECTING;
     quietSinceNanos = alarm.now();
     exchange =
-        new Exchange(environment.connect(requireNonNull(given ? givenUrl : advertisedUrl), this));
+        new Exchange(
+            environment.connect(requireNonNull(given ? givenUrl : advertisedUrl), this), keeper);
   }
 
   private void watchForSilence() {
@@ -273,6 +285,7 @@ final class Link implements Environment.Listener {
     }
     if (alarm.isDue(pingedAtNanos + lateness.graceNanos(roundTripNanos, alarm.now()))) {
       state = State.SILENT;
+      owner.lostTouch();
       check();
     }
   }
@@ -293,7 +306,7 @@ final class Link implements Environment.Listener {
     alarm.advance();
     quietSinceNanos = alarm.now();
     pingedAtNanos = Alarm.NEVER;
-    if (!message.hasWelcome() || welcome(message.getWelcome())) {
+    if ((!message.hasWelcome() || welcome(message.getWelcome())) && takeHeads(message)) {
       state = State.OPEN;
       exchange().grant(message.getWriteCredit());
       if (message.getPong() != 0) {
@@ -330,6 +343,7 @@ final class Link implements Environment.Listener {
       drop(refusal);
       return false;
     }
+    exchange().heads.show();
     region = welcome.getRegion();
     incarnation = welcome.getIncarnation();
     error = null;
@@ -339,6 +353,16 @@ final class Link implements Environment.Listener {
       ping();
     }
     return true;
+  }
+
+  private boolean takeHeads(ServerMessage message) {
+    try {
+      exchange().heads.receive(message);
+      return true;
+    } catch (TidemarkException refusal) {
+      drop(refusal);
+      return false;
+    }
   }
 
   private void pong(long pingNanos) {
@@ -351,6 +375,10 @@ final class Link implements Environment.Listener {
   }
 
   private void follow(Leadership news) {
+    if (news.getTerm() != leadership.getTerm()
+        || !news.getLeader().equals(leadership.getLeader())) {
+      exchange().heads.show();
+    }
     leadership = news;
     if (news.getLoad() >= FULL_LOAD) {
       exchange().narrowDetour();
@@ -372,7 +400,7 @@ final class Link implements Environment.Listener {
         if (operation.isWrite()) {
           timeWrite(outstanding.sentAtNanos(tag), !reply.hasFailure());
         }
-        owner.replied(this, operation, tag, reply);
+        owner.replied(this, operation, tag, keeper.vet(reply));
       }
     }
     for (TxReply status : message.getFinalsList()) {
@@ -399,7 +427,11 @@ final class Link implements Environment.Listener {
     failedDials += state == State.CONNECTING ? 1 : 0;
     dialAtNanos = alarm.now() + environment.random().nextLong(waitNanos / 2, waitNanos);
     error = why;
+    boolean wasOpen = isUsable();
     close();
+    if (wasOpen) {
+      owner.lostTouch();
+    }
   }
 
   void close() {

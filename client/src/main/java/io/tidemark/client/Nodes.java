@@ -123,6 +123,7 @@ final class Nodes {
     if (welcome.getIncarnation() < leastIncarnation) {
       throw TidemarkException.forbidden(LEFT_OVER + "; stop it");
     }
+    greeter.exchange().heads.welcome(welcome);
     leaveRevoked(greeter, welcome);
   }
 

@@ -80,6 +80,11 @@ abstract class Operation<T> {
     return false;
   }
 
+  /** Whether its node must first have all that the client knows to be Committed by now. */
+  boolean showsHeadsFirst() {
+    return false;
+  }
+
   /** Whether it goes on, unheard, after its caller was told that no node accepts this client. */
   boolean outlastsRefusal() {
     return false;

@@ -48,7 +48,7 @@ final class ReadOperation<T> extends Operation<T> {
   @Override
   Request.Builder request() {
     if (!includesOwnWrites()) {
-      return request.apply(options);
+      return request.apply(options).setDespiteHeads(waitsForNothing());
     }
     needed = isCurrent() ? ownWrites.newest() : ownWrites.newestCommitted();
     // Only within one term does an ID stand for those before it.
@@ -128,8 +128,12 @@ final class ReadOperation<T> extends Operation<T> {
   }
 
   private boolean includesOwnWrites() {
-    return !options.hasAt()
-        && options.getView() != View.VIEW_LINEARIZABLE
-        && !(options.hasAfter() && Wire.txId(options.getAfter()).equals(TxId.ZERO));
+    return !options.hasAt() && options.getView() != View.VIEW_LINEARIZABLE && !waitsForNothing();
+  }
+
+  private boolean waitsForNothing() {
+    return options.getView() != View.VIEW_LINEARIZABLE
+        && options.hasAfter()
+        && Wire.txId(options.getAfter()).equals(TxId.ZERO);
   }
 }

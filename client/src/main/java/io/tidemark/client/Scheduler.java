@@ -45,12 +45,14 @@ final class Scheduler implements Link.Owner {
   private boolean closed;
   private volatile int connections;
 
-  Scheduler(Settings settings, Environment environment, Allowance allowance) {
+  Scheduler(Settings settings, Environment environment, Allowance allowance, HeadKeeper keeper) {
     this.allowance = allowance;
     alarm = new Alarm(environment, this::step);
     nodes =
-        new Nodes(settings, (name, url) -> new Link(name, url, environment, alarm, lateness, this));
-    secondOpinions = new SecondOpinions(settings, environment, alarm, nodes, this::step);
+        new Nodes(
+            settings,
+            (name, url) -> new Link(name, url, environment, alarm, lateness, keeper, this));
+    secondOpinions = new SecondOpinions(settings, environment, alarm, nodes, keeper, this::step);
     balancer =
         new Balancer(
             nodes, secondOpinions, settings.region(), alarm, lateness, environment.random());
@@ -135,6 +137,18 @@ final class Scheduler implements Link.Owner {
       nodes.links().forEach(link -> link.shunnedUntilNanos = 0);
       retries.releaseAll(enqueue);
       lateness.forgetLeast();
+    }
+  }
+
+  /**
+   * Nodes that have no leader may be about to elect one, and must know what its log has to hold.
+   */
+  @Override
+  public void lostTouch() {
+    for (Link link : nodes.links()) {
+      if (link.isUsable() && link.leadership().getLeader().isEmpty()) {
+        link.exchange().heads.show();
+      }
     }
   }
 
@@ -306,7 +320,7 @@ final class Scheduler implements Link.Owner {
       firstDeadlineNanos = Alarm.NEVER;
       nextSweepNanos = alarm.now() + SWEEP_GAP_NANOS;
       unfinished(this::isPastDeadline).forEach(late -> fail(late, timedOut(late)));
-      var unused = alarm.isDue(Math.max(firstDeadlineNanos, nextSweepNanos));
+      alarm.isDue(Math.max(firstDeadlineNanos, nextSweepNanos));
     } else {
       return;
     }

@@ -12,13 +12,18 @@ final class SecondOpinions implements Link.Owner {
   private final List<Link> links;
 
   SecondOpinions(
-      Settings settings, Environment environment, Alarm alarm, Nodes nodes, Runnable step) {
+      Settings settings,
+      Environment environment,
+      Alarm alarm,
+      Nodes nodes,
+      HeadKeeper keeper,
+      Runnable step) {
     this.nodes = nodes;
     this.step = step;
     var lateness = new Lateness();
     links =
         settings.secondOpinions().stream()
-            .map(url -> new Link("", url, environment, alarm, lateness, this))
+            .map(url -> new Link("", url, environment, alarm, lateness, keeper, this))
             .toList();
   }
 

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** What a {@link ClientBuilder} collected. An empty region or cluster ID means none was given. */
 record Settings(
@@ -15,4 +16,6 @@ record Settings(
     long leastIncarnation,
     Duration timeout,
     int maxInFlight,
-    boolean confirmOnceReadable) {}
+    boolean confirmOnceReadable,
+    KeptHeads heads,
+    Consumer<HistoryBreak> onBreak) {}

@@ -10,9 +10,11 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.SignedHead;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Commit;
 import io.tidemark.wire.v1.FeedRequest;
+import io.tidemark.wire.v1.HeadRequest;
 import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.TxRequest;
@@ -265,6 +267,30 @@ public final class TidemarkClient implements AutoCloseable {
             Route.NEARBY,
             Request.newBuilder().setTx(request),
             (reply, from) -> Watch.learn(id, reply, untilFinal, dispatcher)),
+        timeout);
+  }
+
+  /** All that this client knows to be Committed, with every commit that it has reported so far. */
+  public KeptHeads heads() {
+    return dispatcher.heads();
+  }
+
+  /**
+   * Has a node check this client's heads and sign one that reaches them, which the client keeps.
+   * Signed heads also come unasked, so this is for a program that is about to save them and end.
+   * Fails with {@code NOT_FOUND} if the node signs none yet.
+   */
+  public CompletableFuture<SignedHead> signedHeadAsync(Duration timeout) {
+    return dispatcher.submit(
+        new Query<SignedHead>(
+            Route.NEARBY,
+            Request.newBuilder().setHead(HeadRequest.getDefaultInstance()),
+            (reply, from) -> SignedHead.parse(Wire.bytes(reply.getHead().getNoteBytes()))) {
+          @Override
+          boolean showsHeadsFirst() {
+            return true;
+          }
+        },
         timeout);
   }
 

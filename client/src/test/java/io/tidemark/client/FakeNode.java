@@ -22,6 +22,7 @@ import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
+import io.tidemark.wire.v1.ShownHeads;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.TxReply;
 import io.tidemark.wire.v1.Welcome;
@@ -52,6 +53,9 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
   final AtomicInteger messagesWithRequests = new AtomicInteger();
   volatile List<Replica> members = List.of();
   volatile boolean silent;
+  volatile String history = "";
+  volatile List<String> ancestors = List.of();
+  final BlockingQueue<ShownHeads> showings = new LinkedBlockingQueue<>();
 
   /** Serves the feed. A node that has one also answers the status question that comes before. */
   volatile Consumer<StreamObserver<FeedPage>> feed;
@@ -122,12 +126,16 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
     var welcome = Welcome.newBuilder().setClusterId("test").setNode(name).setRegion(region);
     push(
         ServerMessage.newBuilder()
-            .setWelcome(welcome.addAllReplicas(members))
+            .setWelcome(
+                welcome.addAllReplicas(members).setHistory(history).addAllAncestors(ancestors))
             .setLeadership(leadership(1, "n1")));
     return new StreamObserver<>() {
       @Override
       public void onNext(ClientMessage message) {
         messagesWithRequests.addAndGet(Math.min(1, message.getRequestsCount()));
+        if (message.hasHeads()) {
+          showings.add(message.getHeads());
+        }
         requests.addAll(message.getRequestsList());
         for (Request request : message.getRequestsList()) {
           if (feed != null && request.hasStatus()) {

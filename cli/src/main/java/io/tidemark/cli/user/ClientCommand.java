@@ -10,6 +10,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.client.KeptHeads;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.server.identity.Identity;
@@ -45,6 +46,7 @@ public abstract class ClientCommand implements Callable<Integer> {
   @Mixin Connection connection = new Connection();
 
   private @Nullable TidemarkClient client;
+  private @Nullable CommandHeads heads;
 
   private record Failure(
       ErrorCode error, String message, @Nullable TxId version, @Nullable String requestId) {}
@@ -61,6 +63,9 @@ public abstract class ClientCommand implements Callable<Integer> {
       return explain(e).code();
     } finally {
       out().flush();
+      if (heads != null) {
+        heads.finish();
+      }
       if (client != null) {
         client.close();
       }
@@ -86,7 +91,13 @@ public abstract class ClientCommand implements Callable<Integer> {
   /** Connects at the first call, so that mistakes in the arguments are found without a cluster. */
   protected final TidemarkClient client() throws IOException {
     if (client == null) {
-      client = connection.open();
+      HeadFile file = connection.headFile();
+      client =
+          connection.open(
+              TidemarkClient.builder()
+                  .heads(file == null ? KeptHeads.NONE : file.saved())
+                  .onBreak(news -> warn(news.toString())));
+      heads = file == null ? null : new CommandHeads(file, client, this::warn);
     }
     return client;
   }
@@ -160,6 +171,18 @@ public abstract class ClientCommand implements Callable<Integer> {
     requireNonNull(spec).commandLine().getErr().println(Text.printable(text));
   }
 
+  /** Prints an error apart from the results. */
+  final void remark(TidemarkException error) {
+    remark("tidemark: " + error.code() + ": " + error.getMessage());
+    if (heads != null && CommandHeads.mayHaveCaused(error)) {
+      remark("tidemark: " + heads.hint());
+    }
+  }
+
+  private void warn(String text) {
+    remark("tidemark: warning: " + text);
+  }
+
   protected final PrintWriter out() {
     return requireNonNull(spec).commandLine().getOut();
   }
@@ -194,7 +217,7 @@ public abstract class ClientCommand implements Callable<Integer> {
           new Failure(error.code(), error.getMessage(), error.version().orElse(null), requestId()),
           () -> "");
     } else {
-      remark("tidemark: " + error.code() + ": " + error.getMessage());
+      remark(error);
     }
     return switch (error.code()) {
       case UNKNOWN -> Exit.UNKNOWN;

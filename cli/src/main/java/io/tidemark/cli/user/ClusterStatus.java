@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failuresSurvivable null if no leader answered
  * @param limitedBy what stops writes or limits their rate; null if nothing does
+ * @param stop null unless the cluster has stopped for the sake of a proved commit
  */
 record ClusterStatus(
     String cluster,
     boolean writable,
     @Nullable Integer failuresSurvivable,
     @Nullable String limitedBy,
+    @Nullable StopStatus stop,
     @Nullable String leader,
     long term,
     TxId committed,
@@ -136,11 +138,13 @@ record ClusterStatus(
             .map(node -> node.getArchive().getProblem())
             .sorted()
             .findFirst();
+    StopStatus stop = StopStatus.of(answers, best);
     return new ClusterStatus(
         best.getClusterId(),
-        best.getWritable() && behindArchive.isEmpty(),
+        best.getWritable() && stop == null && behindArchive.isEmpty(),
         leads(best) ? best.getFailuresSurvivable() : null,
-        behindArchive.orElse(orNull(best.getLimitedBy())),
+        stop != null ? stop.reason() : behindArchive.orElse(orNull(best.getLimitedBy())),
+        stop,
         orNull(best.getLeader()),
         best.getTerm(),
         Wire.txId(best.getCommitted()),
@@ -186,6 +190,9 @@ record ClusterStatus(
               note(node)));
     }
     List<List<String>> lines = new ArrayList<>(summary);
+    if (stop != null) {
+      lines.addAll(stop.lines());
+    }
     applications.forEach(version -> lines.add(List.of("Application", version.brief())));
     return Text.table(lines) + System.lineSeparator().repeat(2) + Text.table(rows);
   }

@@ -5,6 +5,7 @@ import io.tidemark.admin.Inventory.KeyFiles;
 import io.tidemark.api.Names;
 import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,18 @@ final class Connection {
       description = "How long a request may take, retries included. Default: ${DEFAULT-VALUE}.")
   double timeoutSeconds = 10;
 
+  @Option(
+      names = "--heads",
+      paramLabel = "FILE",
+      defaultValue = "${env:TIDEMARK_HEADS}",
+      description =
+          "Where to keep what is known to be Committed. Default: $$TIDEMARK_HEADS, or a file beside"
+              + " cluster.json or --cert.")
+  @Nullable Path heads;
+
+  @Option(names = "--no-heads", description = "Neither show nor keep heads.")
+  boolean noHeads;
+
   @ArgGroup(exclusive = false, heading = "Without a cluster.json:%n")
   @Nullable Direct direct;
 
@@ -59,12 +72,35 @@ final class Connection {
     return Duration.ofMillis(Math.round(timeoutSeconds * 1000));
   }
 
-  TidemarkClient open() throws IOException {
-    ClientBuilder builder = TidemarkClient.builder().timeout(timeout()).confirmOnceReadable();
+  /** Null if this command is to keep no heads. */
+  @Nullable HeadFile headFile() throws IOException {
+    if (noHeads) {
+      return null;
+    }
+    if (heads != null) {
+      return HeadFile.at(heads);
+    }
+    String cluster = direct == null ? folder.cluster().cluster() : clusterOf(direct);
+    Path place = direct == null ? folder.path() : direct.cert.toAbsolutePath().resolveSibling("");
+    return HeadFile.of(Names.require("cluster", cluster), place, HeadFile.usersFolder());
+  }
+
+  private void requireNoFolderOptions() {
+    if (identity != null || node != null) {
+      throw new IllegalArgumentException("--as and --node need a cluster.json, not --url");
+    }
+  }
+
+  private String clusterOf(Direct files) throws IOException {
+    requireNoFolderOptions();
+    Trust.require(files.cert, files.ca);
+    return Identity.read(files.cert).cluster();
+  }
+
+  TidemarkClient open(ClientBuilder builder) throws IOException {
+    builder.timeout(timeout()).confirmOnceReadable();
     if (direct != null) {
-      if (identity != null || node != null) {
-        throw new IllegalArgumentException("--as and --node need a cluster.json, not --url");
-      }
+      requireNoFolderOptions();
       direct.urls.forEach(builder::seed);
       return build(builder, direct.ca, direct.cert, direct.key);
     }

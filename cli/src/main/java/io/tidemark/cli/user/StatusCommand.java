@@ -1,5 +1,8 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.client.Admin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.config.FoundingPermit;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** Asks every node how it is. */
@@ -22,10 +26,19 @@ import picocli.CommandLine.Command;
 public final class StatusCommand extends ClientCommand {
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
+  /** A node waits 2 s for a head that is ahead of it. */
+  private static final Duration HEADS_PATIENCE = Duration.ofSeconds(3);
+
   @Override
   protected Exit run() throws IOException {
-    ClusterStatus status = ClusterStatus.of(askAll(client(), connection), FolderKey.of(connection));
+    ClusterStatus status = ask();
+    TidemarkException doubt = doubtAboutHeads(status);
+    status = doubt == null ? status : ask();
     print(status, status::text);
+    if (doubt != null && doubt.code() == ErrorCode.LOST) {
+      remark(doubt);
+      return Exit.UNHEALTHY;
+    }
     if (status.writable() && connection.direct == null) {
       spendPermits();
       copyRevocations();
@@ -45,6 +58,27 @@ public final class StatusCommand extends ClientCommand {
         permit.spend();
       }
     }
+  }
+
+  private ClusterStatus ask() throws IOException {
+    return ClusterStatus.of(askAll(client(), connection), FolderKey.of(connection));
+  }
+
+  /**
+   * Why a node does not accept this command's heads, or null. Nodes give their status before they
+   * have checked them, so a cluster that has gone back looks sound at first.
+   */
+  private @Nullable TidemarkException doubtAboutHeads(ClusterStatus status) throws IOException {
+    TxId known = client().heads().committed();
+    if (known.equals(TxId.ZERO)
+        || status.stop() != null
+        || (!status.writable() && known.compareTo(status.committed()) <= 0)) {
+      return null;
+    }
+    return client()
+        .signedHeadAsync(HEADS_PATIENCE)
+        .handle((_, thrown) -> thrown instanceof TidemarkException error ? error : null)
+        .join();
   }
 
   /** The status of each node that answers, by name. */

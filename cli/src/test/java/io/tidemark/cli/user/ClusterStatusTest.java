@@ -41,9 +41,36 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aStopListsEachMissingCommitWithItsHoldersAndTheNodesThatMayHoldIt() {
+    assertThat(text(stopped("a", "MISSING", "c"), stopped("b", "MISSING", "the archive")))
+        .contains("NOT POSSIBLE", "2.35, held by c, the archive", "c. Keep each disk");
+  }
+
+  @Test
+  void besideALeaderThatCommitsAForkStopsWritesAndANodeThatIsBehindOrGivenUpDoesNot() {
+    NodeStatus leader =
+        node("a", NEW, OLD, "right").toBuilder().setRole("leader").setWritable(true).build();
+
+    assertThat(text(leader, stopped("b", "FORKED", "b"))).contains("NOT POSSIBLE", "held by b");
+    assertThat(text(leader, stopped("b", "MISSING", "a"))).doesNotContain("NOT POSSIBLE");
+    assertThat(text(leader, stopped("b", "GIVEN_UP", "b"))).doesNotContain("NOT POSSIBLE");
+  }
+
+  @Test
   void itNamesTheNodeWhoseKeyIsNotTheFolders() {
     assertThat(text(node("a", NEW, OLD, "right"), node("b", NEW, OLD, "wrong")))
         .contains("the key of b is not certs/archive.key");
+  }
+
+  private static NodeStatus stopped(String name, String kind, String holder) {
+    NodeStatus.Builder node = node(name, OLD, OLD, "right").toBuilder();
+    node.addReplicasBuilder().setName("c");
+    node.getStopBuilder()
+        .setKind(kind)
+        .addMissingBuilder()
+        .setTxid(Wire.version(NEW))
+        .addHolders(holder);
+    return node.build();
   }
 
   private static String text(NodeStatus a, NodeStatus b) {

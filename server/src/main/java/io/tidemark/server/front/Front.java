@@ -11,6 +11,7 @@ import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.grpc.GrpcApi;
 import io.tidemark.server.front.grpc.Sessions;
+import io.tidemark.server.front.heads.Heads;
 import io.tidemark.server.front.http.HttpApi;
 import io.tidemark.server.front.operation.FeedTicker;
 import io.tidemark.server.front.operation.NodeStatuses;
@@ -52,6 +53,7 @@ public final class Front implements AutoCloseable {
       Supplier<NodeConfig> config,
       NodeTls tls,
       Sources sources,
+      Heads heads,
       Peers peers,
       PrometheusMeterRegistry registry) {}
 
@@ -98,7 +100,8 @@ public final class Front implements AutoCloseable {
             feedTicker,
             forwarder,
             statuses,
-            tally);
+            tally,
+            parts.heads());
     forwardedTo.complete(operations);
     sessions = new Sessions(parts.config(), replica, operations, parts.sources().revocations());
 
@@ -125,6 +128,7 @@ public final class Front implements AutoCloseable {
           FeedTicker.PERIOD,
           () -> front.feedTicker.tick(front.replica.standing(), System.nanoTime()));
       front.every(Duration.ofMillis(250), front.sessions::refresh);
+      front.every(Duration.ofMillis(100), front.sessions::pushSignedHeads);
       front.every(Duration.ofSeconds(1), front.statuses::sampleDisk);
       front.every(PendingAge.PERIOD, front.statuses::samplePending);
       front.clientPort.start().join();

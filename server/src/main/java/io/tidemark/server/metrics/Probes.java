@@ -112,6 +112,7 @@ public final class Probes {
     Instant expiry = certificateExpiry.get();
     return List.of(
         core(known),
+        new Check("history", !status.hasStop(), status.getStop().getReason()),
         new Check("confirmed", status.getConfirmed(), "not caught up since the start"),
         new Check(
             "applications",

@@ -24,6 +24,8 @@ final class StatusMeters {
     flag("leader", "This node leads", s -> s.getRole().equals("leader"));
     flag("writable", "A write sent here can be expected to commit", NodeStatus::getWritable);
     flag("confirmed", "This node has caught up since it started", NodeStatus::getConfirmed);
+    flag(
+        "stopped", "This node serves nothing for the sake of a proved commit", NodeStatus::hasStop);
     flag("lease", "This node may show uncommitted state", NodeStatus::getHasLease);
     gauge("term", "The current term", NodeStatus::getTerm);
     gauge("applied.seqno", "The last version applied", s -> s.getApplied().getSeqno());

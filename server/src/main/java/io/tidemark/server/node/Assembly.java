@@ -17,8 +17,15 @@ import io.tidemark.server.app.Suspects;
 import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.Front;
+import io.tidemark.server.front.heads.GivenHeads;
+import io.tidemark.server.front.heads.Heads;
+import io.tidemark.server.front.heads.ShownHeads;
 import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.front.operation.Sources;
+import io.tidemark.server.heads.HeadSigner;
+import io.tidemark.server.heads.HeadSigning;
+import io.tidemark.server.heads.HeadVerifier;
+import io.tidemark.server.heads.LeadersHash;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.metrics.ProcedureMeters;
@@ -76,6 +83,8 @@ final class Assembly implements AutoCloseable {
   private final KeptPins keptPins;
   private final KeptCallers keptCallers;
   private final SharedPins sharedPins;
+  private final Revocations revocations;
+  private final LeadersHash leadersHash = new LeadersHash();
   private volatile NodeConfig config;
   private volatile Membership members;
 
@@ -105,7 +114,7 @@ final class Assembly implements AutoCloseable {
       builtIn.add(new HotKeysQuery(monitor.hotKeys()));
       builtIn.add(new AdvanceTime(clock.ledger()));
       var catalog = new DeployedCatalogs(store, builtIn, applications);
-      var revocations = new Revocations(store, catalog.builtIn());
+      revocations = new Revocations(store, catalog.builtIn());
       keptRevocations = new KeptRevocations(dataFolder, revocations);
       TxId from = storage.hasState() ? store.head() : storage.log().log().base();
       Set<String> logged = LoggedRevocations.read(storage.log(), from, catalog.builtIn());
@@ -146,6 +155,10 @@ final class Assembly implements AutoCloseable {
       var installation = new Installation(storage, store, core, disks.betweenDrains());
       repair = new Repair(config.name(), storage, transfers, installation);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
+      var signing =
+          new HeadSigning(
+              new HeadSigner(config.name(), tls::credential), () -> replica.standing().head());
+      own(new DutyLoop("signer", signing::step, onFailure)).start();
       own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
       own(new Sealing(config, clock, store, replica, catalog, archive, onFailure));
       archive.start(replica, () -> Revocations.rowsAt(replica.standing().committed(), store));
@@ -178,8 +191,12 @@ final class Assembly implements AutoCloseable {
               revocations,
               clock,
               archive);
+      var heads =
+          new Heads(
+              new ShownHeads(replica, new HeadVerifier(config.cluster(), tls::trusted, revoked)),
+              new GivenHeads(replica::standing, leadersHash, signing));
       Startup.awaitArmeria();
-      own(Front.start(new Front.Parts(() -> this.config, tls, sources, peers, meters)));
+      own(Front.start(new Front.Parts(() -> this.config, tls, sources, heads, peers, meters)));
       // Clients can now show their heads, before a roll call or an election goes by old disks.
       core.onClientPortOpen();
     } catch (IOException | RuntimeException e) {
@@ -257,13 +274,21 @@ final class Assembly implements AutoCloseable {
       DiskThreads disks,
       Consumer<Throwable> onFailure) {
     var proposing =
-        own(new Proposing(config.name(), peers, core, new Rehearsal(store, preparer), onFailure));
+        own(
+            new Proposing(
+                config.name(),
+                peers,
+                core,
+                new Rehearsal(store, preparer),
+                leadersHash,
+                onFailure));
     var environment =
         own(
             new NodeEnvironment(
                 config.name(),
                 storage,
                 peers,
+                revocations,
                 core,
                 proposing,
                 (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
@@ -282,7 +307,7 @@ final class Assembly implements AutoCloseable {
     var proposer =
         new Proposer(replica, store, preparer, core, proposing, BootClock::nowNanos, boot);
     var reception = new Reception(replica, store, proposer, core, BootClock::nowNanos);
-    proposing.start(proposer);
+    proposing.start(proposer, () -> replica.standing().committedHead());
     core.afterStep(() -> members = replica.membership());
     disks.start();
     keepLogbook(replica, core, onFailure);

@@ -1,5 +1,7 @@
 package io.tidemark.server.node;
 
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.message.Message;
@@ -11,6 +13,7 @@ import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.WitnessState;
+import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.peer.ConsensusLanes;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
@@ -54,6 +57,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final String self;
   private final Storage storage;
   private final Peers peers;
+  private final Revocations revocations;
   private final CoreThread core;
   private final Proposing proposing;
   private final ObjLongConsumer<String> onCheckpointNeeded;
@@ -68,6 +72,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       String self,
       Storage storage,
       Peers peers,
+      Revocations revocations,
       CoreThread core,
       Proposing proposing,
       ObjLongConsumer<String> onCheckpointNeeded,
@@ -76,6 +81,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     this.self = self;
     this.storage = storage;
     this.peers = peers;
+    this.revocations = revocations;
     this.core = core;
     this.proposing = proposing;
     this.mayServe = mayServe;
@@ -167,6 +173,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   @Override
   public boolean mayServe(TermHistory terms, TxId committed) {
     return mayServe.test(terms, committed);
+  }
+
+  @Override
+  public boolean isRevoked(String node, String serial) {
+    return revocations.isRevoked(new Principal(node, Role.NODE), serial);
   }
 
   @Override

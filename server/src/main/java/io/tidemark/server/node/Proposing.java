@@ -1,5 +1,8 @@
 package io.tidemark.server.node;
 
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
+import io.tidemark.server.heads.LeadersHash;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
@@ -18,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +43,8 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   private static final int RUNS_PER_SAMPLE = 8;
 
   private final BlockingGauge blocking = new BlockingGauge();
+  private final LeadersHash leadersHash;
+  private Supplier<@Nullable Head> committedHead = () -> null;
   private final String self;
   private final CoreThread core;
   private final CompletableFuture<Proposer> proposer = new CompletableFuture<>();
@@ -53,8 +60,10 @@ final class Proposing implements Proposer.Host, AutoCloseable {
       Peers peers,
       CoreThread core,
       Rehearsal rehearsal,
+      LeadersHash leadersHash,
       Consumer<Throwable> onFailure) {
     this.rehearsal = rehearsal;
+    this.leadersHash = leadersHash;
     rehearsing = new DutyLoop("rehearsal", rehearsal::rehearse, onFailure);
     this.self = self;
     this.core = core;
@@ -70,7 +79,9 @@ final class Proposing implements Proposer.Host, AutoCloseable {
     answers = peers.open(Topic.SEQUENCED, PeerSequenced.parser(), (_, message) -> receive(message));
   }
 
-  void start(Proposer owned) {
+  /** Call it before the core thread starts. */
+  void start(Proposer owned, Supplier<@Nullable Head> committedHead) {
+    this.committedHead = committedHead;
     proposer.complete(owned);
     core.afterStep(owned::noticeStanding);
     timer.execute(Scheduler::takeShortTurns);
@@ -84,8 +95,15 @@ final class Proposing implements Proposer.Host, AutoCloseable {
     if (to.equals(self)) {
       timer.execute(() -> proposer.join().receive(message));
     } else {
-      answers.send(to, ProposalCodec.encode(message));
+      answers.send(to, ProposalCodec.encode(message, hashAtWatermark(message)));
     }
+  }
+
+  private long hashAtWatermark(Sequenced message) {
+    Head head = committedHead.get();
+    return head != null && head.id().equals(new TxId(message.term(), message.committedSeqno()))
+        ? head.logHash()
+        : 0;
   }
 
   /** Likewise. */
@@ -114,6 +132,8 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   /** Until the proposer has started, an answer can only be for an earlier process. */
   private void receive(PeerSequenced message) {
     if (proposer.isDone()) {
+      leadersHash.hear(
+          new TxId(message.getTerm(), message.getCommittedSeqno()), message.getCommittedHash());
       proposer.join().receive(ProposalCodec.decode(message));
     }
   }

@@ -43,7 +43,8 @@ public final class ProposalCodec {
         List.of());
   }
 
-  public static PeerSequenced encode(Sequenced message) {
+  /** {@code committedHash} is the log's running hash at the watermark, or 0. */
+  public static PeerSequenced encode(Sequenced message, long committedHash) {
     PeerSequenced.Builder encoded =
         PeerSequenced.newBuilder()
             .setTerm(message.term())
@@ -51,7 +52,8 @@ public final class ProposalCodec {
             .setSerial(message.serial())
             .setCredit(message.credit())
             .setBusyPercent(message.busyPercent())
-            .setCommittedSeqno(message.committedSeqno());
+            .setCommittedSeqno(message.committedSeqno())
+            .setCommittedHash(committedHash);
     message.answers().forEach(answer -> encoded.addAnswers(encode(answer)));
     return encoded.build();
   }

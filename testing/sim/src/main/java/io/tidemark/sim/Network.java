@@ -176,7 +176,7 @@ final class Network {
   void send(Machine from, Machine to, Sequenced message) {
     world.trace(from, world.tracing() ? "-> " + to + " " + message : "");
     Sequenced sent =
-        world.chance(0.1) ? ProposalCodec.decode(ProposalCodec.encode(message)) : message;
+        world.chance(0.1) ? ProposalCodec.decode(ProposalCodec.encode(message, 0)) : message;
     carry(
         link(from, to),
         0,

@@ -15,6 +15,8 @@ import io.tidemark.server.replica.Share;
  * @param polls slows the connections of an identity that polls for transactions' statuses
  * @param singlePolls the same for polls in calls of their own, which cost many times as much
  * @param reports slows those of one that polls for the node's status, which the core thread gives
+ * @param heads shown heads that wait to be checked
+ * @param signatures limits how many of its signed heads are verified
  */
 public record Account(
     Share proposed,
@@ -28,4 +30,6 @@ public record Account(
     Contention contention,
     Pacer polls,
     Pacer singlePolls,
-    Pacer reports) {}
+    Pacer reports,
+    FairBudget.Share heads,
+    Pacer signatures) {}

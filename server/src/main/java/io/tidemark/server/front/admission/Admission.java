@@ -30,6 +30,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private final FairBudget readBytes = new FairBudget(64 * MIB);
   private final FairBudget bufferBytes = new FairBudget(256 * MIB);
   private final FairBudget calls = new FairBudget(32_768);
+  private final FairBudget heads = new FairBudget(4096);
 
   /** Bounded by the identities that the cluster's authority has issued. */
   private final Map<Principal, Account> accounts = new ConcurrentHashMap<>();
@@ -62,7 +63,9 @@ public final class Admission implements MeterBinder, AutoCloseable {
         new Contention(System::nanoTime),
         new Pacer(20_000, 20_000, Duration.ofMillis(50)),
         new Pacer(500, 2000, Duration.ofSeconds(1)),
-        new Pacer(1000, 1000, Duration.ofMillis(50)));
+        new Pacer(1000, 1000, Duration.ofMillis(50)),
+        heads.newShare(),
+        new Pacer(50, 100, Duration.ofMillis(20)));
   }
 
   @Override

@@ -8,10 +8,10 @@ import io.grpc.DecompressorRegistry;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.server.front.heads.HeadHeaders;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.Gate;
 import io.tidemark.server.front.request.RequestIdHeader;
-import io.tidemark.server.front.request.SingleRequest;
 import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
@@ -27,6 +27,8 @@ import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.GetRequest;
+import io.tidemark.wire.v1.HeadReply;
+import io.tidemark.wire.v1.HeadRequest;
 import io.tidemark.wire.v1.HistoryReply;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.IndexRequest;
@@ -138,6 +140,11 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   }
 
   @Override
+  public void getHead(HeadRequest request, StreamObserver<HeadReply> reply) {
+    unary(Request.newBuilder().setHead(request), Reply::getHead, reply);
+  }
+
+  @Override
   public void listTables(TablesRequest request, StreamObserver<TablesReply> reply) {
     unary(Request.newBuilder().setTables(request), Reply::getTables, reply);
   }
@@ -174,7 +181,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
 
   @Override
   public void feed(FeedRequest request, StreamObserver<FeedPage> pages) {
-    GrpcPump.start(visit(), caller -> operations.feed(caller, request), pages);
+    GrpcPump.start(visit(), caller -> heads().guard(operations.feed(caller, request)), pages);
   }
 
   @Override
@@ -186,7 +193,8 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
     // With a handler set, a reply to a client that has gone is dropped instead of throwing.
     ((ServerCallStreamObserver<T>) out).setOnCancelHandler(() -> {});
     var _ =
-        SingleRequest.run(visit(), request.build(), operations::handle)
+        heads()
+            .run(request.build(), operations::handle)
             .thenAccept(
                 reply -> {
                   if (reply.hasFailure()) {
@@ -196,6 +204,10 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
                     out.onCompleted();
                   }
                 });
+  }
+
+  private HeadHeaders heads() {
+    return new HeadHeaders(operations.heads(), ServiceRequestContext.current());
   }
 
   private static Visit visit() {

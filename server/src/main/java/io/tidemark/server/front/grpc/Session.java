@@ -7,6 +7,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.server.front.heads.SessionHeads;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.Origin;
 import io.tidemark.server.front.request.Visit;
@@ -39,6 +40,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   private final Sessions sessions;
   private final Outbox outbox = new Outbox();
   private final SessionCredit credit;
+  private final SessionHeads heads;
   private final Runnable flush = this::flush;
 
   private long sendingBytes;
@@ -69,6 +71,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     this.operations = operations;
     this.sessions = sessions;
     credit = new SessionCredit(caller().account());
+    heads = new SessionHeads(operations.heads(), this, operations::handle, this::flushSoon);
   }
 
   void start() {
@@ -96,7 +99,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
       if (request.hasWrite()) {
         credit.received(Wire.writeCost(request));
       }
-      operations.handle(this, request);
+      heads.handle(request);
     }
     if (credit.isDue()) {
       flushSoon();
@@ -185,6 +188,13 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     }
   }
 
+  /** One thread at a time may call this. */
+  void pushSignedHeadIfOwed(long nowNanos) {
+    if (heads.isOwedASignedHead(nowNanos)) {
+      mailbox().post(this::announceLeadership);
+    }
+  }
+
   void welcomeAgain() {
     welcomeDue = true;
     announceLeadership();
@@ -205,6 +215,9 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
       if (!cluster.isEmpty() && !cluster.equals(sessions.cluster())) {
         throw TidemarkException.forbidden(
             "this is cluster " + sessions.cluster() + ", not " + Bytes.utf8(cluster));
+      }
+      if (message.hasHeads()) {
+        heads.show(message.getHeads().getNumber(), message.getHeads().getHeadsList());
       }
       return true;
     } catch (TidemarkException e) {
@@ -260,7 +273,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   }
 
   private boolean hasOutput() {
-    return !outbox.isEmpty() || leadershipDue || credit.isDue();
+    return !outbox.isEmpty() || leadershipDue || credit.isDue() || heads.hasAnswer();
   }
 
   private void flushSoon() {
@@ -301,6 +314,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     leadershipDue = false;
     pong = 0;
     outbox.moveTo(message.setWriteCredit(credit.grant()));
+    heads.addTo(message);
     return message.build();
   }
 

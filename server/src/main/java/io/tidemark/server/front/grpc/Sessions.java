@@ -2,6 +2,7 @@ package io.tidemark.server.front.grpc;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.tidemark.api.Principal;
+import io.tidemark.log.Ancestry;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The open sessions, and what they are all told about the cluster. */
 public final class Sessions {
@@ -35,6 +37,7 @@ public final class Sessions {
   private final LoadGauge load = new LoadGauge(Runtime.getRuntime().availableProcessors());
   private List<Replica> members;
   private Set<String> revoked;
+  private @Nullable Ancestry ancestry;
 
   public Sessions(
       Supplier<NodeConfig> config,
@@ -73,19 +76,29 @@ public final class Sessions {
 
   /**
    * Measures the load, ends the sessions of callers who are shut out, and greets the rest again if
-   * the members or the revocations have changed. Call it several times a second, from one thread at
-   * a time.
+   * the members, the revocations or the history have changed. Call it several times a second, from
+   * one thread at a time.
    */
   public void refresh() {
     load.sample(ProcessUsage.cpuNanos(), System.nanoTime());
     open.forEach(Session::endIfShutOut);
     List<Replica> now = members();
     Set<String> revokedNow = revocations.keys();
-    if (!now.equals(members) || !revokedNow.equals(revoked)) {
+    Ancestry ancestryNow = replica.standing().ancestry();
+    if (!now.equals(members)
+        || !revokedNow.equals(revoked)
+        || !Objects.equals(ancestryNow, ancestry)) {
+      ancestry = ancestryNow;
       members = now;
       revoked = revokedNow;
       open.forEach(session -> session.mailbox().post(session::welcomeAgain));
     }
+  }
+
+  /** Sends signed heads to sessions that have fallen silent. One thread at a time may call this. */
+  public void pushSignedHeads() {
+    long nowNanos = System.nanoTime();
+    open.forEach(session -> session.pushSignedHeadIfOwed(nowNanos));
   }
 
   int load() {
@@ -109,7 +122,13 @@ public final class Sessions {
   }
 
   Welcome welcome(Principal caller) {
-    return Welcome.newBuilder()
+    Welcome.Builder welcome = Welcome.newBuilder();
+    Ancestry known = replica.standing().ancestry();
+    if (known != null) {
+      welcome.setHistory(known.id().hex());
+      known.ancestors().forEach(ancestor -> welcome.addAncestors(ancestor.id().hex()));
+    }
+    return welcome
         .setClusterId(config.get().cluster())
         .setIncarnation(config.get().incarnation())
         .setNode(config.get().name())

@@ -21,10 +21,10 @@ import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.server.front.heads.HeadHeaders;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Gate;
-import io.tidemark.server.front.request.SingleRequest;
 import io.tidemark.server.front.request.Visit;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.wire.Wire;
@@ -104,7 +104,11 @@ public final class HttpApi implements HttpService, Gate.Protocol {
     boolean quote = NumbersAsStrings.areAskedFor(context.path(), target);
     return switch (Routes.parse(target, http.headers(), body)) {
       case FeedRequest feed ->
-          new HttpPump<>(visit, operations.feed(visit.caller(), feed), JSON_LINES, Responses::line)
+          new HttpPump<>(
+                  visit,
+                  heads(context).guard(operations.feed(visit.caller(), feed)),
+                  JSON_LINES,
+                  Responses::line)
               .start();
       case BackupRequest backup ->
           new HttpPump<>(
@@ -119,9 +123,14 @@ public final class HttpApi implements HttpService, Gate.Protocol {
 
   private HttpResponse exchange(ServiceRequestContext context, Request request, boolean quote) {
     return HttpResponse.of(
-        SingleRequest.run(Gate.visit(context), request, operations::handle)
+        heads(context)
+            .run(request, operations::handle)
             .thenApply(reply -> quote ? NumbersAsStrings.in(reply) : reply)
             .thenApply(reply -> render(context.request().headers(), request, reply)));
+  }
+
+  private HeadHeaders heads(ServiceRequestContext context) {
+    return new HeadHeaders(operations.heads(), context);
   }
 
   private HttpResponse render(RequestHeaders headers, Request request, Reply reply) {

@@ -21,6 +21,7 @@ import io.tidemark.wire.v1.Commit;
 import io.tidemark.wire.v1.DigestRequest;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.GetRequest;
+import io.tidemark.wire.v1.HeadRequest;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.IndexRequest;
 import io.tidemark.wire.v1.KeyName;
@@ -104,6 +105,7 @@ final class Routes {
       case "GET /v1/tables" -> request.setTables(tables());
       case "GET /v1/history" -> request.setHistory(history());
       case "GET /v1/tx" -> request.setTx(tx());
+      case "GET /v1/head" -> request.setHead(HeadRequest.getDefaultInstance());
       case "GET /v1/feed" -> feed();
       case "POST /v1/pins" -> request.setPin(newPin());
       case "PUT /v1/pins" -> request.setPin(heldPin().setLeaseMs(target.count("lease_ms")));

@@ -6,6 +6,8 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
+import io.tidemark.consensus.history.Missing;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.PendingAge;
@@ -20,12 +22,14 @@ import io.tidemark.store.engine.EngineStats;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Counters;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.NodeStop;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.StatusRequest;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -170,6 +174,7 @@ public final class NodeStatuses {
       clocks.setOwnMs(clock.ownMillis()).setMajorityMs(clock.millis());
       clock.ledger().reading().ifPresent(clocks::setLedgerMs);
     }
+    Optional.ofNullable(standing.stop()).map(NodeStatuses::stop).ifPresent(status::setStop);
     pins.stream().findFirst().map(Wire::version).ifPresent(status::setOldestPin);
     node.members().forEach(member -> status.addReplicas(progress(describe(member), report)));
     report.members().stream()
@@ -211,6 +216,14 @@ public final class NodeStatuses {
     }
     int queued = sources.replica().proposer().waiting();
     return queued > BACKLOG ? "execution: " + queued + " writes wait for their turn" : "";
+  }
+
+  private static NodeStop stop(Stop stop) {
+    var described = NodeStop.newBuilder().setKind(stop.kind().name()).setReason(stop.reason());
+    for (Missing each : stop.missing()) {
+      described.addMissingBuilder().setTxid(Wire.version(each.id())).addAllHolders(each.holders());
+    }
+    return described.build();
   }
 
   private static Replica progress(Replica member, Report report) {

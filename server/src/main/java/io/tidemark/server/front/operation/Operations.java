@@ -11,6 +11,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.front.forward.Forwarder;
+import io.tidemark.server.front.heads.Heads;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Failures;
 import io.tidemark.server.front.request.Origin;
@@ -34,6 +35,7 @@ public final class Operations {
   private final FeedTicker feedTicker;
   private final NodeStatuses nodeStatuses;
   private final Tally tally;
+  private final Heads heads;
   private final Versions versions;
   private final Writes writes;
   private final Reads reads;
@@ -51,7 +53,9 @@ public final class Operations {
       FeedTicker feedTicker,
       Forwarder forwarder,
       NodeStatuses nodeStatuses,
-      Tally tally) {
+      Tally tally,
+      Heads heads) {
+    this.heads = heads;
     this.sources = sources;
     this.revocations = sources.revocations();
     this.feedTicker = feedTicker;
@@ -118,6 +122,11 @@ public final class Operations {
     }
   }
 
+  /** Whoever calls {@link #handle} or {@link #feed} for a client must first check its heads. */
+  public Heads heads() {
+    return heads;
+  }
+
   public Source<FeedPage> feed(Caller caller, FeedRequest request) {
     Limits.require("the number of tables in a feed", request.getTablesCount(), 1000);
     request.getTablesList().forEach(table -> Names.require("table", table));
@@ -176,6 +185,12 @@ public final class Operations {
       case HISTORY -> audits.history(origin, request.getHistory()).thenApply(reply::setHistory);
       case PIN -> audits.pin(caller, request.getPin()).thenApply(reply::setPin);
       case TX -> txStatuses.status(origin, request.getTx()).thenApply(reply::setTx);
+      case HEAD -> {
+        origin.slowDown(caller.account().reports().delayNanos(System.nanoTime()));
+        yield Tasks.run(Tasks.now(), caller.account().readers(), heads.given()::signNow)
+            .thenCompose(heads.given()::awaitSigned)
+            .thenApply(reply::setHead);
+      }
       case STATUS -> {
         origin.slowDown(caller.account().reports().delayNanos(System.nanoTime()));
         yield nodeStatuses

@@ -10,7 +10,8 @@ public final class ReadingAccount implements AutoCloseable {
   public Account account() {
     FairPool.Lane lane = pool.newLane();
     FairBudget.Share bytes = new FairBudget(1024).newShare();
-    return new Account(null, lane, lane, bytes, bytes, bytes, bytes, null, null, null, null, null);
+    return new Account(
+        null, lane, lane, bytes, bytes, bytes, bytes, null, null, null, null, null, null, null);
   }
 
   @Override

@@ -90,7 +90,12 @@ class MembersApartIT {
 
   private static final List<String> ANYONES_HTTPS =
       List.of(
-          "GET /v1/status", "GET /v1/tables", "GET /v1/tx/1.1", "POST /v1/pins", "GET /v1/feed");
+          "GET /v1/head",
+          "GET /v1/status",
+          "GET /v1/tables",
+          "GET /v1/tx/1.1",
+          "POST /v1/pins",
+          "GET /v1/feed");
 
   private static final List<String> OTHERS_GRPC =
       List.of(
@@ -116,6 +121,7 @@ class MembersApartIT {
       List.of(
           "tx { txid { term: 1 seqno: 1 } }",
           "pin {}",
+          "head {}",
           "tables {}",
           "look_up { request_id: 'own' }",
           "status {}");

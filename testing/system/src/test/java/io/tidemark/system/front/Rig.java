@@ -164,6 +164,10 @@ final class Rig implements AutoCloseable {
 
   /** Asks the operations port. */
   Https.Answer probe(String node, String path) {
+    return probe(cluster, node, path);
+  }
+
+  static Https.Answer probe(LocalCluster cluster, String node, String path) {
     var request = HttpRequest.newBuilder(cluster.file().node(node).operations().resolve(path));
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();

@@ -1,0 +1,78 @@
+package io.tidemark.cli.user;
+
+import io.tidemark.api.TxId;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.NodeStop;
+import io.tidemark.wire.v1.Replica;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why the cluster serves nothing although its nodes run, from all the nodes that say so.
+ *
+ * @param missing the proved commits that it lacks, oldest first
+ * @param silent the members that did not answer. Any of them may hold those commits too
+ */
+record StopStatus(String kind, String reason, List<Missing> missing, List<String> silent) {
+  /** Gravest first. A node that a recovery gave up stops only itself, and is not among them. */
+  private static final List<String> KINDS = List.of("FORKED", "TAKEN_OVER", "MISSING");
+
+  record Missing(TxId txid, List<String> holders) {}
+
+  /**
+   * While a leader commits, a node that merely lacks a commit is behind, and nothing has stopped.
+   */
+  static @Nullable StopStatus of(Map<String, NodeStatus> answers, NodeStatus best) {
+    List<NodeStop> stops =
+        new TreeMap<>(answers)
+            .values().stream()
+                .map(NodeStatus::getStop)
+                .filter(stop -> KINDS.contains(stop.getKind()))
+                .filter(stop -> !(best.getWritable() && stop.getKind().equals("MISSING")))
+                .sorted(Comparator.comparingInt(stop -> KINDS.indexOf(stop.getKind())))
+                .toList();
+    if (stops.isEmpty()) {
+      return null;
+    }
+    Map<TxId, Set<String>> holders = new TreeMap<>();
+    for (NodeStop stop : stops) {
+      for (NodeStop.Missing each : stop.getMissingList()) {
+        holders
+            .computeIfAbsent(Wire.txId(each.getTxid()), _ -> new TreeSet<>())
+            .addAll(each.getHoldersList());
+      }
+    }
+    List<Missing> missing = new ArrayList<>();
+    holders.forEach((id, names) -> missing.add(new Missing(id, List.copyOf(names))));
+    List<String> silent =
+        best.getReplicasList().stream()
+            .map(Replica::getName)
+            .filter(name -> !answers.containsKey(name))
+            .toList();
+    return new StopStatus(
+        stops.getFirst().getKind(), stops.getFirst().getReason(), missing, silent);
+  }
+
+  List<List<String>> lines() {
+    List<List<String>> lines = new ArrayList<>();
+    for (Missing each : missing) {
+      String holders =
+          each.holders().isEmpty() ? "no node that answers" : String.join(", ", each.holders());
+      lines.add(List.of("Missing", each.txid() + ", held by " + holders));
+    }
+    if (!missing.isEmpty() && !silent.isEmpty()) {
+      lines.add(
+          List.of(
+              "No answer",
+              String.join(", ", silent) + ". Keep each disk: it may hold what is missing"));
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,185 @@
+package io.tidemark.client;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.CarriedHead;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ClientMessage;
+import io.tidemark.wire.v1.HeadsChecked;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.ServerMessage;
+import io.tidemark.wire.v1.ShownHeads;
+import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.Version;
+import io.tidemark.wire.v1.Welcome;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heads on one session: it shows the client's to the node, and takes the node's. The node holds
+ * the requests that follow until it has found the shown heads in its log, so the client need not
+ * wait. A node of release 0.2.0 ignores all of this.
+ */
+final class HeadExchange {
+  private static final TidemarkException UNANSWERED =
+      TidemarkException.unavailable("the node has not checked this client's heads yet");
+
+  private final HeadKeeper keeper;
+  private final Environment.Connection connection;
+
+  private @Nullable HistoryId history;
+  private List<HistoryId> ancestors = List.of();
+
+  private long number;
+  private List<CarriedHead> shown = List.of();
+  private Optional<Epoch> shownIn = Optional.empty();
+  private boolean awaitsAnswer;
+  private @Nullable TidemarkException refusal;
+  private List<CarriedHead> confirmed = List.of();
+  private @Nullable Epoch confirmedIn;
+
+  private @Nullable Head nodesHead;
+  private ByteString keyLine = ByteString.EMPTY;
+
+  HeadExchange(HeadKeeper keeper, Environment.Connection connection) {
+    this.keeper = keeper;
+    this.connection = connection;
+  }
+
+  /** Throws to refuse a node of an unrelated history. */
+  void welcome(Welcome welcome) {
+    if (!welcome.getHistory().isEmpty()) {
+      history = new HistoryId(welcome.getHistory());
+      ancestors = welcome.getAncestorsList().stream().map(HistoryId::new).toList();
+      keeper.requireRelated(history, ancestors);
+    }
+  }
+
+  /** Shows the client's heads, unless the node has these very ones. */
+  void show() {
+    boolean first = number == 0 && history != null;
+    if (first || refusal != null || !keeper.toShow(history, ancestors).equals(shown)) {
+      showAgain();
+    }
+  }
+
+  /** For a call beside the session, which the node does not hold. */
+  void requirePassed() {
+    TidemarkException error = refusal;
+    if (error != null) {
+      showAgain();
+      throw error;
+    }
+    if (awaitsAnswer && history != null && !shown.isEmpty()) {
+      throw UNANSWERED;
+    }
+  }
+
+  /**
+   * Call it before the message's replies are passed on, so that a commit is kept once it is told.
+   */
+  void receive(ServerMessage message) {
+    if (message.hasHeadsChecked() && message.getHeadsChecked().getNumber() == number) {
+      answered(message.getHeadsChecked());
+    }
+    if (!message.getHead().isEmpty()) {
+      nodesHead = CarriedHead.parse(message.getHead()).head();
+      noticeEpoch(nodesHead.epoch());
+    }
+    if (nodesHead != null) {
+      keepCommitted(newestCommitted(message), nodesHead);
+    }
+    if (!message.getSignedHead().isEmpty()) {
+      keyLine = message.getHeadKey().isEmpty() ? keyLine : message.getHeadKey();
+      var signed = CarriedHead.signed(Wire.bytes(message.getSignedHead().concat(keyLine)));
+      noticeEpoch(signed.head().epoch());
+      if (keeper.kept().isInUse(signed.head().epoch())) {
+        keeper.add(signed, confirmed);
+      }
+    }
+  }
+
+  /** The answer to a new showing says what a recovery has given up. */
+  private void noticeEpoch(Epoch epoch) {
+    if (!awaitsAnswer && refusal == null && !epoch.equals(confirmedIn)) {
+      showAgain();
+    }
+  }
+
+  private void showAgain() {
+    shown = keeper.toShow(history, ancestors);
+    shownIn = keeper.kept().epoch();
+    awaitsAnswer = true;
+    refusal = null;
+    ShownHeads.Builder heads = ShownHeads.newBuilder().setNumber(++number);
+    shown.forEach(head -> heads.addHeads(head.token()));
+    connection.send(ClientMessage.newBuilder().setHeads(heads).build());
+  }
+
+  private void answered(HeadsChecked answer) {
+    awaitsAnswer = false;
+    refusal = answer.hasFailure() ? Wire.exception(answer.getFailure()) : null;
+    if (refusal != null || answer.getEpoch().isEmpty()) {
+      return;
+    }
+    Epoch epoch = Epoch.parse(answer.getEpoch());
+    confirmed = shown;
+    confirmedIn = epoch;
+    keeper.drop(among(answer.getRevokedList()));
+    if (shownIn.equals(keeper.kept().epoch())) {
+      keeper.follow(epoch, ancestors, among(answer.getGivenUpList()));
+    } else if (!keeper.kept().isInUse(epoch)) {
+      // Another node has led the client elsewhere since, so this answer is out of date.
+      keeper.requireRelated(epoch.history(), ancestors);
+      showAgain();
+    }
+  }
+
+  private List<CarriedHead> among(List<Integer> indexes) {
+    return IntStream.range(0, shown.size()).filter(indexes::contains).mapToObj(shown::get).toList();
+  }
+
+  private void keepCommitted(TxId id, Head given) {
+    if (id.equals(TxId.ZERO)) {
+      return;
+    }
+    Head head = given;
+    if (id.compareTo(given.id()) > 0) {
+      // The node passed on its leader's word, and has no hash for it.
+      head =
+          id.term() == given.id().term()
+              ? new Head(given.epoch(), id, 0, given.termStart(), given.termHash())
+              : new Head(given.epoch(), id, 0);
+    }
+    keeper.add(CarriedHead.unsigned(head), confirmed);
+  }
+
+  private static TxId newestCommitted(ServerMessage message) {
+    Version newest = Version.getDefaultInstance();
+    for (int i = 0; i < message.getRepliesCount(); i++) {
+      Reply reply = message.getReplies(i);
+      newest =
+          reply.hasWrite()
+              ? later(newest, reply.getWrite().getStatus(), reply.getWrite().getTxid())
+              : later(newest, reply.getTx().getStatus(), reply.getTx().getTxid());
+    }
+    for (int i = 0; i < message.getFinalsCount(); i++) {
+      newest = later(newest, message.getFinals(i).getStatus(), message.getFinals(i).getTxid());
+    }
+    return Wire.txId(newest);
+  }
+
+  private static Version later(Version known, Status status, Version id) {
+    boolean isLater =
+        id.getTerm() == known.getTerm()
+            ? id.getSeqno() > known.getSeqno()
+            : id.getTerm() > known.getTerm();
+    return status == Status.STATUS_COMMITTED && isLater ? id : known;
+  }
+}

@@ -1,0 +1,114 @@
+package io.tidemark.client;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.CarriedHead;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Status;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One client's {@link KeptHeads}, which all of its links show and add to. Belongs to the loop. */
+final class HeadKeeper {
+  private static final System.Logger LOG = System.getLogger(TidemarkClient.class.getName());
+
+  private final Consumer<HistoryBreak> onBreak;
+  private volatile KeptHeads kept;
+
+  HeadKeeper(KeptHeads kept, Consumer<HistoryBreak> onBreak) {
+    this.kept = kept;
+    this.onBreak = onBreak;
+  }
+
+  /** Any thread may ask. */
+  KeptHeads kept() {
+    return kept;
+  }
+
+  /** Throws unless the history is pinned, or was restored from one that is, or none is pinned. */
+  void requireRelated(HistoryId history, List<HistoryId> ancestors) {
+    Epoch pinned = kept.epoch().orElse(null);
+    if (pinned != null && !kept.pins(history) && ancestors.stream().noneMatch(kept::pins)) {
+      throw TidemarkException.forbidden(
+          ("the node has history %s, and your heads are of history %s: the cluster was"
+                  + " founded again, and lacks what was Committed before")
+              .formatted(history, pinned.history()));
+    }
+  }
+
+  /** The heads that concern a node. One that has no history yet is shown those in use. */
+  List<CarriedHead> toShow(@Nullable HistoryId history, List<HistoryId> ancestors) {
+    List<CarriedHead> heads = new ArrayList<>(history == null ? List.of() : kept.of(history));
+    kept.epoch()
+        .map(Epoch::history)
+        .filter(inUse -> history == null || ancestors.contains(inUse))
+        .ifPresent(inUse -> heads.addAll(kept.of(inUse)));
+    return heads;
+  }
+
+  void add(CarriedHead head, List<CarriedHead> confirmed) {
+    kept = kept.with(head, confirmed);
+  }
+
+  void drop(List<CarriedHead> heads) {
+    kept = kept.without(heads);
+  }
+
+  /**
+   * Moves to the epoch of a node that has accounted for every head, and tells the caller if that is
+   * a break. What a restore gave up is kept under its own history, as the restore may be a
+   * rehearsal.
+   */
+  void follow(Epoch epoch, List<HistoryId> ancestors, List<CarriedHead> givenUp) {
+    Optional<Head> lost =
+        givenUp.stream().map(CarriedHead::head).max(Comparator.comparing(Head::id));
+    Epoch from = lost.map(Head::epoch).or(kept::epoch).orElse(epoch);
+    drop(givenUp.stream().filter(kept.of(epoch.history())::contains).toList());
+    kept = kept.follow(epoch, ancestors);
+    if (!from.equals(epoch)) {
+      tell(new HistoryBreak(from, epoch, lost.map(Head::id)));
+    }
+  }
+
+  static void warn(HistoryBreak news) {
+    LOG.log(Level.WARNING, news);
+  }
+
+  private void tell(HistoryBreak news) {
+    try {
+      onBreak.accept(news);
+    } catch (RuntimeException e) {
+      LOG.log(Level.WARNING, "The listener failed on hearing that " + news, e);
+    }
+  }
+
+  /**
+   * The reply, or {@code LOST} in its place if it calls an ID Invalid that this client knows to be
+   * Committed. The request may have been waiting on the node since before the client showed that.
+   */
+  Reply vet(Reply reply) {
+    TxId undone = null;
+    if (reply.hasTx() && reply.getTx().getStatus() == Status.STATUS_INVALID) {
+      undone = Wire.txId(reply.getTx().getTxid());
+    } else if (reply.hasFailure()
+        && reply.getFailure().getCode().equals(ErrorCode.ROLLED_BACK.name())) {
+      undone = Wire.txId(reply.getFailure().getVersion());
+    }
+    if (undone == null || !kept.showsCommitted(undone)) {
+      return reply;
+    }
+    String message = undone + " was Committed, and the cluster has gone back to before it";
+    var lost = TidemarkException.about(ErrorCode.LOST, undone, message);
+    return reply.toBuilder().setFailure(Wire.failure(lost)).build();
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.server.front.heads;
+
+import com.google.common.base.Splitter;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.netty.util.AsciiString;
+import io.tidemark.api.history.CarriedHead;
+import io.tidemark.server.front.heads.GivenHeads.Signed;
+import io.tidemark.server.front.heads.GivenHeads.Unsigned;
+import io.tidemark.server.front.heads.ShownHeads.Finding;
+import io.tidemark.server.front.request.Failures;
+import io.tidemark.server.front.request.Gate;
+import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.front.request.SingleRequest;
+import io.tidemark.server.front.request.Source;
+import io.tidemark.server.front.request.Visit;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Request;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The heads of one HTTPS request or gRPC call, which travel in two headers in both directions. A
+ * client that sends back whatever it last got in each does the right thing.
+ */
+public final class HeadHeaders {
+  private static final AsciiString UNSIGNED = AsciiString.cached("tidemark-head");
+  private static final AsciiString SIGNED = AsciiString.cached("tidemark-signed-head");
+  private static final Splitter LIST = Splitter.on(',').trimResults().omitEmptyStrings();
+
+  private final GivenHeads given;
+  private final ServiceRequestContext context;
+  private final Visit visit;
+  private final List<CarriedHead> shown;
+  private final CompletableFuture<List<Finding>> findings;
+
+  /** Begins to check what the call shows. Throws if a header holds something else. */
+  public HeadHeaders(Heads heads, ServiceRequestContext context) {
+    this.context = context;
+    given = heads.given();
+    visit = Gate.visit(context);
+    RequestHeaders headers = context.request().headers();
+    if (headers.contains(UNSIGNED) || headers.contains(SIGNED)) {
+      shown =
+          ShownHeads.parse(
+              Stream.of(UNSIGNED, SIGNED)
+                  .flatMap(name -> headers.getAll(name).stream())
+                  .flatMap(LIST::splitToStream)
+                  .toList());
+      findings = heads.shown().check(visit.caller().account(), shown);
+    } else {
+      shown = List.of();
+      findings = CompletableFuture.completedFuture(List.of());
+    }
+  }
+
+  /** As {@link SingleRequest#run}, once the heads have passed. */
+  public CompletableFuture<Reply> run(Request request, BiConsumer<Origin, Request> handler) {
+    Supplier<CompletableFuture<Reply>> run = () -> SingleRequest.run(visit, request, handler);
+    return (ShownHeads.mustWait(request) ? oncePassed(run) : run.get())
+        .handle(
+            (reply, thrown) -> {
+              answer(request.hasHead());
+              return thrown == null ? reply : Failures.reply(request.getTag(), thrown);
+            });
+  }
+
+  /** The source, giving nothing until the heads have passed. */
+  public <T> Source<T> guard(Source<T> source) {
+    return new Source<>() {
+      private boolean started;
+
+      @Override
+      public CompletableFuture<Optional<T>> next() {
+        if (started) {
+          return source.next();
+        }
+        started = true;
+        return oncePassed(source::next).whenComplete((_, _) -> answer(false));
+      }
+
+      @Override
+      public void close() {
+        source.close();
+      }
+    };
+  }
+
+  private <T> CompletableFuture<T> oncePassed(Supplier<CompletableFuture<T>> next) {
+    if (shown.isEmpty()) {
+      return next.get();
+    }
+    return findings
+        .handleAsync((_, _) -> findings.join().indexOf(Finding.GIVEN_UP), visit.mailbox()::post)
+        .thenCompose(
+            givenUp -> {
+              if (givenUp >= 0) {
+                throw ShownHeads.lost(
+                    shown.get(givenUp).head(),
+                    "the cluster was recovered or restored to a point before it. To go on, show"
+                        + " the heads in this reply's headers");
+              }
+              return next.get();
+            });
+  }
+
+  /** A signed head is long, so it goes only to a client that asks, or shows an older one. */
+  private void answer(boolean asksForSigned) {
+    Unsigned unsigned = given.unsigned();
+    if (unsigned == null || findings.state() != Future.State.SUCCESS) {
+      return;
+    }
+    context.setAdditionalResponseHeader(UNSIGNED, unsigned.token());
+    Signed signed = asksForSigned || !shown.isEmpty() ? given.signed() : null;
+    if (signed != null && (asksForSigned || replacesAShownOne(signed))) {
+      context.setAdditionalResponseHeader(SIGNED, signed.token());
+    }
+  }
+
+  private boolean replacesAShownOne(Signed signed) {
+    for (int i = 0; i < shown.size(); i++) {
+      boolean isOlder = shown.get(i).head().id().compareTo(signed.id()) < 0;
+      if (shown.get(i).isSigned()
+          && (isOlder || findings.resultNow().get(i) != Finding.CONTAINED)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,226 @@
+package io.tidemark.server.front.heads;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.history.CarriedHead;
+import io.tidemark.server.front.admission.Account;
+import io.tidemark.server.front.admission.Admission;
+import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.heads.GivenHeads.Signed;
+import io.tidemark.server.front.heads.GivenHeads.Unsigned;
+import io.tidemark.server.front.heads.ShownHeads.Finding;
+import io.tidemark.server.front.request.Failures;
+import io.tidemark.server.front.request.Origin;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.HeadsChecked;
+import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.ServerMessage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heads of one session. It holds requests, in order, while the heads that the client has shown
+ * are checked, and adds the node's own to what the session sends. Belongs to the session's loop.
+ */
+public final class SessionHeads {
+  /** A session that has fallen silent is sent a signed head no more often than this. */
+  private static final long PUSH_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int MAX_SHOWN_CHARS = 64 << 10;
+
+  private enum State {
+    PASSED,
+    CHECKING,
+    FAILED
+  }
+
+  private final Heads heads;
+  private final Origin session;
+  private final BiConsumer<Origin, Request> handler;
+  private final Runnable flushSoon;
+
+  /** Each counts against its identity's share, as it will once it runs. */
+  private final Queue<Request> held = new ArrayDeque<>();
+
+  private State state = State.PASSED;
+  private boolean takesHeads;
+  private long number;
+  private List<CarriedHead> shown = List.of();
+  private long checks;
+  private @Nullable HeadsChecked answer;
+
+  private volatile @Nullable Unsigned toldUnsigned;
+  private volatile @Nullable Signed toldSigned;
+  private volatile boolean spokeSinceAsked;
+
+  /** Owned by the caller of {@link #isOwedASignedHead}. */
+  private long pushedAtNanos = System.nanoTime() - PUSH_GAP_NANOS;
+
+  public SessionHeads(
+      Heads heads, Origin session, BiConsumer<Origin, Request> handler, Runnable flushSoon) {
+    this.heads = heads;
+    this.session = session;
+    this.handler = handler;
+    this.flushSoon = flushSoon;
+  }
+
+  /** Begins to check these heads in place of any before. Throws if they are not heads. */
+  public void show(long number, List<String> tokens) {
+    long chars = tokens.stream().mapToLong(String::length).sum();
+    Limits.require("the size of the heads shown", chars, MAX_SHOWN_CHARS);
+    shown = ShownHeads.parse(tokens);
+    this.number = number;
+    takesHeads = true;
+    session.slowDown(
+        session.caller().account().polls().delayNanos(tokens.size(), System.nanoTime()));
+    check();
+  }
+
+  /** Runs the request, now or once the heads have passed, or fails it. */
+  public void handle(Request request) {
+    if (state == State.PASSED || !ShownHeads.mustWait(request)) {
+      handler.accept(session, request);
+    } else if (budget(request).tryTake(cost(request))) {
+      held.add(request);
+      if (state == State.FAILED) {
+        check();
+      }
+    } else {
+      refuse(
+          request,
+          TidemarkException.overloaded(
+              "too many requests wait for this client's heads to be checked",
+              Duration.ofMillis(100)));
+    }
+  }
+
+  public boolean hasAnswer() {
+    return answer != null;
+  }
+
+  /** Adds what is new to a message that has its replies already. */
+  public void addTo(ServerMessage.Builder message) {
+    if (!takesHeads) {
+      return;
+    }
+    spokeSinceAsked = true;
+    if (answer != null) {
+      message.setHeadsChecked(answer);
+      answer = null;
+    }
+    if (message.getRepliesCount() + message.getFinalsCount() > 0) {
+      Unsigned unsigned = heads.given().unsigned();
+      if (unsigned != null && !unsigned.equals(toldUnsigned)) {
+        message.setHead(unsigned.token());
+        toldUnsigned = unsigned;
+      }
+    }
+    Signed signed = state == State.PASSED ? heads.given().signed() : null;
+    Signed told = toldSigned;
+    if (signed != null && !signed.equals(told)) {
+      message.setSignedHead(signed.start());
+      if (told == null || !told.keyLine().equals(signed.keyLine())) {
+        message.setHeadKey(signed.keyLine());
+      }
+      toldSigned = signed;
+    }
+  }
+
+  /**
+   * Whether the session has fallen silent before it got a signature for its last replies, and there
+   * is one now. One thread at a time may ask, from outside the loop.
+   */
+  public boolean isOwedASignedHead(long nowNanos) {
+    Unsigned reported = toldUnsigned;
+    Signed told = toldSigned;
+    if (reported == null || reaches(told, reported)) {
+      return false;
+    }
+    boolean isSilent = !spokeSinceAsked;
+    spokeSinceAsked = false;
+    if (isSilent
+        && nowNanos - pushedAtNanos >= PUSH_GAP_NANOS
+        && reaches(heads.given().signed(), reported)) {
+      pushedAtNanos = nowNanos;
+      return true;
+    }
+    return false;
+  }
+
+  private static boolean reaches(@Nullable Signed signed, Unsigned reported) {
+    return signed != null && signed.id().compareTo(reported.head().id()) >= 0;
+  }
+
+  private void check() {
+    long check = ++checks;
+    state = State.CHECKING;
+    CompletableFuture<List<Finding>> findings =
+        heads.shown().check(session.caller().account(), shown);
+    Runnable finish =
+        () -> {
+          if (check == checks) {
+            finish(findings);
+          }
+        };
+    if (findings.isDone()) {
+      finish.run();
+    } else {
+      var _ = findings.whenComplete((_, _) -> session.mailbox().post(finish));
+    }
+  }
+
+  private void finish(CompletableFuture<List<Finding>> findings) {
+    HeadsChecked.Builder checked = HeadsChecked.newBuilder().setNumber(number);
+    TidemarkException refusal = null;
+    if (findings.isCompletedExceptionally()) {
+      refusal = Failures.explain(findings.exceptionNow());
+      checked.setFailure(Wire.failure(refusal));
+    } else {
+      describe(findings.resultNow(), checked);
+    }
+    state = refusal == null ? State.PASSED : State.FAILED;
+    answer = checked.build();
+    for (Request request = held.poll(); request != null; request = held.poll()) {
+      budget(request).release(cost(request));
+      if (refusal != null
+          && !(refusal.code() == ErrorCode.UNAVAILABLE && heads.shown().isAboutACommit(request))) {
+        refuse(request, refusal);
+      } else if (!session.isGone()) {
+        handler.accept(session, request);
+      }
+    }
+    flushSoon.run();
+  }
+
+  private void describe(List<Finding> findings, HeadsChecked.Builder checked) {
+    Unsigned own = heads.given().unsigned();
+    checked.setEpoch(own == null ? "" : own.head().epoch().toString());
+    for (int i = 0; i < findings.size(); i++) {
+      switch (findings.get(i)) {
+        case GIVEN_UP -> checked.addGivenUp(i);
+        case REVOKED -> checked.addRevoked(i);
+        case CONTAINED -> {}
+      }
+    }
+  }
+
+  private void refuse(Request request, TidemarkException error) {
+    session.slowDown(session.caller().account().refusals().delayNanos(System.nanoTime()));
+    session.reply(Failures.reply(request.getTag(), error));
+  }
+
+  private FairBudget.Share budget(Request request) {
+    Account account = session.caller().account();
+    return request.hasWrite() ? account.writeBytes() : account.readBytes();
+  }
+
+  private static long cost(Request request) {
+    return (long) request.getSerializedSize() + Admission.REQUEST_OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,208 @@
+package io.tidemark.server.front.heads;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.CarriedHead;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.SignedHead;
+import io.tidemark.consensus.history.Stop;
+import io.tidemark.consensus.history.Verdict;
+import io.tidemark.server.front.admission.Account;
+import io.tidemark.server.heads.HeadVerifier;
+import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.server.replica.View;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.Version;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Checks the heads that a client shows. A signed one that the log lacks is verified and given to
+ * consensus, which may stop the cluster. Any other can only fail that client's requests.
+ */
+public final class ShownHeads {
+  private static final TidemarkException TOO_MANY =
+      TidemarkException.overloaded(
+          "this identity shows more heads than its share of the node", Duration.ofMillis(100));
+
+  /** What a node can make of a head, short of refusing its holder. */
+  enum Finding {
+    CONTAINED,
+    GIVEN_UP,
+    REVOKED
+  }
+
+  private final ReplicaService replica;
+  private final HeadVerifier verifier;
+
+  public ShownHeads(ReplicaService replica, HeadVerifier verifier) {
+    this.replica = replica;
+    this.verifier = verifier;
+  }
+
+  /** The node's status and the administrators' calls do not wait: they are how a stop is ended. */
+  static boolean mustWait(Request request) {
+    return switch (request.getOperationCase()) {
+      case WRITE, GET, SCAN, INDEX, TABLES, QUERY, LOOK_UP, HISTORY, PIN, TX, HEAD ->
+          !request.getDespiteHeads();
+      default -> false;
+    };
+  }
+
+  /**
+   * Whether the request is about one ID that is Committed here. A node that is only behind can
+   * answer that, and in an outage it may be the last one left.
+   */
+  boolean isAboutACommit(Request request) {
+    Version named =
+        switch (request.getOperationCase()) {
+          case TX -> request.getTx().getTxid();
+          case GET -> request.getGet().getOptions().getAt();
+          case SCAN -> request.getScan().getOptions().getAt();
+          case INDEX -> request.getIndex().getOptions().getAt();
+          case QUERY -> request.getQuery().getOptions().getAt();
+          default -> Version.getDefaultInstance();
+        };
+    return named.getSeqno() > 0
+        && named.getTerm() > 0
+        && replica.standing().finalStatus(Wire.txId(named)) == TxStatus.COMMITTED;
+  }
+
+  static List<CarriedHead> parse(List<String> tokens) {
+    Limits.require("the number of heads shown", tokens.size(), CarriedHead.MAX_SHOWN);
+    return tokens.stream().map(CarriedHead::parse).toList();
+  }
+
+  /**
+   * A finding for each head, or the error for the client's requests. It may complete on the core
+   * thread.
+   */
+  CompletableFuture<List<Finding>> check(Account account, List<CarriedHead> heads) {
+    if (!heads.isEmpty() && !account.heads().tryTake(heads.size())) {
+      return CompletableFuture.failedFuture(TOO_MANY);
+    }
+    List<CompletableFuture<Finding>> each = heads.stream().map(h -> check(account, h)).toList();
+    return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> account.heads().release(heads.size()))
+        .thenApply(_ -> each.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  private CompletableFuture<Finding> check(Account account, CarriedHead shown) {
+    Head head = shown.head();
+    if (!shown.isSigned()) {
+      return checkClaim(head);
+    }
+    if (isAhead(head)) {
+      return prove(account, shown); // At once, as an election may be about to begin without it.
+    }
+    return replica
+        .judge(head)
+        .thenCompose(
+            verdict ->
+                verdict == Verdict.CONTRADICTED || verdict == Verdict.AHEAD
+                    ? prove(account, shown)
+                    : completedFuture(finding(head, verdict)));
+  }
+
+  private CompletableFuture<Finding> prove(Account account, CarriedHead shown) {
+    long nowNanos = System.nanoTime();
+    var turn = new CompletableFuture<CarriedHead>();
+    CompletableFuture<Finding> proved = turn.thenCompose(this::verifyAndShow);
+    if (account.signatures().delayNanos(nowNanos) == 0
+        && account.readers().offer(() -> turn.complete(shown), nowNanos)) {
+      return proved;
+    }
+    var _ = account.signatures().delayNanos(-1, nowNanos);
+    return replica
+        .judge(shown.head())
+        .thenApply(
+            verdict -> {
+              if (!verdict.isHeld()) {
+                throw TOO_MANY;
+              }
+              return Finding.CONTAINED;
+            });
+  }
+
+  private CompletableFuture<Finding> verifyAndShow(CarriedHead shown) {
+    Optional<SignedHead> verified;
+    try {
+      verified = verifier.verify(shown.note());
+    } catch (TidemarkException forged) {
+      return checkClaim(shown.head());
+    }
+    if (verified.isEmpty()) {
+      return completedFuture(Finding.REVOKED);
+    }
+    SignedHead signed = verified.get();
+    return replica
+        .show(signed.head(), signed.signer(), HeadVerifier.serialOf(signed))
+        .thenApply(verdict -> finding(signed.head(), verdict));
+  }
+
+  /**
+   * A node that lacks a commit may only be behind. If it still lacks it once it could serve a
+   * linearizable read, the whole cluster does.
+   */
+  private CompletableFuture<Finding> checkClaim(Head head) {
+    CompletableFuture<Boolean> clusterLacksIt =
+        isAhead(head)
+            ? replica
+                .prepareRead(View.LINEARIZABLE, null)
+                .handle((_, failure) -> failure == null && isAhead(head))
+            : completedFuture(false);
+    return replica
+        .judge(head)
+        .thenApply(
+            verdict -> {
+              boolean isLost = verdict == Verdict.AHEAD && clusterLacksIt.getNow(false);
+              return finding(head, isLost ? Verdict.CONTRADICTED : verdict);
+            });
+  }
+
+  private boolean isAhead(Head head) {
+    return head.id().compareTo(replica.standing().committed()) > 0;
+  }
+
+  private Finding finding(Head head, Verdict verdict) {
+    return switch (verdict) {
+      case CONTAINED, TOO_OLD -> Finding.CONTAINED;
+      case GIVEN_UP -> Finding.GIVEN_UP;
+      case AHEAD, CONTRADICTED, FOREIGN -> throw refusal(head, verdict, replica.standing());
+    };
+  }
+
+  /** {@code LOST} ends a call, so a node says it only if it speaks for the cluster. */
+  private static TidemarkException refusal(Head head, Verdict verdict, Standing standing) {
+    Stop stop = standing.stop();
+    boolean speaksForCluster = stop == null ? standing.serving() : stop.kind() == Stop.Kind.FORKED;
+    if (speaksForCluster && verdict == Verdict.FOREIGN) {
+      return lost(head, "this cluster neither has that history, nor was restored from it");
+    }
+    boolean missedARecovery = head.epoch().firstTerm() > standing.terms().breakTerm();
+    if (speaksForCluster && verdict == Verdict.CONTRADICTED && !missedARecovery) {
+      return lost(head, "the cluster has gone back to before it. Tell the cluster's operator");
+    }
+    return TidemarkException.unavailable(
+        stop != null
+            ? stop.reason()
+            : "this node has not reached %s, which your head says is Committed; ask another"
+                .formatted(head.id()));
+  }
+
+  static TidemarkException lost(Head head, String why) {
+    return TidemarkException.about(
+        ErrorCode.LOST,
+        head.id(),
+        "your head says that %s of history %s is Committed, but %s"
+            .formatted(head.id(), head.epoch().history(), why));
+  }
+}
