@@ -1,8 +1,8 @@
 # An empty disk is not a new cluster
 
 **Decided:** a disk remembers whether it is intact; a roll call waits if most are not; only a one-time file from `init` excuses empty disks.
-**Still holds:** yes.
-**Superseded by:** on copies of the permit, [the logbook](logbook.md).
+**Still holds:** yes, but for the one-time file.
+**Superseded by:** on founding, [an order that names the disks](founding.md).
 
 ## The problem
 

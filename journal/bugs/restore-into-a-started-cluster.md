@@ -6,7 +6,7 @@ Kind: loss. State: fixed.
 
 **Cause.** Nothing told two unrelated histories apart.
 
-**Fix.** Version 0.2.0 had mended it twice over. `restore` needs the node's founding permit, which the first start has spent. And every message
+**Fix.** Version 0.2.0 had mended it twice over. `restore` needed the node's founding permit, which the first start had spent; since [permits went](../founding.md), it goes by the folder's history and the logbook. And every message
 says where its sender's history was restored, so a node of another history is named, and neither counts nor is overwritten.
 
 **Test.** `LostDisksTest.aNodeThatWasRestoredIntoARunningClusterIsNamedAndNeitherCountsNorIsOverwritten`.

@@ -6,13 +6,14 @@ import io.tidemark.api.Role;
 import io.tidemark.log.NodeId;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.config.ConfigFile;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.founding.HistoryPin;
 import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Pem;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -38,8 +39,9 @@ import java.util.stream.Stream;
  *
  * <pre>
  * cluster.json
+ * history  the ID of the cluster's history, once it has been founded
  * certs/   ca.pem, ca.key, admin.pem, admin.key, and other clients
- * NODE/    node.toml, ca.pem, node.pem, node.key, founding: all that one machine needs
+ * NODE/    node.toml, ca.pem, node.pem, node.key: all that one machine needs
  * </pre>
  */
 public final class ClusterFolder {
@@ -258,7 +260,8 @@ public final class ClusterFolder {
 
   /** What a new cluster of these nodes makes in its folder. None of it may be there before. */
   public static List<Path> parts(Path folder, List<String> nodes) {
-    return Stream.concat(Stream.of(Inventory.NAME, CERTS, SERVICE_NAMES), nodes.stream())
+    return Stream.concat(
+            Stream.of(Inventory.NAME, CERTS, SERVICE_NAMES, HistoryPin.FILE_NAME), nodes.stream())
         .map(folder::resolve)
         .toList();
   }
@@ -276,6 +279,21 @@ public final class ClusterFolder {
     Path certs = root.resolve(CERTS);
     return new ClusterFolder(
         root, CertificateAuthority.read(certs.resolve("ca.pem"), certs.resolve("ca.key")));
+  }
+
+  /** The history that this folder's cluster was founded with. */
+  public HistoryPin pin() {
+    return new HistoryPin(root);
+  }
+
+  /**
+   * Whether the files around a node's configuration show that its cluster has been founded. Release
+   * 0.2.0 showed that by emptying the file {@code founding}.
+   */
+  public static boolean wasFounded(Path configFile) {
+    File permit = configFile.resolveSibling("founding").toFile();
+    return HistoryPin.above(configFile).flatMap(HistoryPin::read).isPresent()
+        || (permit.isFile() && permit.length() == 0);
   }
 
   public Path root() {
@@ -343,12 +361,11 @@ public final class ClusterFolder {
 
   /**
    * Writes a node's configuration with its paths as given, and the archive's key if it lacks that.
-   * A node with no certificate yet becomes a founder.
+   * A node with no certificate yet gets one.
    */
   public void write(NodeConfig config) throws IOException {
     if (!Files.exists(tls(config.name()).cert())) {
       certify(new NodeId(config.name(), 0), config.self().url().getHost());
-      FoundingPermit.beside(configFile(config.name())).issue();
     }
     if (config.archive() != null && !Files.exists(archiveKey(config.name()))) {
       Path key = root.resolve(CERTS).resolve(ArchiveKey.FILE_NAME);

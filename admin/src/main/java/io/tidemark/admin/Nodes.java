@@ -333,7 +333,8 @@ public final class Nodes implements AutoCloseable {
     }
   }
 
-  private void requireNotRefused(String node) {
+  /** Throws if the node answers, but is of another incarnation or refuses the caller. */
+  void requireNotRefused(String node) {
     try {
       long theirs =
           stub(node, STATUS_DEADLINE)

@@ -10,6 +10,7 @@ import io.tidemark.cli.ledger.LedgerCommand;
 import io.tidemark.cli.operate.ArchiveCommand;
 import io.tidemark.cli.operate.BackupCommand;
 import io.tidemark.cli.operate.CertCommand;
+import io.tidemark.cli.operate.FoundCommand;
 import io.tidemark.cli.operate.InitCommand;
 import io.tidemark.cli.operate.MemberCommand;
 import io.tidemark.cli.operate.ReplaceCommand;
@@ -91,6 +92,7 @@ public final class Main {
           CompareCommand.class,
           InitCommand.class,
           StartCommand.class,
+          FoundCommand.class,
           CertCommand.class,
           ReplaceCommand.class,
           MemberCommand.class,

@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.LocalFounding;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.Logbooks;
@@ -68,6 +69,7 @@ public final class Training {
     var cluster = ClusterFolder.openOrCreate(folder);
     List<NodeConfig> configs = configure(cluster);
     cluster.writeAll(configs, RoundTrips.REFERENCE);
+    new LocalFounding(configs).order(null);
     List<Node> nodes = new ArrayList<>();
     try {
       for (String name : NODES) {

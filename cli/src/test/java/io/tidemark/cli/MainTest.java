@@ -70,7 +70,7 @@ class MainTest {
   void norDoesANodeOfThatName(@TempDir Path folder) throws IOException {
     String dir = folder.resolve("old").toString();
     String next = folder.resolve("new").toString();
-    assertThat(run("init", "--dir", dir, "a=a.invalid,b.invalid")).isZero();
+    assertThat(run("init", "--dir", dir, "--no-archive", "a=a.invalid,b.invalid")).isZero();
     ClusterFolder.open(Path.of(dir)).noteRevoked(Revocations.NAME_PREFIX + "a-2");
 
     assertThat(run("cert", "rotate", "--dir", dir, "a-2")).isEqualTo(2);

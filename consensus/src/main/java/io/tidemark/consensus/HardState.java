@@ -32,7 +32,7 @@ final class HardState {
   private final long promiseNanos;
   private long boot;
   private long startedAt;
-  private boolean hasWitness;
+
   private long promisedUntil = NEVER;
   private long closedToClientsAt;
   private boolean confirmed;
@@ -58,7 +58,6 @@ final class HardState {
     boots = new Boots(settings.self(), disk);
     startedAt = now;
     closedToClientsAt = now;
-    hasWitness = witness != null;
     promiseNanos = settings.timing().promise();
     confirmed = witness != null;
     boot = witness != null ? boots.resume(witness.bootId()) : boots.next(random);
@@ -132,11 +131,8 @@ final class HardState {
     return true;
   }
 
-  /** Only a confirmed boot leaves a witness, so a permit beside one is a copy of a spent one. */
   DiskState diskState() {
-    return disk.vote().intact()
-        ? DiskState.INTACT
-        : settings.mayFound() && !hasWitness ? DiskState.NEW : DiskState.LOST;
+    return disk.vote().intact() ? DiskState.INTACT : DiskState.LOST;
   }
 
   long startedAt() {
@@ -215,7 +211,7 @@ final class HardState {
 
   void confirm(String how) {
     confirmed = true;
-    hasWitness = true;
+
     recovery = null;
     host.witness(witnessed);
     host.note("is confirmed by " + how);

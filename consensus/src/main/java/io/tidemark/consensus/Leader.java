@@ -9,6 +9,7 @@ import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Archived;
 import io.tidemark.log.Entry;
 import io.tidemark.log.Floor;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.nio.ByteBuffer;
@@ -72,6 +73,14 @@ final class Leader implements Role {
 
   /** Committing these settles every ID of an earlier term, even if no more writes arrive. */
   private void appendFirstEntries(long now) {
+    Founding founding = log.dueFounding();
+    if (founding != null) {
+      var founders = new Membership(log.membership().members(), founding.protocol());
+      byte[] payload =
+          LogPosition.foundingPayload(founders, founding.history(), state.origin().boot() ^ now);
+      log.appendOwn(term, Entry.Kind.MEMBERS, payload);
+      return;
+    }
     // A cluster that has gone back may elect a leader of this term again. Its hash must differ.
     byte[] nonce =
         log.membership().protocol() < Membership.HEADS_PROTOCOL

@@ -29,6 +29,7 @@ final class ReplicatedLog {
   private final Host host;
   private final Membership founders;
   private final String cluster;
+  private final @Nullable Founding founding;
   private TxId committed;
   private long provedSeqno;
   private boolean keepsHeads;
@@ -37,7 +38,7 @@ final class ReplicatedLog {
 
   private MemberHistory examined = MemberHistory.EMPTY;
   private boolean outgoingVoter;
-  private TermHistory termsOfAncestry = TermHistory.EMPTY;
+  private @Nullable TermHistory termsOfAncestry;
   private @Nullable Ancestry ancestry;
 
   ReplicatedLog(Log log, TxId committed, Settings settings, Host host) {
@@ -45,6 +46,7 @@ final class ReplicatedLog {
     messageBytes = settings.messageBytes();
     founders = settings.founders();
     cluster = settings.cluster();
+    founding = settings.founding();
     incarnation = log.terms().incarnation();
     this.host = host;
     Check.that(contains(committed), "the engine's position is in the log", committed, log.last());
@@ -151,9 +153,21 @@ final class ReplicatedLog {
     return last().seqno() == 0 ? null : incarnation;
   }
 
-  /** Whether a leader has written to this log since it was made or restored. */
+  /** See {@link TermHistory#hasBegun}. */
   boolean hasBegun() {
-    return last().term() > incarnation.term();
+    return log.terms().hasBegun();
+  }
+
+  /**
+   * Whether a leader could go on from this log: it has a history, or an order to begin one here.
+   */
+  boolean mayBeLed() {
+    return hasBegun() || dueFounding() != null;
+  }
+
+  /** The order that the next entry must carry out, if that will be a history's first. */
+  @Nullable Founding dueFounding() {
+    return founding != null && founding.after().equals(last()) ? founding : null;
   }
 
   /** See {@link Consensus#ancestry}. */
@@ -161,7 +175,10 @@ final class ReplicatedLog {
   @Nullable Ancestry ancestry() {
     if (termsOfAncestry != log.terms()) {
       termsOfAncestry = log.terms();
-      ancestry = hasBegun() ? Ancestry.of(termsOfAncestry, cluster) : null;
+      Founding due = dueFounding();
+      TermHistory named =
+          due == null ? log.terms() : log.terms().withFounding(last().seqno() + 1, due.history());
+      ancestry = mayBeLed() ? Ancestry.of(named, cluster) : null;
     }
     return ancestry;
   }

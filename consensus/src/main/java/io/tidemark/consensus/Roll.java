@@ -262,7 +262,7 @@ final class Roll {
 
   /** Whether the disks that are lost or absent could have made a commit by themselves. */
   boolean mayHaveLostACommit() {
-    return !isFounding() && lists.stream().anyMatch(this::mayHaveLostACommit);
+    return lists.stream().anyMatch(this::mayHaveLostACommit);
   }
 
   /**
@@ -287,12 +287,9 @@ final class Roll {
       return "an operator: its peers hold unrelated histories, restored at "
           + histories.stream().map(o -> o.member() + " " + o.incarnation()).collect(joining(", "));
     }
-    if (best.last().seqno() == 0
-        && !isFounding()
-        && answers.values().stream().allMatch(r -> r.disk() != DiskState.INTACT)) {
+    if (!best.hasBegun() && (vouched || mayHaveLostACommit())) {
       // Not even an operator may go on from nothing: IDs would be used again, and revocations lost.
-      return "an operator: the disks of %s are empty or damaged. Put them back, restore a backup, or make a new cluster with 'tidemark init'"
-          .formatted(lost());
+      return unfounded();
     }
     if (vouched || !mayHaveLostACommit()) {
       return null;
@@ -310,10 +307,25 @@ final class Roll {
     return required.stream().filter(this::isLost).map(NodeId::name).collect(joining(", "));
   }
 
-  /** No leader has ever been elected, and no disk can have held anything that it now lacks. */
-  private boolean isFounding() {
-    return !best.founded()
-        && answers.values().stream().noneMatch(report -> report.disk() == DiskState.LOST);
+  /** What the caller waits for if no answer has a history, and its order cannot begin one. */
+  @Nullable String missingOrder(@Nullable Founding order) {
+    return best.hasBegun() || (order != null && order.after().equals(best.last()))
+        ? null
+        : unfounded();
+  }
+
+  private String unfounded() {
+    if (lost().isEmpty()) {
+      return "an operator: no history has begun on the disks that answer. Start every member on the"
+          + " disk that 'tidemark found' named, or make a new cluster";
+    }
+    if (best.last().seqno() > 0) {
+      return "an operator: %s holds a restore, and the cluster has yet to be founded on it. Run 'tidemark found'"
+          .formatted(best.from().member());
+    }
+    return ("an operator: the disks of %s are empty or damaged. If the cluster is new, run 'tidemark"
+            + " found'. Otherwise put them back, or restore a backup")
+        .formatted(lost());
   }
 
   /** Judges the voters of this list, and those of any list that may have followed it unseen. */

@@ -269,6 +269,9 @@ final class RollCall implements Role {
       return;
     }
     String found = roll.obstacle(state.isRecovering());
+    if (found == null) {
+      found = roll.missingOrder(settings.founding());
+    }
     List<Missing> missing = missingIn(roll, passBeganAt).inBest();
     if (found == null && !state.isRecovering() && !missing.isEmpty()) {
       found = "an operator: " + Stop.missing(missing).reason();

@@ -3,6 +3,7 @@ package io.tidemark.consensus;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who this member is, and the two bounds that the rest is derived from. Every member must have the
@@ -11,8 +12,7 @@ import java.time.Duration;
  * @param cluster the cluster's ID
  * @param protocol the newest version of the peer protocol that this build speaks
  * @param founders the members for as long as the log names none
- * @param mayFound whether this node has its founding permit: it has never been confirmed, and so an
- *     empty disk has lost nothing
+ * @param founding null unless an order has named this disk
  * @param lease how long a round that a majority acknowledged keeps others from being elected. A
  *     lost leader is replaced after about this long, and a shorter pause causes no election
  * @param inFlightBytes the most that is sent to one follower and not yet on its disk
@@ -24,7 +24,7 @@ public record Settings(
     String region,
     int protocol,
     Membership founders,
-    boolean mayFound,
+    @Nullable Founding founding,
     Duration lease,
     int inFlightBytes,
     boolean hubs) {
@@ -58,14 +58,14 @@ public record Settings(
       String region,
       int protocol,
       Membership founders,
-      boolean mayFound) {
+      @Nullable Founding founding) {
     return new Settings(
         cluster,
         self,
         region,
         protocol,
         founders,
-        mayFound,
+        founding,
         chosenLease(),
         DEFAULT_IN_FLIGHT_BYTES,
         HUBS);

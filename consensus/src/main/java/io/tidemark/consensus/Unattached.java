@@ -54,6 +54,9 @@ final class Unattached implements Role {
       }
       return this;
     }
+    if (!log.mayBeLed()) {
+      return this;
+    }
     // A member whose disk is stalled would make a useless leader.
     boolean able = state.allIsDurable() && log.membership().isVoter(state.origin().node());
     return now >= standAt && able ? next.candidate(Poll.PRE_VOTE, false, now) : this;

@@ -61,7 +61,7 @@ class FollowerTest {
     var consensus =
         new Consensus(
             Settings.of(
-                "test", new NodeId("a", 0), "east", Membership.FIRST_PROTOCOL, members, false),
+                "test", new NodeId("a", 0), "east", Membership.FIRST_PROTOCOL, members, null),
             log,
             TxId.ZERO,
             new WitnessState(1, vote, TxId.ZERO),

@@ -42,6 +42,21 @@ public record Ancestry(HistoryId id, List<Ancestor> ancestors) {
     return new Ancestry(idOf(terms, cluster, start, Long.MAX_VALUE), ancestors);
   }
 
+  /** These terms with each derived ID written out, so that it holds in a cluster of another ID. */
+  public static TermHistory withStoredIds(TermHistory terms, String cluster) {
+    Ancestry all = of(terms, cluster);
+    long first = 1;
+    for (Ancestor ancestor : all.ancestors()) {
+      terms = withStoredId(terms, first, ancestor.cutAt().seqno(), ancestor.id());
+      first = ancestor.cutAt().seqno() + 1;
+    }
+    return terms.size() == 0 ? terms : withStoredId(terms, first, Long.MAX_VALUE, all.id());
+  }
+
+  private static TermHistory withStoredId(TermHistory terms, long first, long last, HistoryId id) {
+    return terms.foundingIn(first, last).isPresent() ? terms : terms.withFounding(first, id);
+  }
+
   private static HistoryId idOf(TermHistory terms, String cluster, TxId start, long lastSeqno) {
     return terms.foundingIn(start.seqno(), lastSeqno).orElseGet(() -> derivedId(cluster, start));
   }

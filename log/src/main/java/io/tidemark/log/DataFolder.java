@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 
 /** A node's data folder, locked against other processes and known to be this node's. */
 public final class DataFolder implements AutoCloseable {
+  /** Where the folder's random ID is kept, with any founding order that it has been given. */
+  public static final String LABEL_FOLDER = "disk";
+
   private static final Envelope IDENTITY = new Envelope("TMID", 1, "data folder");
   private static final String IDENTITY_FILE = "identity";
   private static final Envelope MEMBERS = new Envelope("TMMB", 1, "member list");
@@ -102,7 +105,10 @@ public final class DataFolder implements AutoCloseable {
             folder.claim();
             if (disk.list().stream()
                 .anyMatch(
-                    name -> !name.equals(IDENTITY_FILE) && !ALLOWED_WHEN_NEW.contains(name))) {
+                    name ->
+                        !name.equals(IDENTITY_FILE)
+                            && !name.equals(LABEL_FOLDER)
+                            && !ALLOWED_WHEN_NEW.contains(name))) {
               throw new RefusedException(path, "already holds state; restore into an empty one");
             }
           }

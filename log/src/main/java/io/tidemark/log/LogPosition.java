@@ -47,7 +47,7 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     if (entry.kind() == Entry.Kind.MEMBERS) {
       var payload = ByteBuffer.wrap(entry.payload());
       membersAfter = members.with(entry.lastSeqno(), Membership.decode(payload));
-      if (payload.remaining() == HistoryId.BYTES) {
+      if (payload.remaining() >= HistoryId.BYTES) {
         byte[] founded = new byte[HistoryId.BYTES];
         payload.get(founded);
         termsAfter = termsAfter.withFounding(entry.lastSeqno(), HistoryId.of(founded));
@@ -68,13 +68,14 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     return terms.head(history, id.seqno(), hash);
   }
 
-  /** The payload of a history's first {@code MEMBERS} entry: the members, and then its ID. */
-  public static byte[] foundingPayload(Membership founders, HistoryId history) {
+  /**
+   * The payload of a history's first {@code MEMBERS} entry: the members, its ID, and a number that
+   * sets this election apart from any other that old images of the same disks might hold.
+   */
+  public static byte[] foundingPayload(Membership founders, HistoryId history, long nonce) {
     byte[] list = founders.encode();
-    return ByteBuffer.allocate(list.length + HistoryId.BYTES)
-        .put(list)
-        .put(history.bytes())
-        .array();
+    var payload = ByteBuffer.allocate(list.length + HistoryId.BYTES + Long.BYTES);
+    return payload.put(list).put(history.bytes()).putLong(nonce).array();
   }
 
   /** An entry that names none reaches back over no term. */

@@ -117,6 +117,16 @@ public final class SegmentedLog implements AutoCloseable {
     }
   }
 
+  /**
+   * Records that the log lacks nothing, as its history begins now. No other thread may use it yet.
+   */
+  public void trust() {
+    if (!tail.vote().intact()) {
+      tail.saveVote(tail.vote().trusted());
+      writeNow();
+    }
+  }
+
   /** Sets {@link Log#heldEarlier}, before any other thread uses the log. */
   public void heldEarlier(TxId commit) {
     tail.heldEarlier(commit);

@@ -7,6 +7,7 @@ import io.tidemark.api.history.HistoryId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -146,7 +147,9 @@ public final class TermHistory {
   /** This history after the entry at {@code seqno}, which names the history that it begins. */
   public TermHistory withFounding(long seqno, HistoryId id) {
     return withFoundings(
-        Stream.concat(foundings.stream(), Stream.of(new Founding(seqno, id))).toList());
+        Stream.concat(foundings.stream(), Stream.of(new Founding(seqno, id)))
+            .sorted(Comparator.comparingLong(Founding::seqno))
+            .toList());
   }
 
   private TermHistory withFoundings(List<Founding> all) {
@@ -256,6 +259,11 @@ public final class TermHistory {
   public TxId incarnation() {
     int index = Arrays.asList(gaps).lastIndexOf(Gap.RESTORE);
     return index < 0 ? TxId.ZERO : new TxId(terms[index], firstSeqnos[index]);
+  }
+
+  /** Whether a leader has written an entry since the log was made, or last restored. */
+  public boolean hasBegun() {
+    return terms.length > 0 && gaps[terms.length - 1] != Gap.RESTORE;
   }
 
   /** The ID at which each restore resumed, oldest first. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The highest term that a node has seen, and its vote in that term.
  *
  * @param votedFor a {@link NodeId} as text, or null if the vote is still free
- * @param intact whether the node has been confirmed on this disk, and no loss has been found since
+ * @param intact whether the node has been confirmed on this disk, or has founded the cluster on it,
+ *     and no loss has been found since
  * @param boots the latest boot of each member that the node has heard of
  * @param floors proved commits that the node's committed log does not contain
  * @param loss why the disk ceased to be intact; empty if it is intact, or never was

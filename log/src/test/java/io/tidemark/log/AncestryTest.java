@@ -16,7 +16,7 @@ class AncestryTest {
 
   @Test
   void theFirstEntryNamesTheHistoryInEveryLaterPosition() {
-    byte[] payload = LogPosition.foundingPayload(Membership.founders(List.of("a")), FOUNDED);
+    byte[] payload = LogPosition.foundingPayload(Membership.founders(List.of("a")), FOUNDED, 7);
     LogPosition later =
         LogPosition.ORIGIN
             .after(new Entry(1, 1, 1, Entry.Kind.MEMBERS, payload))
@@ -35,6 +35,16 @@ class AncestryTest {
         .isEqualTo(Ancestry.of(OLD.truncateAfter(5), "c"))
         .isNotEqualTo(Ancestry.of(OLD, "d"));
     assertThat(OLD.encodedBytes()).isEqualTo(Integer.BYTES + 4 * Long.BYTES);
+  }
+
+  @Test
+  void derivedIdsSurviveARestoreIntoAClusterOfAnotherId() {
+    TermHistory restored =
+        OLD.afterGap(Gap.RESTORE, 900, 21).with(901, 22).withFounding(22, FOUNDED);
+
+    assertThat(Ancestry.of(Ancestry.withStoredIds(restored, "c"), "d"))
+        .isEqualTo(Ancestry.of(restored, "c"))
+        .isNotEqualTo(Ancestry.of(restored, "d"));
   }
 
   @Test

@@ -65,11 +65,14 @@ final class Hosts {
 
   /** Whether some machine has two of these nodes. */
   static boolean shareOne(List<Member> members) {
+    return countMachines(members) < members.size();
+  }
+
+  static long countMachines(List<Member> members) {
     return members.stream()
-            .map(member -> isLoopback(member) ? "" : member.url().getHost())
-            .distinct()
-            .count()
-        < members.size();
+        .map(member -> isLoopback(member) ? "" : member.url().getHost())
+        .distinct()
+        .count();
   }
 
   /** Refuses addresses under which the members could not all reach each other. */

@@ -29,7 +29,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "init",
     description = "Write the configurations and certificates of a new cluster.",
-    footer = {"", "Example:", "  tidemark init --dir prod east=e1,e2,e3 central=c1,c2 west=w1,w2"})
+    footer = {
+      "",
+      "Example:",
+      "  tidemark init --dir prod --archive s3://bucket/prod east=e1,e2,e3 central=c1,c2 west=w1,w2"
+    })
 public final class InitCommand implements Callable<Integer> {
   /** Under the folder that the systemd unit makes, as it may not write beside its configuration. */
   private static final String SERVICE_DATA = "/var/lib/tidemark/{node}";
@@ -52,6 +56,11 @@ public final class InitCommand implements Callable<Integer> {
           "Where to archive the log: file:///FOLDER, which all machines share, or"
               + " s3://BUCKET/PREFIX.")
   @Nullable URI archive;
+
+  @Option(
+      names = "--no-archive",
+      description = "Do without an archive. A cluster on several machines needs this or --archive.")
+  boolean noArchive;
 
   @Option(
       names = "--from",
@@ -112,11 +121,14 @@ public final class InitCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--new-authority needs --from OLD; without that, the new cluster could not read the old one's archive");
     }
+    if (noArchive && archive != null) {
+      throw new IllegalArgumentException("give either --archive or --no-archive");
+    }
     List<NodeConfig> old = from == null ? List.of() : votersOf(ClusterFolder.open(from));
     if (regions.isEmpty() && old.isEmpty()) {
       throw new IllegalArgumentException("name each region's machines, such as east=e1,e2,e3");
     }
-    if (!old.isEmpty() && old.getFirst().archive() != null) {
+    if (!noArchive && !old.isEmpty() && old.getFirst().archive() != null) {
       requireOldArchiveKey();
     }
     List<NodeConfig.Member> members =
@@ -146,7 +158,9 @@ public final class InitCommand implements Callable<Integer> {
     System.out.printf("Created cluster %s in %s.%n%n", cluster.authority().cluster(), folder);
     for (NodeConfig.Member member : members) {
       System.out.printf(
-          "  copy %s/ to %s%n", folder.resolve(member.name()), member.url().getHost());
+          Hosts.isLoopback(member) ? "  %s/ runs on %s%n" : "  copy %s/ to %s%n",
+          folder.resolve(member.name()),
+          member.url().getHost());
     }
     if (from != null) {
       System.out.printf("%nRun 'tidemark restore' on one of those machines before any starts.%n");
@@ -158,9 +172,13 @@ public final class InitCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%nThen run 'tidemark start node.toml' on each, or the service that docs/operations.md%n"
-            + "describes. The cluster takes writes once all are up.%n"
-            + "Keep %s off the nodes: it can issue any identity.%n",
-        folder.resolve("certs/ca.key"));
+            + "describes.%n");
+    if (from == null) {
+      System.out.println(
+          LoopbackOrder.around(cluster.configFile(members.getFirst().name())).write(null));
+    }
+    System.out.printf(
+        "Keep %s off the nodes: it can issue any identity.%n", folder.resolve("certs/ca.key"));
     return 0;
   }
 
@@ -200,6 +218,11 @@ public final class InitCommand implements Callable<Integer> {
         && Hosts.shareOne(members)) {
       throw new IllegalArgumentException(
           "two nodes on one machine would share " + data + "; put {node} in --data");
+    }
+    if (from == null && archive == null && !noArchive && Hosts.countMachines(members) > 1) {
+      throw new IllegalArgumentException(
+          "give --archive URL, or --no-archive. Without an archive, a cluster that loses most of its"
+              + " disks can lose every write since its last backup");
     }
     var cluster =
         from == null
@@ -263,7 +286,7 @@ public final class InitCommand implements Callable<Integer> {
   private @Nullable ArchiveConfig archiveAfter(List<NodeConfig> old) {
     ArchiveConfig before = old.isEmpty() ? null : old.getFirst().archive();
     if (archive == null) {
-      return before;
+      return noArchive ? null : before;
     }
     return before == null
         ? new ArchiveConfig(archive, folder)

@@ -10,7 +10,6 @@ import io.tidemark.cli.operate.Register.State;
 import io.tidemark.log.NodeId;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.server.identity.Identity;
@@ -103,8 +102,7 @@ final class MemberFiles {
 
   void write() throws IOException {
     for (NodeConfig config : configs.values()) {
-      // The cluster has been founded, and these copies must not help to found it again.
-      FoundingPermit.beside(folder.configFile(config.name())).spend();
+
       Path own = archiveKey(config);
       Path shared = archiveKey(model);
       if (own != null && shared != null && own.startsWith(folder.root()) && !Files.exists(own)) {

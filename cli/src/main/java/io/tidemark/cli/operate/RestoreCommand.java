@@ -6,22 +6,20 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
-import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.founding.FoundingOrder.Restore;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.EngineException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,11 +93,9 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     NodeConfig config = ConfigFile.read(files.getLast());
     requireItsMachine(config);
-    FoundingPermit permit = FoundingPermit.beside(files.getLast());
-    if (!permit.isInDate()) {
+    if (ClusterFolder.wasFounded(files.getLast())) {
       throw new IOException(
-          permit.file()
-              + " is missing, used or expired: a restore needs a cluster that has never run. Make"
+          "this cluster has been founded, and a restore needs a cluster that has never run. Make"
               + " one with 'tidemark init'; or, if this node has only lost its disk, start it empty");
     }
     Path logbook = Logbooks.here().fileOf(config);
@@ -111,20 +107,23 @@ public final class RestoreCommand implements Callable<Integer> {
     for (String key : ClusterFolder.revokedBeside(files.getLast())) {
       revoked.put(Bytes.utf8(key), Bytes.utf8("init"));
     }
+    LoopbackOrder order = LoopbackOrder.around(files.getLast());
+    order.withdraw();
     try {
       Restoration done =
           archive == null ? fromBackup(config, revoked) : fromArchive(archive, config, revoked);
-      Path data = ConfigFile.readAsWritten(files.getLast()).data();
-      permit.tieTo(data);
-      if (!data.isAbsolute()) {
-        voidCopiesOfThePermit(config);
-      }
+      String next = order.write(new Restore(config.name(), done.position(), done.parent()));
       command
           .getOut()
           .printf(
               "Restored through %s, into %s. Cluster %s goes on from %s.%n"
-                  + "Start %s on that folder, and the other nodes empty.%n",
-              done.restored(), config.data(), config.cluster(), done.position(), config.name())
+                  + "Start %s on that folder, and the other nodes empty.%n%s%n",
+              done.restored(),
+              config.data(),
+              config.cluster(),
+              done.position(),
+              config.name(),
+              next)
           .flush();
       if (done.retired().seqno() > 0) {
         command
@@ -141,8 +140,8 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /**
-   * The nodes of a plain {@code init} know nothing of a restore elsewhere, and would found an empty
-   * cluster. Those of {@code init --from} serve nothing without one.
+   * After a plain {@code init}, {@code found} may know nothing of a restore elsewhere, and would
+   * found an empty cluster. After {@code init --from} it refuses to.
    */
   private void requireItsMachine(NodeConfig config) throws IOException {
     boolean doubtful = config.incarnation() == 0 || ClusterFolder.holds(files.getLast());
@@ -151,19 +150,6 @@ public final class RestoreCommand implements Callable<Integer> {
           ("%s runs on %s, and the data would land on this machine. Copy its folder there, and restore"
                   + " there. If this is that machine, as behind NAT or in a container, give --here")
               .formatted(config.name(), config.self().url().getHost()));
-    }
-  }
-
-  /** Each copy of the node's files has a data folder of its own, which lacks the restore. */
-  private void voidCopiesOfThePermit(NodeConfig config) {
-    try {
-      Logbooks.here().noteRestore(config);
-    } catch (UncheckedIOException | DiskFullException e) {
-      requireNonNull(spec)
-          .commandLine()
-          .getErr()
-          .printf("Start no other copy of this node's files: %s%n", e.getMessage())
-          .flush();
     }
   }
 

@@ -5,15 +5,14 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.client.Admin;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,37 +30,27 @@ public final class StatusCommand extends ClientCommand {
 
   @Override
   protected Exit run() throws IOException {
-    ClusterStatus status = ask();
+    Map<String, NodeStatus> answers = askAll(client(), connection);
+    ClusterStatus status = ClusterStatus.of(answers, FolderKey.of(connection));
     TidemarkException doubt = doubtAboutHeads(status);
-    status = doubt == null ? status : ask();
+    if (doubt != null) {
+      answers = askAll(client(), connection);
+      status = ClusterStatus.of(answers, FolderKey.of(connection));
+    }
     print(status, status::text);
     if (doubt != null && doubt.code() == ErrorCode.LOST) {
       remark(doubt);
       return Exit.UNHEALTHY;
     }
     if (status.writable() && connection.direct == null) {
-      spendPermits();
+      Optional<String> mismatch = FolderHistory.reconcile(connection.folder, answers.values());
+      if (mismatch.isPresent()) {
+        remark("tidemark: " + mismatch.get());
+        return Exit.UNHEALTHY;
+      }
       copyRevocations();
     }
     return status.writable() ? Exit.OK : Exit.UNHEALTHY;
-  }
-
-  /**
-   * The administrator's folder keeps a copy of each node's founding permit. Installed again on
-   * wiped machines, they would found an empty cluster in silence.
-   */
-  private void spendPermits() throws IOException {
-    for (String node : connection.folder.cluster().names()) {
-      Path config = connection.folder.path().resolve(node).resolve("node.toml");
-      FoundingPermit permit = FoundingPermit.beside(config);
-      if (permit.isUnspent()) {
-        permit.spend();
-      }
-    }
-  }
-
-  private ClusterStatus ask() throws IOException {
-    return ClusterStatus.of(askAll(client(), connection), FolderKey.of(connection));
   }
 
   /**

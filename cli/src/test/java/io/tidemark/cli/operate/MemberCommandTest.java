@@ -57,7 +57,8 @@ class MemberCommandTest {
   @BeforeEach
   void startLeader(@TempDir Path path) throws IOException {
     assertThat(
-            Main.commandLine().execute("init", "--dir", path.toString(), "a=a.invalid,d.invalid"))
+            Main.commandLine()
+                .execute("init", "--dir", path.toString(), "--no-archive", "a=a.invalid,d.invalid"))
         .isZero();
     folder = ClusterFolder.open(path);
     Credential own =

@@ -7,6 +7,7 @@ import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,10 +200,12 @@ public sealed interface Message {
 
   /** What a member knows of its own disk. */
   enum DiskState {
-    /** The member has been confirmed on it, and has found no loss since. It may still be old. */
+    /**
+     * The member has been confirmed on it, or a founding order names it, and it has found no loss
+     * since. It may still be old.
+     */
     INTACT,
-    /** The member has never been confirmed on any disk. */
-    NEW,
+
     /** It was found empty, damaged or copied, and has not caught up since. */
     LOST
   }
@@ -249,6 +252,11 @@ public sealed interface Message {
     public boolean lacks(Floor floor) {
       Head head = floor.head();
       return last.compareTo(floor.id()) < 0 || (head != null && proofs.refuting().contains(head));
+    }
+
+    /** Whether a leader has written to its log since that was made, or last restored. */
+    public boolean hasBegun() {
+      return last.term() > Objects.requireNonNullElse(from.incarnation(), TxId.ZERO).term();
     }
 
     /** Whether its log is ahead of a member's, which ends at {@code theirs}, and has dropped it. */

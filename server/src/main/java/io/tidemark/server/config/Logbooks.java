@@ -3,7 +3,6 @@ package io.tidemark.server.config;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.disk.FileDisk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -58,23 +57,6 @@ public record Logbooks(Path folder, @Nullable Path formerFolder) {
 
   /** It goes by the node alone, since an old volume is often mounted at a new path. */
   public Path fileOf(NodeConfig node) {
-    return fileOf(node, "logbook");
-  }
-
-  /** Notes that the node is to start from a restore, from whichever copy of its files it starts. */
-  public void noteRestore(NodeConfig node) {
-    new FileDisk(folder).replace(restoreOf(node).getFileName().toString(), ByteBuffer.allocate(0));
-  }
-
-  boolean hasRestored(NodeConfig node) {
-    return Files.exists(restoreOf(node));
-  }
-
-  private Path restoreOf(NodeConfig node) {
-    return fileOf(node, "restored");
-  }
-
-  private Path fileOf(NodeConfig node, String suffix) {
-    return folder.resolve(String.join(".", node.lineage(), node.name(), suffix));
+    return folder.resolve(String.join(".", node.lineage(), node.name(), "logbook"));
   }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.founding.OrderIntake;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.grpc.GrpcApi;
@@ -54,6 +55,7 @@ public final class Front implements AutoCloseable {
       NodeTls tls,
       Sources sources,
       Heads heads,
+      OrderIntake orders,
       Peers peers,
       PrometheusMeterRegistry registry) {}
 
@@ -97,6 +99,7 @@ public final class Front implements AutoCloseable {
             parts.config(),
             parts.tls()::identity,
             parts.sources(),
+            parts.orders(),
             feedTicker,
             forwarder,
             statuses,

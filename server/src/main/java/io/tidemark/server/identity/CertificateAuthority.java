@@ -5,6 +5,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -12,6 +13,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -98,6 +100,30 @@ public final class CertificateAuthority {
   /** What nodes and clients trust. */
   public X509Certificate certificate() {
     return own.certificate();
+  }
+
+  /** Signs a statement, which must begin with words that say what kind of statement it is. */
+  public byte[] signStatement(String statement) {
+    try {
+      Signature signature = Signature.getInstance(Credential.SIGNATURE);
+      signature.initSign(own.key());
+      signature.update(statement.getBytes(StandardCharsets.UTF_8));
+      return signature.sign();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot sign with the authority's key", e);
+    }
+  }
+
+  /** Whether the authority with this certificate has signed the statement. */
+  public static boolean hasSigned(X509Certificate authority, String statement, byte[] signed) {
+    try {
+      Signature signature = Signature.getInstance(Credential.SIGNATURE);
+      signature.initVerify(authority.getPublicKey());
+      signature.update(statement.getBytes(StandardCharsets.UTF_8));
+      return signature.verify(signed);
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   /** A client's credential, of the default validity. */

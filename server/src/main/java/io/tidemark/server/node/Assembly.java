@@ -16,6 +16,7 @@ import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.app.Suspects;
 import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.founding.OrderIntake;
 import io.tidemark.server.front.Front;
 import io.tidemark.server.front.heads.GivenHeads;
 import io.tidemark.server.front.heads.Heads;
@@ -95,6 +96,7 @@ final class Assembly implements AutoCloseable {
       JarLibrary applications,
       MajorityClock clock,
       Storage storage,
+      Runnable reopen,
       Consumer<Throwable> onFailure)
       throws IOException {
     this.config = config;
@@ -134,7 +136,8 @@ final class Assembly implements AutoCloseable {
               .withClocks(clock, running::nowNanos)
               .withWallClockDoubt(clock::doubt);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
-      boolean isJoining = storage.log().log().last().seqno() == 0 && !storage.permit().isUnspent();
+      boolean isJoining =
+          storage.log().log().last().seqno() == 0 && !storage.founding().label().used();
       archive =
           own(
               ArchiveService.of(
@@ -191,12 +194,16 @@ final class Assembly implements AutoCloseable {
               revocations,
               clock,
               archive);
+      var orders =
+          new OrderIntake(config, storage.founding(), storage.hasRun(), replica::standing, reopen);
       var heads =
           new Heads(
               new ShownHeads(replica, new HeadVerifier(config.cluster(), tls::trusted, revoked)),
               new GivenHeads(replica::standing, leadersHash, signing));
       Startup.awaitArmeria();
-      own(Front.start(new Front.Parts(() -> this.config, tls, sources, heads, peers, meters)));
+      own(
+          Front.start(
+              new Front.Parts(() -> this.config, tls, sources, heads, orders, peers, meters)));
       // Clients can now show their heads, before a roll call or an election goes by old disks.
       core.onClientPortOpen();
     } catch (IOException | RuntimeException e) {
@@ -262,7 +269,7 @@ final class Assembly implements AutoCloseable {
         config.self().region(),
         Versions.SPOKEN.newest(),
         Membership.founders(config.memberNames()),
-        storage.decision() instanceof StartDecision.AwaitFounding);
+        storage.founding().label().founding());
   }
 
   private ReplicaService startReplica(

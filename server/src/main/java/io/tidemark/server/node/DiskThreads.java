@@ -38,7 +38,6 @@ final class DiskThreads implements AutoCloseable {
   private long wokenTicket;
   private long nextUpkeepNanos = System.nanoTime();
   private boolean engineFull;
-  private boolean permitSpent;
 
   DiskThreads(
       Storage storage,
@@ -133,8 +132,6 @@ final class DiskThreads implements AutoCloseable {
     return switch (storage.log().writer().step()) {
       case IDLE, DISK_FULL -> FULL_RETRY_NANOS;
       case SYNCED -> {
-        // On this thread, so that no entry is synced here while the permit could found another log.
-        permitSpent = permitSpent || storage.spendPermitIfConfirmed();
         core.wake();
         yield 0;
       }

@@ -8,8 +8,8 @@ import io.tidemark.server.app.BuiltIn;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.config.ConfigException;
 import io.tidemark.server.config.ConfigFile;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.founding.NodeFounding;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.time.MajorityClock;
 import io.tidemark.store.os.Exit;
@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node. A supervisor thread takes up changed certificates and addresses, and starts the node's
- * parts afresh after a repair, or a {@link Mishap} of the disk. Any other failure halts the process
- * at once: what is on disk is always fit for a crash, and what is in memory can no longer be
- * trusted.
+ * parts afresh after a repair, a founding order, or a {@link Mishap} of the disk. Any other failure
+ * halts the process at once: what is on disk is always fit for a crash, and what is in memory can
+ * no longer be trusted.
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -137,17 +137,29 @@ public final class Node implements AutoCloseable {
         new Salvage.Parts() {
           @Override
           public Storage open(boolean withState) {
-            var permit = FoundingPermit.beside(configFile);
-            return Storage.open(config, folder, witness, permit, clock, withState);
+            var founding = new NodeFounding(configFile, config, folder);
+            return Storage.open(config, folder, witness, founding, clock, withState);
           }
 
           @Override
           public Assembly startOn(Storage storage) throws IOException {
             clock.recall(LoggedTime.read(storage.log()));
-            return new Assembly(config, tls, applications, clock, storage, Node.this::failed);
+            return new Assembly(
+                config,
+                tls,
+                applications,
+                clock,
+                storage,
+                Node.this::reopenSoon,
+                Node.this::failed);
           }
         };
     return new Salvage(folder, witness, !config.peers().isEmpty(), parts).assemble(opening);
+  }
+
+  private void reopenSoon() {
+    due.compareAndSet(null, Opening.AS_IT_IS);
+    supervisor.wake();
   }
 
   /** Takes whatever has ended one of the node's threads. */

@@ -10,10 +10,10 @@ import io.tidemark.log.Logbook;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
 import io.tidemark.log.disk.FileDisk;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.founding.NodeFounding;
 import io.tidemark.server.replica.start.DiskEvidence.FolderFacts;
 import io.tidemark.server.replica.start.DiskEvidence.MachineFacts;
 import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
@@ -28,7 +28,6 @@ import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -42,6 +41,7 @@ import org.slf4j.event.Level;
  *
  * @param clock by which the engine dates and expires its history
  * @param hasState false if the engine is an empty one, which stands in for a state that is lost
+ * @param hasRun whether a witness or a logbook was found
  * @param decision never a refusal
  */
 record Storage(
@@ -51,9 +51,10 @@ record Storage(
     FlushedPosition flushedPosition,
     Witness witness,
     Logbook logbook,
-    FoundingPermit permit,
+    NodeFounding founding,
     MajorityClock clock,
     boolean hasState,
+    boolean hasRun,
     StartDecision decision)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
@@ -63,7 +64,7 @@ record Storage(
       NodeConfig config,
       DataFolder folder,
       Witness witness,
-      FoundingPermit permit,
+      NodeFounding founding,
       MajorityClock clock,
       boolean hasState) {
     NodeConfig.Budget budget = config.budget();
@@ -98,6 +99,8 @@ record Storage(
       var birthMark = new BirthMark(folder.logPath());
       var state =
           new StateFacts(engine.position(), flushed.read(), InstalledPosition.read(folder.path()));
+      var machine =
+          new MachineFacts(config.memberNames(), witness.read().orElse(null), logbook.held());
       StartDecision decision =
           Start.on(
               log,
@@ -106,8 +109,8 @@ record Storage(
                   folder.identityIsSound(),
                   birthMark.showsACopy(),
                   folder.members().read(),
-                  !spendIfConfirmed(permit, log) && mayFound(permit, config)),
-              new MachineFacts(config.memberNames(), witness.read().orElse(null), logbook.held()),
+                  founding.founder()),
+              machine,
               folder.members()::write);
       if (decision instanceof Refuse refusal) {
         throw failureFor(refusal, folder.path());
@@ -115,8 +118,21 @@ record Storage(
       boolean isLost = decision instanceof Rejoin rejoin && rejoin.diskIsLost();
       LOG.atLevel(isLost ? Level.WARN : Level.INFO).log("{}", decision.describe());
       birthMark.renew();
+      if (decision instanceof StartDecision.Found(var order)) {
+        founding.spend(order);
+      }
       return new Storage(
-          folder, engine, log, flushed, witness, logbook, permit, clock, hasState, decision);
+          folder,
+          engine,
+          log,
+          flushed,
+          witness,
+          logbook,
+          founding,
+          clock,
+          hasState,
+          machine.hasRun(),
+          decision);
     } catch (RuntimeException e) {
       if (log != null) {
         log.close();
@@ -136,14 +152,6 @@ record Storage(
     };
   }
 
-  private static boolean mayFound(FoundingPermit permit, NodeConfig config) {
-    try {
-      return permit.isValidFor(config, Logbooks.here());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
-  }
-
   static Path standInPath(DataFolder folder) {
     return folder.path().resolve("stand-in");
   }
@@ -155,24 +163,6 @@ record Storage(
 
   boolean needsRepair() {
     return !hasState || engine.damage().isPresent();
-  }
-
-  /** Says whether the node has been confirmed, so that the permit is now spent. */
-  @CanIgnoreReturnValue
-  boolean spendPermitIfConfirmed() {
-    return spendIfConfirmed(permit, log);
-  }
-
-  private static boolean spendIfConfirmed(FoundingPermit permit, SegmentedLog log) {
-    if (!log.isIntact()) {
-      return false;
-    }
-    try {
-      permit.spend();
-      return true;
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot empty " + permit.file(), e);
-    }
   }
 
   /**

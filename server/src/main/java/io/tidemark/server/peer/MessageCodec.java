@@ -304,7 +304,7 @@ public final class MessageCodec {
         decode(m.getLast()),
         natural(m.getDurable()),
         m.getConfirmed(),
-        DiskState.valueOf(m.getDisk().name()),
+        m.getDisk() == Peer.Report.DiskState.INTACT ? DiskState.INTACT : DiskState.LOST,
         m.getStalled(),
         natural(m.getDistanceNanos()),
         m.getMembersList().stream().map(l -> Membership.decode(l.asReadOnlyByteBuffer())).toList(),

@@ -5,7 +5,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.LogPosition;
@@ -35,6 +37,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a node of a new cluster with an earlier state. The others copy from it at their first roll
@@ -46,8 +49,9 @@ import java.util.function.Predicate;
  * @param restored the last transaction that was kept
  * @param position the mark, where the new cluster's own history begins
  * @param retired the record through here is not in the state, but only in the old cluster's archive
+ * @param parent the history that was restored; null for a backup of 0.1.0, which names none
  */
-public record Restoration(TxId restored, TxId position, TxId retired) {
+public record Restoration(TxId restored, TxId position, TxId retired, @Nullable HistoryId parent) {
   /** Fills an empty engine. */
   public interface Loader {
     /** Returns the term history through the engine's position. */
@@ -82,10 +86,15 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
           return backup
               .terms()
               .map(terms -> TermHistory.decode(ByteBuffer.wrap(terms.array())))
+              .map(
+                  terms ->
+                      backup.cluster().equals(config.cluster())
+                          ? terms
+                          : Ancestry.withStoredIds(terms, backup.cluster()))
               .orElse(TermHistory.EMPTY);
         };
     Restoration done = run(config, term, revoked, loader);
-    return new Restoration(backup.version(), done.position(), done.retired());
+    return new Restoration(backup.version(), done.position(), done.retired(), done.parent());
   }
 
   /**
@@ -138,7 +147,9 @@ public record Restoration(TxId restored, TxId position, TxId retired) {
       }
       startLog(data, start);
       data.finishRestore();
-      return new Restoration(restored, start.id(), retired);
+      var parent = Ancestry.of(start.terms(), config.cluster()).parent();
+      return new Restoration(
+          restored, start.id(), retired, parent.map(Ancestry.Ancestor::id).orElse(null));
     }
   }
 

@@ -138,7 +138,7 @@ public final class Restore {
       }
       return new ByteReader(body);
     } catch (EOFException e) {
-      throw new FormatException("the backup is cut short");
+      throw new FormatException("the backup is cut short, or a length in it is damaged");
     }
   }
 }

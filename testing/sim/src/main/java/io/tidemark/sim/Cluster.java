@@ -7,6 +7,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import io.tidemark.server.replica.founding.FoundingOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,8 +15,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machines and their links, with the contract checked after every step of every node. */
 final class Cluster {
@@ -33,6 +36,8 @@ final class Cluster {
     /** The first machine of every name, whether or not it has left. */
     FORMER
   }
+
+  static final String ID = "sim";
 
   private static final List<String> NOTES_COUNTED =
       List.of(
@@ -56,6 +61,7 @@ final class Cluster {
   private Duration reconnectTime = Host.RECONNECT_TIME;
   private Files files = Files.EITHER;
   private final Map<String, Machine> byName = new HashMap<>();
+  private @Nullable FoundingOrder order;
   private Tap tap = (_, _, _) -> true;
 
   /** Leaves the machines switched off. */
@@ -100,6 +106,17 @@ final class Cluster {
     return files == Files.STALE || (files == Files.EITHER && !sameNames && world.chance(0.5))
         ? List.copyOf(Membership.founders(profile.names()).members().keySet())
         : now;
+  }
+
+  /** It names the disks that the founders have when the first of them starts. */
+  FoundingOrder foundingOrder() {
+    if (order == null) {
+      var disks = new TreeMap<String, String>();
+      machines.forEach(machine -> disks.put(machine.name(), machine.folder().label().id()));
+      int protocol = machines.stream().mapToInt(Machine::protocol).min().orElseThrow();
+      order = new FoundingOrder(ID, protocol, disks, null);
+    }
+    return order;
   }
 
   void configure(Files chosen) {

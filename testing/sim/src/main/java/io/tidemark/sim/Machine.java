@@ -11,6 +11,7 @@ import io.tidemark.log.WitnessState;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.server.replica.Replica;
+import io.tidemark.server.replica.founding.DiskLabel;
 import io.tidemark.store.app.Library;
 import io.tidemark.store.engine.MemoryEngine;
 import java.nio.ByteBuffer;
@@ -24,10 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What outlives a node's process: its disk, its witness and its clock. */
 final class Machine {
-  /** The data folder: the log's files, the engine, and where an installed checkpoint stood. */
-  record Folder(SimulatedDisk disk, MemoryEngine engine, LogPosition checkpoint) {
+  /**
+   * The data folder: the log's files, the engine, where an installed checkpoint stood, and its
+   * label.
+   */
+  record Folder(SimulatedDisk disk, MemoryEngine engine, LogPosition checkpoint, DiskLabel label) {
     Folder copy() {
-      return new Folder(disk.copy(), engine.afterCrash(), checkpoint);
+      return new Folder(disk.copy(), engine.afterCrash(), checkpoint, label);
     }
   }
 
@@ -59,14 +63,14 @@ final class Machine {
   private boolean diskStalled;
   private boolean engineStalled;
   private boolean forgetful;
-  private boolean permit;
+  private int disksMade;
   private ArchiveEvidence archive = ArchiveEvidence.NONE;
   private int protocol = Membership.HEADS_PROTOCOL;
 
   Machine(Cluster cluster, NodeId id, int index) {
     this.cluster = cluster;
     this.id = id;
-    permit = id.generation() == 0;
+
     this.index = index;
     world = cluster.world();
     clockRate = 1 + MAX_DRIFT * world.random().nextInt(-1, 2);
@@ -77,11 +81,6 @@ final class Machine {
 
   NodeId id() {
     return id;
-  }
-
-  /** Whether it has its founding permit still. */
-  boolean mayFound() {
-    return permit && logbook.isBlank();
   }
 
   /** What its node knows of the archive. */
@@ -108,12 +107,24 @@ final class Machine {
     logbook = kept;
   }
 
-  void grantPermit() {
-    permit = true;
+  void relabel(DiskLabel label) {
+    folder = new Folder(folder.disk(), folder.engine(), folder.checkpoint(), label);
   }
 
-  void spendPermit() {
-    permit = false;
+  /** Installs the machine afresh on blank disks. Running the result puts the old ones back. */
+  Runnable reinstall() {
+    powerOff();
+    Folder oldFolder = folder;
+    Logbook oldLogbook = logbook;
+    boolean wasForgetful = forgetful;
+    wipe();
+    return () -> {
+      powerOff();
+      world.trace(this, "gets its disks back");
+      folder = oldFolder;
+      logbook = oldLogbook;
+      forgetful = wasForgetful;
+    };
   }
 
   int protocol() {
@@ -220,11 +231,9 @@ final class Machine {
     witness = null;
   }
 
-  /**
-   * Whether it has lost synced data and not been confirmed since, or is a founder that has none.
-   */
+  /** Whether it has lost synced data and not been confirmed since. */
   boolean forgetful() {
-    return forgetful || permit;
+    return forgetful;
   }
 
   boolean diskStalled() {
@@ -240,6 +249,10 @@ final class Machine {
   void start() {
     if (node == null) {
       world.trace(this, "starts");
+      if (folder.label().order() == null) {
+        // As a deployment script might, this gives the cluster's one order to every new disk.
+        relabel(folder.label().given(cluster.foundingOrder()));
+      }
       node = new Node(cluster, this);
     }
   }
@@ -260,7 +273,9 @@ final class Machine {
       node.stop();
       node = null;
       folder.disk().failAfter(-1);
-      folder = new Folder(folder.disk(), folder.engine().afterCrash(), folder.checkpoint());
+      folder =
+          new Folder(
+              folder.disk(), folder.engine().afterCrash(), folder.checkpoint(), folder.label());
     }
   }
 
@@ -373,7 +388,7 @@ final class Machine {
   }
 
   void replaceEngine(MemoryEngine engine, LogPosition checkpoint) {
-    folder = new Folder(folder.disk(), engine, checkpoint);
+    folder = new Folder(folder.disk(), engine, checkpoint, folder.label());
   }
 
   private void loseData(String how) {
@@ -390,7 +405,9 @@ final class Machine {
   }
 
   private Folder emptyFolder() {
-    return new Folder(new SimulatedDisk(world.random()), new MemoryEngine(), LogPosition.ORIGIN);
+    var label = new DiskLabel(id + "/" + ++disksMade);
+    return new Folder(
+        new SimulatedDisk(world.random()), new MemoryEngine(), LogPosition.ORIGIN, label);
   }
 
   private void resetClock() {

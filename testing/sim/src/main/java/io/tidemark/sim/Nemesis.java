@@ -41,6 +41,7 @@ final class Nemesis {
     CHURN,
     BOTCHED_HANDOVER,
     MOVE,
+    REINSTALL_ALL,
     // From here on, they change the members.
     REPLACE,
     RETURN,
@@ -68,6 +69,7 @@ final class Nemesis {
   private final World world;
   private final Network network;
   private final Plots plots;
+  private final Reinstallation reinstallation;
   private final MemberPlots members;
   private final boolean changesMembers;
   private final List<Fault> faults = new ArrayList<>();
@@ -82,6 +84,7 @@ final class Nemesis {
     world = cluster.world();
     network = cluster.network();
     plots = new Plots(cluster, this);
+    reinstallation = new Reinstallation(cluster);
     members = new MemberPlots(cluster, this, plots);
     // Two runs in three keep their members, so that several disks can be lost at once.
     changesMembers = world.chance(1.0 / 3);
@@ -100,9 +103,10 @@ final class Nemesis {
     world.after(world.millis(100, 1200), this::strike);
   }
 
-  /** Starts no more faults, and ends none. */
+  /** Starts no more faults, and ends only a reinstallation. */
   void stop() {
     running = false;
+    reinstallation.end();
     cluster.setTap((_, _, _) -> true);
   }
 
@@ -162,6 +166,7 @@ final class Nemesis {
       case TURNCOAT -> plots.turncoat(victim);
       case CHURN -> plots.churn(victim, world.random().nextInt(1, 4));
       case BOTCHED_HANDOVER -> cluster.leaders().forEach(plots::botchedHandover);
+      case REINSTALL_ALL -> reinstallation.begin(world.millis(1500, 5000));
       case MOVE -> plots.moveAndReturn(victim);
       case REPLACE -> members.replace(victim);
       case RETURN -> members.returnOfTheReplaced(victim);

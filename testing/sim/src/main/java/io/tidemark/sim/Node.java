@@ -75,12 +75,12 @@ final class Node implements Core {
     configured = cluster.configured();
     var settings =
         new Settings(
-            "sim",
+            Cluster.ID,
             machine.id(),
             Profile.regionOf(machine.name()),
             machine.protocol(),
             Membership.founders(configured.stream().map(NodeId::name).toList()),
-            storage.mayFound(),
+            machine.folder().label().founding(),
             Settings.DEFAULT_LEASE,
             profile.inFlightBytes(),
             profile.hubs());

@@ -14,6 +14,7 @@ import io.tidemark.log.TrimmedException;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.log.meta.Stored;
 import io.tidemark.server.replica.CheckpointInstall;
+import io.tidemark.server.replica.founding.Founder;
 import io.tidemark.server.replica.start.DiskEvidence.FolderFacts;
 import io.tidemark.server.replica.start.DiskEvidence.MachineFacts;
 import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
@@ -26,6 +27,7 @@ import io.tidemark.store.engine.MemoryEngine;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -51,8 +53,8 @@ final class Storage {
     Opened opened = open();
     files = opened.files();
     decision = opened.decision();
-    if (files.isIntact()) {
-      machine.spendPermit();
+    if (decision instanceof StartDecision.Found) {
+      machine.relabel(machine.folder().label().asUsed());
     }
     store = new Store(engine(), cluster.profile().window());
     world.after(world.millis(20, 300), () -> node.now(this::drain));
@@ -82,12 +84,19 @@ final class Storage {
     TxId position = engine().position();
     var log =
         SegmentedLog.open(folder.disk(), cluster.profile().log(), world.random(), position.seqno());
+    var founder =
+        new Founder(
+            Cluster.ID,
+            machine.name(),
+            Set.copyOf(cluster.profile().names()),
+            folder.label(),
+            null);
     return new Opened(
         log,
         Start.on(
             log,
             new StateFacts(position, Optional.empty(), Optional.of(folder.checkpoint())),
-            new FolderFacts(true, false, new Stored.Present<>(List.of()), machine.mayFound()),
+            new FolderFacts(true, false, new Stored.Present<>(List.of()), founder),
             new MachineFacts(List.of(), machine.witness(), machine.logbook().held()),
             _ -> {}));
   }
@@ -100,10 +109,6 @@ final class Storage {
 
   StartDecision decision() {
     return decision;
-  }
-
-  boolean mayFound() {
-    return decision instanceof StartDecision.AwaitFounding;
   }
 
   Log log() {
@@ -137,9 +142,7 @@ final class Storage {
       node.later(world.millis(20, 60), this::write);
     } else {
       writing = false;
-      if (files.isIntact()) {
-        machine.spendPermit();
-      }
+
       node.wakeIfIdle();
     }
   }

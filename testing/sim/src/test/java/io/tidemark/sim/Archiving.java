@@ -78,7 +78,7 @@ final class Archiving implements ObjectStore {
 
     Worker(Node node) {
       this.node = node;
-      startsAfterLoss += node.machine().forgetful() && !node.machine().mayFound() ? 1 : 0;
+      startsAfterLoss += node.machine().forgetful() ? 1 : 0;
       LogReader log = node.storage().reader();
       archiver =
           new Archiver(archive, log, this, log.base(), Duration.ofMillis(200), Runnable::run);

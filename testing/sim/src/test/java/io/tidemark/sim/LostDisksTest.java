@@ -9,7 +9,6 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.SimulatedDisk;
@@ -139,13 +138,13 @@ class LostDisksTest {
   }
 
   @Test
-  void copiesOfTheFoundingPermitsFoundNothingBesideAWitness() {
-    assertThatCopiedPermitsFoundNothing(Machine::wipe);
+  void aReplayedOrderFoundsNothingOnEmptiedDisksBesideAWitness() {
+    assertThatTheOrderFoundsNothingAfter(Machine::wipe);
   }
 
   @Test
-  void norAfterAReboot() {
-    assertThatCopiedPermitsFoundNothing(
+  void aReplayedOrderFoundsNothingOnEmptiedDisksAfterAReboot() {
+    assertThatTheOrderFoundsNothingAfter(
         machine -> {
           machine.powerOff();
           machine.toTheDataOnly(Machine::wipe);
@@ -153,22 +152,23 @@ class LostDisksTest {
   }
 
   @Test
-  @KnownIssue("copies of all founding permits found the cluster again on new machines, for 14 days")
-  void norOnMachinesThatAreAllInstalledAfresh() {
-    assertThatCopiedPermitsFoundNothing(
+  void aReplayedOrderFoundsNothingOnMachinesThatAreAllInstalledAfresh() {
+    assertThatTheOrderFoundsNothingAfter(
         machine -> {
           machine.powerOff();
           machine.wipe();
         });
   }
 
-  private static void assertThatCopiedPermitsFoundNothing(Consumer<Machine> loss) {
+  private static void assertThatTheOrderFoundsNothingAfter(Consumer<Machine> loss) {
     var s = new Scenario(3);
     s.commit(s.leader());
-    s.cluster.machines().forEach(loss.andThen(Machine::grantPermit));
+    s.cluster.machines().forEach(loss);
 
     s.cluster.heal(s.cluster.machines());
     s.run(ofSeconds(5));
+
+    assertThat(s.machine("east-1").folder().label().pending()).contains(s.cluster.foundingOrder());
 
     assertThat(s.limitedBy(s.machine("east-1"))).contains("empty or damaged");
   }

@@ -25,6 +25,8 @@ import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
+import io.tidemark.wire.v1.FoundReply;
+import io.tidemark.wire.v1.FoundRequest;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.HeadReply;
@@ -167,6 +169,11 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   @Override
   public void recover(RecoverRequest request, StreamObserver<AdminReply> reply) {
     unary(Request.newBuilder().setRecover(request), Reply::getAdmin, reply);
+  }
+
+  @Override
+  public void found(FoundRequest request, StreamObserver<FoundReply> reply) {
+    unary(Request.newBuilder().setFound(request), Reply::getFound, reply);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.log.LogReader;
 import io.tidemark.server.archive.Reading;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.founding.OrderIntake;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.front.forward.Forwarder;
@@ -45,11 +46,13 @@ public final class Operations {
   private final TxStatuses txStatuses;
   private final Administration administration;
   private final Recoveries recoveries;
+  private final OrderIntake orders;
 
   public Operations(
       Supplier<NodeConfig> config,
       Supplier<Identity> self,
       Sources sources,
+      OrderIntake orders,
       FeedTicker feedTicker,
       Forwarder forwarder,
       NodeStatuses nodeStatuses,
@@ -57,6 +60,7 @@ public final class Operations {
       Heads heads) {
     this.heads = heads;
     this.sources = sources;
+    this.orders = orders;
     this.revocations = sources.revocations();
     this.feedTicker = feedTicker;
     this.nodeStatuses = nodeStatuses;
@@ -228,6 +232,12 @@ public final class Operations {
       case RECOVER -> {
         requireAdmin(caller);
         yield recoveries.recover(origin, request).thenApply(reply::setAdmin);
+      }
+      case FOUND -> {
+        requireAdmin(caller);
+        yield Tasks.run(
+                Tasks.now(), caller.account().readers(), () -> orders.answer(request.getFound()))
+            .thenApply(reply::setFound);
       }
       case REVOKE -> {
         requireAdmin(caller);

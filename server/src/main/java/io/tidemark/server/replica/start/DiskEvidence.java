@@ -7,6 +7,7 @@ import io.tidemark.log.TermHistory;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
 import io.tidemark.log.meta.Stored;
+import io.tidemark.server.replica.founding.Founder;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +72,10 @@ public record DiskEvidence(
    * @param identityIsSound false if the file that says whose data this is has been damaged
    * @param isCopy whether the birth mark shows that the files were copied here
    * @param members the sorted names that were configured when the log was last unused
-   * @param mayFound whether the node has leave to help found a cluster
+   * @param founder the disk's label, with any order that it has been given
    */
   public record FolderFacts(
-      boolean identityIsSound, boolean isCopy, Stored<List<String>> members, boolean mayFound) {}
+      boolean identityIsSound, boolean isCopy, Stored<List<String>> members, Founder founder) {}
 
   /**
    * What the machine keeps outside the data folder.
@@ -84,5 +85,10 @@ public record DiskEvidence(
    * @param logbook a commit that the data folder has held. It outlives a reboot, but may be late
    */
   public record MachineFacts(
-      List<String> members, @Nullable WitnessState witness, Stored<TxId> logbook) {}
+      List<String> members, @Nullable WitnessState witness, Stored<TxId> logbook) {
+    /** Only a node that has been confirmed leaves a witness or a logbook. */
+    public boolean hasRun() {
+      return witness != null || !logbook.isAbsent();
+    }
+  }
 }

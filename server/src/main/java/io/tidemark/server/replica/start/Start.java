@@ -18,8 +18,8 @@ public final class Start {
   private Start() {}
 
   /**
-   * Brings a log that has just been opened into line with the state, decides, and records a loss
-   * durably. Call it before any other thread uses the log.
+   * Brings a log that has just been opened into line with the state, decides, and records a loss or
+   * a founding durably. Call it before any other thread uses the log.
    *
    * @param recordMembers stores what the next start finds as {@link FolderFacts#members}
    */
@@ -46,6 +46,8 @@ public final class Start {
     StartRules.missingCommit(evidence).ifPresent(log::heldEarlier);
     if (decision instanceof Rejoin rejoin && rejoin.diskIsLost()) {
       log.distrust(rejoin.reason());
+    } else if (decision instanceof StartDecision.Found) {
+      log.trust();
     }
     return decision;
   }

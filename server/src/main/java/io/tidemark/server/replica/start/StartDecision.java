@@ -1,6 +1,7 @@
 package io.tidemark.server.replica.start;
 
 import io.tidemark.log.WitnessState;
+import io.tidemark.server.replica.founding.FoundingOrder;
 import org.jspecify.annotations.Nullable;
 
 /** What a starting node does with its disk. */
@@ -12,7 +13,7 @@ public sealed interface StartDecision {
   default String describe() {
     return switch (this) {
       case Resume _ -> "resumes: " + reason();
-      case AwaitFounding _, Rejoin _ -> "starts unconfirmed: " + reason();
+      case Found _, AwaitFounding _, Rejoin _ -> "starts unconfirmed: " + reason();
       case Refuse _ -> "refuses its data: " + reason();
     };
   }
@@ -30,13 +31,22 @@ public sealed interface StartDecision {
     }
   }
 
-  /** It has never counted, so it has forgotten nothing, and may help to found a cluster. */
-  record AwaitFounding() implements StartDecision {
+  /**
+   * An order names this disk, which has therefore lost nothing of the history that it begins. The
+   * caller must record that the order is used before the node runs.
+   */
+  record Found(FoundingOrder order) implements StartDecision {
     @Override
     public String reason() {
-      return "the disk is new, and the cluster has yet to be founded";
+      return "it takes up the order to found history " + order.history();
     }
   }
+
+  /**
+   * It has no history, and no order to begin one. It waits for an order, or for peers that have a
+   * history. A roll call counts it as lost, since the machine may have been reinstalled.
+   */
+  record AwaitFounding(String reason) implements StartDecision {}
 
   /**
    * It neither votes nor serves until a leader or a roll call has confirmed it.

@@ -4,10 +4,13 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
 import io.tidemark.log.meta.Stored;
+import io.tidemark.server.replica.founding.Founder;
+import io.tidemark.server.replica.founding.FoundingOrder;
 import io.tidemark.server.replica.start.DiskEvidence.LogFacts;
 import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
 import io.tidemark.server.replica.start.StartDecision.AwaitFounding;
 import io.tidemark.server.replica.start.StartDecision.Fault;
+import io.tidemark.server.replica.start.StartDecision.Found;
 import io.tidemark.server.replica.start.StartDecision.Refuse;
 import io.tidemark.server.replica.start.StartDecision.Rejoin;
 import io.tidemark.server.replica.start.StartDecision.Resume;
@@ -25,13 +28,17 @@ public final class StartRules {
     if (refusal.isPresent()) {
       return refusal.get();
     }
+    Optional<StartDecision> beginning = beginning(evidence);
+    if (beginning.isPresent()) {
+      return beginning.get();
+    }
     Optional<String> loss = lossSeenFromOutside(evidence);
     if (loss.isPresent()) {
       return new Rejoin(loss.get(), true);
     }
     Vote vote = evidence.log().vote();
     if (!vote.intact()) {
-      return isNew(evidence) ? new AwaitFounding() : new Rejoin(vote.whyNotIntact(), true);
+      return new Rejoin(vote.whyNotIntact(), true);
     }
     WitnessState witness = evidence.machine().witness();
     if (witness == null) {
@@ -125,11 +132,25 @@ public final class StartRules {
     return evidence.machine().logbook().ifSound().filter(held -> held.compareTo(last) > 0);
   }
 
-  /** Only a confirmed node leaves a witness or a logbook, so beside either no disk is new. */
-  private static boolean isNew(DiskEvidence evidence) {
-    return evidence.folder().mayFound()
-        && evidence.machine().witness() == null
-        && evidence.machine().logbook().isAbsent();
+  /**
+   * Decides for a disk that is empty or has just been restored, on a machine that has never run.
+   */
+  private static Optional<StartDecision> beginning(DiskEvidence evidence) {
+    LogFacts log = evidence.log();
+    Founder founder = evidence.folder().founder();
+    boolean hasRun = evidence.machine().hasRun();
+    String reason = "no founding order names this disk";
+    Optional<FoundingOrder> order = founder.label().pending();
+    if (order.isPresent()) {
+      Optional<String> objection = founder.objectionTo(order.get(), log.last(), hasRun);
+      if (objection.isEmpty()) {
+        return Optional.of(new Found(order.get()));
+      }
+      reason = "its founding order is void: " + objection.get();
+    }
+    return hasRun || log.vote().intact() || log.terms().hasBegun()
+        ? Optional.empty()
+        : Optional.of(new AwaitFounding(reason));
   }
 
   /** Entries may have been truncated just before the crash, but not those of the present term. */

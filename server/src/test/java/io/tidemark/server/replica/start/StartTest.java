@@ -3,6 +3,8 @@ package io.tidemark.server.replica.start;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.Entry;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.LogPosition;
@@ -12,6 +14,9 @@ import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
 import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.log.meta.Stored;
+import io.tidemark.server.replica.founding.DiskLabel;
+import io.tidemark.server.replica.founding.Founder;
+import io.tidemark.server.replica.founding.FoundingOrder;
 import io.tidemark.server.replica.start.DiskEvidence.FolderFacts;
 import io.tidemark.server.replica.start.DiskEvidence.MachineFacts;
 import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
@@ -21,14 +26,19 @@ import io.tidemark.server.replica.start.StartDecision.Refuse;
 import io.tidemark.server.replica.start.StartDecision.Rejoin;
 import io.tidemark.server.replica.start.StartDecision.Resume;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each test changes a few facts about a sound node that has just been rebooted. */
 class StartTest {
   private static final Vote VOTE = new Vote(2, "a", true);
+  private static final FoundingOrder ORDER =
+      new FoundingOrder("c", 8, new TreeMap<>(Map.of("n1", "d1", "n2", "d2", "n3", "d3")), null);
   private static final TxId LAST = new TxId(2, 3);
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -36,7 +46,8 @@ class StartTest {
   private StateFacts state = stateAt(TxId.ZERO);
   private boolean identityIsSound = true;
   private boolean isCopy;
-  private boolean mayFound;
+  private DiskLabel label = new DiskLabel("d1");
+  private @Nullable HistoryId pinned;
   private List<String> configured = List.of("n1", "n2", "n3");
   private Stored<List<String>> recorded = new Stored.Present<>(configured);
   private @Nullable WitnessState witness;
@@ -117,14 +128,63 @@ class StartTest {
   void anEmptyDiskAwaitsFoundingOnlyOnAMachineThatHasNeverRunTheNode() {
     disk = new SimulatedDisk(random);
     logbook = new Stored.Absent<>();
-    assertLost("is empty");
-    mayFound = true;
-    assertThat(start()).isEqualTo(new AwaitFounding());
+    assertAwaits("no founding order");
+
+    label = label.given(ORDER);
     witness = new WitnessState(7, Vote.NONE, TxId.ZERO);
     assertLost("is empty");
     witness = null;
     logbook = new Stored.Present<>(LAST);
     assertLost("has seen it hold");
+
+    logbook = new Stored.Absent<>();
+    assertThat(start()).isEqualTo(new StartDecision.Found(ORDER));
+  }
+
+  @Test
+  void anOrderIsVoidUnlessItDescribesThisNodeExactly() {
+    logbook = new Stored.Absent<>();
+    label = label.given(ORDER);
+    assertThat(start()).as("a disk with a history").isInstanceOf(Rejoin.class);
+
+    disk = new SimulatedDisk(random);
+    label = new DiskLabel("reinstalled").given(ORDER);
+    assertAwaits("another disk");
+
+    var restore = new FoundingOrder.Restore("n1", LAST, null);
+    label = new DiskLabel("d1").given(new FoundingOrder("c", 8, ORDER.disks(), restore));
+    assertAwaits("other data");
+
+    label = label.given(ORDER);
+    pinned = Ancestry.derivedId("c", TxId.ZERO);
+    assertAwaits("has history " + pinned);
+
+    configured = List.of("n1");
+    assertAwaits("other members");
+  }
+
+  @Test
+  void aUsedOrderDoesNotVouchForTheDiskAgainOnceItsLogIsDeleted() {
+    logbook = new Stored.Absent<>();
+    disk = new SimulatedDisk(random);
+    label = label.given(ORDER);
+    assertThat(start()).isEqualTo(new StartDecision.Found(ORDER));
+    label = label.asUsed();
+    assertThat(start())
+        .isInstanceOfSatisfying(Rejoin.class, r -> assertThat(r.diskIsLost()).isFalse());
+
+    disk = new SimulatedDisk(random);
+
+    assertAwaits("no founding order");
+  }
+
+  private void assertAwaits(String reason) {
+    StartDecision decision = start();
+    assertThat(decision).isInstanceOf(AwaitFounding.class);
+    assertThat(decision.reason()).contains(reason);
+    try (SegmentedLog log = open()) {
+      assertThat(log.isIntact()).isFalse();
+    }
   }
 
   @Test
@@ -198,7 +258,11 @@ class StartTest {
       return Start.on(
           log,
           state,
-          new FolderFacts(identityIsSound, isCopy, recorded, mayFound),
+          new FolderFacts(
+              identityIsSound,
+              isCopy,
+              recorded,
+              new Founder("c", "n1", Set.copyOf(configured), label, pinned)),
           new MachineFacts(configured, witness, logbook),
           names -> recorded = new Stored.Present<>(names));
     }

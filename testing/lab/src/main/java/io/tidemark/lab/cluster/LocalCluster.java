@@ -3,8 +3,11 @@ package io.tidemark.lab.cluster;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
+import io.tidemark.admin.LocalFounding;
 import io.tidemark.admin.Nodes;
+import io.tidemark.admin.RemoteFounding;
 import io.tidemark.consensus.Settings;
+import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.store.os.Trees;
 import io.tidemark.wire.v1.TransferLeaderRequest;
@@ -74,7 +77,7 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-nodes"));
     try {
       List<String> all = cluster.file.names();
-      cluster.start(all);
+      cluster.startAndFound();
       cluster.await("the cluster to take writes", all, () -> cluster.nodes.isHealthy(all));
       if (options.lease.compareTo(Settings.DEFAULT_LEASE) > 0) {
         cluster.pinLeader();
@@ -86,6 +89,22 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       cluster.close();
       throw e;
+    }
+  }
+
+  /** A new cluster gets its order before it starts, and one with data as {@code found} gives it. */
+  private void startAndFound() throws IOException {
+    List<Path> configs = file.names().stream().map(folder::configFile).toList();
+    if (configs.stream().noneMatch(ClusterFolder::wasFounded)
+        && file.nodes().stream().noneMatch(node -> Files.exists(Path.of(node.data(), "log")))) {
+      var local = new LocalFounding(configs.stream().map(ConfigFile::read).toList());
+      folder.pin().pin(local.order(null).history());
+    }
+    start(file.names());
+    if (configs.stream().noneMatch(ClusterFolder::wasFounded)
+        && new RemoteFounding(folder, nodes, STARTUP).run()
+            instanceof RemoteFounding.Delivered(var order)) {
+      folder.pin().pin(order.history());
     }
   }
 

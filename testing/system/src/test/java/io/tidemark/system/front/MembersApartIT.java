@@ -114,6 +114,7 @@ class MembersApartIT {
           "archive_sync {}",
           "transfer_leader {}",
           "recover { accept_risk: true }",
+          "found {}",
           "change_member { kind: REMOVE name: 'west-1' }",
           "revoke { name: 'alpha' }");
 

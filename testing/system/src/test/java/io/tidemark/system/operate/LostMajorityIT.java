@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
+import io.tidemark.admin.LocalFounding;
 import io.tidemark.admin.Nodes;
 import io.tidemark.api.TxId;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.config.ConfigFile;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Credential;
@@ -109,8 +109,9 @@ class LostMajorityIT {
       shell.eventually("tidemark status --dir c", "or are copies");
 
       cluster.powerOff("east-1");
-      FoundingPermit.beside(cluster.folder().configFile("east-1")).issue();
-      wipe(cluster, only);
+      shell.ok("rm -r c/history c/east-1/data");
+      LocalFounding.of(cluster.folder()).order(null); // Only the logbook speaks against this order.
+      cluster.start(only);
       assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
       shell.eventually("tidemark status --dir c", "restore a backup");
     }

@@ -45,9 +45,11 @@ class OperateIT {
     }
     shell.eventually("tidemark put --dir c notes bank/k v", "Committed");
 
-    assertThat(folder.resolve("pristine/b-1/founding")).isNotEmptyFile();
+    assertThat(ClusterFolder.wasFounded(folder.resolve("pristine/b-1/node.toml"))).isFalse();
     shell.eventually("tidemark status --dir pristine", "1 more failure");
-    assertThat(folder.resolve("pristine/b-1/founding")).as("the office's copy").isEmptyFile();
+    assertThat(ClusterFolder.wasFounded(folder.resolve("pristine/b-1/node.toml")))
+        .as("the office's copy")
+        .isTrue();
 
     shell.ok("tidemark cert issue --dir c bank");
     Files.copy(folder.resolve("c/certs/bank.pem"), folder.resolve("old.pem"));
@@ -105,7 +107,7 @@ class OperateIT {
           .as(verb)
           .contains("left over from before the cluster was restored");
     }
-    assertThat(folder.resolve("successor/a-1/founding")).isNotEmptyFile();
+    assertThat(ClusterFolder.wasFounded(folder.resolve("successor/a-1/node.toml"))).isFalse();
     shell.ok("tidemark member add --dir c --as boss b-2 b=127.0.0.1:" + (port + 6));
     shell.ok("tidemark replace --dir c --as boss b-2 127.0.0.1:" + (port + 6));
 

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
+import io.tidemark.log.DataFolder;
+import io.tidemark.log.LogOptions;
 import io.tidemark.log.Logbook;
+import io.tidemark.log.SegmentedLog;
 import io.tidemark.server.config.ConfigFile;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.Logbooks;
+import io.tidemark.server.founding.NodeFounding;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,7 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The installed command on a cluster's folder. No node runs, and no host is looked up. */
 class SetUpIT {
-  private static final String INIT = "tidemark init --dir c east=a.invalid.,b.invalid,c.invalid";
+  private static final String INIT =
+      "tidemark init --dir c --no-archive east=a.invalid.,b.invalid,c.invalid";
 
   private static final String RESTORE =
       "tidemark restore '%s' "
@@ -127,11 +131,9 @@ class SetUpIT {
 
     shell.ok("cp -r d/east-1 machine");
     assertThat(shell.ok(RESTORE + "--here machine/node.toml"))
-        .contains(folder.resolve("data").toString());
-    var permit = FoundingPermit.beside(folder.resolve("machine/node.toml"));
-    assertThat(permit.isValid()).isTrue();
+        .contains(folder.resolve("data").toString(), "tidemark found");
     shell.ok("rm -r data");
-    assertThat(permit.isValid()).as("it may found an empty cluster").isFalse();
+    assertThat(mayFound("machine/node.toml")).as("it may found an empty cluster").isFalse();
   }
 
   @Test
@@ -149,15 +151,13 @@ class SetUpIT {
   }
 
   @Test
-  @KnownIssue("a node on loopback cannot tell that another user or machine has restored its files")
   void aCopyOnLoopbackFoundsNothingWithOtherLogbooksEither() throws IOException {
     shell.ok("tidemark init --dir d east=127.0.0.1");
     shell.ok("cp -r d/east-1 before");
     shell.ok(RESTORE + "d/east-1/node.toml");
 
-    Path file = folder.resolve("before/node.toml");
     var others = new Logbooks(folder.resolve("others"));
-    assertThat(FoundingPermit.beside(file).isValidFor(ConfigFile.read(file), others)).isFalse();
+    assertThat(mayFound("before/node.toml", others)).isFalse();
   }
 
   @Test
@@ -168,13 +168,13 @@ class SetUpIT {
     shell.ok("cp -r d/east-1 after");
 
     assertThat(mayFound("before/node.toml")).isFalse();
-    assertThat(mayFound("after/node.toml")).isTrue();
-    shell.ok(RESTORE + "before/node.toml");
-    assertThat(mayFound("before/node.toml")).isTrue();
+    assertThat(mayFound("after/node.toml")).isFalse();
+    assertThat(mayFound("d/east-1/node.toml")).isTrue();
+    shell.ok("rm -r before/data");
+    assertThat(shell.ok(RESTORE + "before/node.toml")).contains("tidemark found");
   }
 
   @Test
-  @KnownIssue("a node whose restored data was deleted cannot tell that another has been restored")
   void aNodeWhoseRestoreWasRedoneOnAnotherHelpsThatOneToFound() throws IOException {
     shell.ok("tidemark init --dir d east=127.0.0.1:7000,127.0.0.1:7003");
     shell.ok(RESTORE + "d/east-1/node.toml");
@@ -195,12 +195,36 @@ class SetUpIT {
 
     assertThat(mayFound("elsewhere/node.toml")).isFalse();
     assertThat(shell.run(RESTORE + "elsewhere/node.toml").output()).contains("has run");
-    assertThat(folder.resolve("elsewhere/data")).doesNotExist();
+    assertThat(folder.resolve("elsewhere/data/engine")).doesNotExist();
   }
 
-  private boolean mayFound(String configFile) throws IOException {
+  private boolean mayFound(String configFile) {
+    return mayFound(configFile, shell.logbooks());
+  }
+
+  /** Whether the node would take up a founding order if it were started now. */
+  private boolean mayFound(String configFile, Logbooks logbooks) {
     Path file = folder.resolve(configFile);
-    return FoundingPermit.beside(file).isValidFor(ConfigFile.read(file), shell.logbooks());
+    var config = ConfigFile.read(file);
+    try (var data = DataFolder.open(config.data(), config.lineage(), config.name());
+        var log = SegmentedLog.open(data.logDisk(), LogOptions.DEFAULT, new SecureRandom(), 0)) {
+      var founder = new NodeFounding(file, config, data).founder();
+      boolean hasRun = !logbooks.open(config).held().isAbsent();
+      return founder
+          .label()
+          .pending()
+          .filter(order -> founder.objectionTo(order, log.log().last(), hasRun).isEmpty())
+          .isPresent();
+    }
+  }
+
+  @Test
+  void severalMachinesNeedAnArchiveOrAnExplicitChoiceOfNone() throws IOException {
+    Shell.Result refused = shell.run("tidemark init --dir d east=a.invalid,b.invalid");
+
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.output()).contains("--archive", "--no-archive");
+    assertThat(folder.resolve("d")).doesNotExist();
   }
 
   @Test

@@ -28,8 +28,8 @@ import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
 import io.tidemark.server.archive.ObjectStore;
-import io.tidemark.server.config.FoundingPermit;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.founding.HistoryPin;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
@@ -121,7 +121,7 @@ class FrozenFormatsIT {
       String restore =
           "tidemark restore '%s' %s/node.toml".formatted(frozen.resolve(Freezer.BACKUP), NODE);
       assertThat(new Shell(folder).run(restore).output()).contains("a cluster that has never run");
-      FoundingPermit.beside(cluster.folder().configFile(NODE)).issue(); // As if init had just run.
+      Files.delete(folder.resolve(HistoryPin.FILE_NAME)); // As if init had just run.
       LocalCluster.delete(cluster.process(NODE).logbooks());
       new Shell(folder).ok(restore);
       cluster.start(List.of(NODE));

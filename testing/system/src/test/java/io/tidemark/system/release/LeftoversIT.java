@@ -12,7 +12,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.lab.cluster.LocalCluster;
-import io.tidemark.server.config.FoundingPermit;
+import io.tidemark.server.founding.HistoryPin;
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,7 +84,7 @@ class LeftoversIT {
     try {
       cluster.powerOff(NODE);
       LocalCluster.delete(Path.of(cluster.file().node(NODE).data()));
-      FoundingPermit.beside(cluster.folder().configFile(NODE)).issue(); // As if init had just run.
+      Files.delete(folder.resolve(HistoryPin.FILE_NAME)); // As if init had just run.
       LocalCluster.delete(cluster.process(NODE).logbooks());
       new Shell(folder).ok("tidemark restore '%s' %s/node.toml".formatted(BACKUP, NODE));
       cluster.start(List.of(NODE));
