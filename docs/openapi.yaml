@@ -545,6 +545,18 @@ paths:
         - {name: give_up, in: query, description: "The proved commits to lose, with commas between: the last missing ID in each term.", schema: {type: string}}
       responses: *done
 
+  /v1/archive/take-over:
+    post:
+      operationId: takeOverArchive
+      summary: Makes this restored cluster the one that writes to its parent's archive, and stops the parent. For administrators.
+      responses: *done
+
+  /v1/archive/waive:
+    post:
+      operationId: waiveArchive
+      summary: Lets this node go on after a restart though it cannot reach the archive. Send it to every node. For administrators.
+      responses: *done
+
   /v1/transfer-leader:
     post:
       operationId: transferLeader

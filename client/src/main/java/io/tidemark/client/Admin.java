@@ -4,6 +4,8 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
+import io.tidemark.wire.v1.ArchiveTakeOverRequest;
+import io.tidemark.wire.v1.ArchiveWaiveRequest;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
@@ -123,6 +125,26 @@ public final class Admin {
                 Request.newBuilder().setArchiveSync(sync),
                 (reply, from) -> Wire.txId(reply.getArchiveSync().getThrough())),
             timeout));
+  }
+
+  /**
+   * Declares this restored cluster to be the real one. It then writes to its parent's archive, and
+   * the parent stops. It can be repeated.
+   */
+  public String takeOverArchive() {
+    return command(
+        Route.LEADER,
+        Request.newBuilder().setArchiveTakeOver(ArchiveTakeOverRequest.getDefaultInstance()));
+  }
+
+  /**
+   * Lets a node end a roll call without the archive, until it next reaches the archive or is
+   * restarted. Call it for every node.
+   */
+  public String waiveArchive(String node) {
+    return command(
+        Route.only(node),
+        Request.newBuilder().setArchiveWaive(ArchiveWaiveRequest.getDefaultInstance()));
   }
 
   /** Hands leadership to the node, or to the best placed follower if the name is empty. */

@@ -6,8 +6,10 @@ import io.tidemark.api.TxId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
 import io.tidemark.client.View;
+import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,8 +17,56 @@ import picocli.CommandLine.Option;
 @Command(
     name = "archive",
     description = "Work with the archive of the log.",
-    subcommands = {ArchiveCommand.Sync.class, ArchiveCheck.class})
+    subcommands = {
+      ArchiveCommand.Sync.class,
+      ArchiveCheck.class,
+      ArchiveMoveCommand.class,
+      ArchiveCommand.TakeOver.class,
+      ArchiveCommand.Waive.class
+    })
 public final class ArchiveCommand {
+  private record Done(String message) {}
+
+  @Command(
+      name = "take-over",
+      description =
+          "Declare a restored cluster to be the real one. It then writes to its parent's archive,"
+              + " later restores follow it, and the parent stops.")
+  static final class TakeOver extends ClientCommand {
+    @Override
+    protected Exit run() throws IOException {
+      var done = new Done(client().admin().takeOverArchive());
+      print(done, done::message);
+      return Exit.OK;
+    }
+  }
+
+  /** Any node may end up leading, so each one that answers is told. */
+  @Command(
+      name = "waive",
+      description =
+          "Let a cluster that waits for its archive after a restart go on without it. If the archive"
+              + " holds commits that the disks have lost, the cluster stops once it is back.")
+  static final class Waive extends ClientCommand {
+    @Override
+    protected Exit run() throws IOException {
+      List<String> nodes =
+          nodeStatuses().stream()
+              .filter(NodeStatus::hasArchive)
+              .map(NodeStatus::getNode)
+              .sorted()
+              .toList();
+      if (nodes.isEmpty()) {
+        throw TidemarkException.badRequest("no node that answers has an archive");
+      }
+      for (String node : nodes) {
+        var done = new Done(client().admin().waiveArchive(node));
+        print(done, done::message);
+      }
+      return Exit.OK;
+    }
+  }
+
   /** Asks again for as long as the archive may only be behind. */
   @Command(
       name = "sync",

@@ -9,6 +9,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
+import io.tidemark.server.archive.Succession;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.Logbooks;
@@ -35,6 +36,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,8 +46,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     customSynopsis = {
-      "tidemark restore FILE CONFIG",
-      "   or: tidemark restore --archive URL [--to TXID|TIME] CONFIG"
+      "tidemark restore [--take-over] FILE CONFIG",
+      "   or: tidemark restore [--take-over] --archive URL [--to TXID|TIME] CONFIG"
     },
     description =
         "Load a backup, or the archive, into one node of a new cluster, made by init and not yet"
@@ -72,6 +74,14 @@ public final class RestoreCommand implements Callable<Integer> {
   @Nullable String to;
 
   @Option(
+      names = "--incarnation",
+      paramLabel = "NUMBER",
+      description = "Whose end or time is meant, if the restore says that it cannot tell.")
+  @Nullable Long incarnation;
+
+  @Mixin RestoreSuccession succession = new RestoreSuccession();
+
+  @Option(
       names = "--without-retired",
       description =
           "Restore another cluster's backup, though its retired rows are then out of reach.")
@@ -87,7 +97,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CommandLine command = requireNonNull(spec).commandLine();
-    if (files.size() != (archive == null ? 2 : 1) || (to != null && archive == null)) {
+    if (files.size() != (archive == null ? 2 : 1)
+        || ((to != null || incarnation != null) && archive == null)) {
       throw new CommandLine.ParameterException(
           command, "give either FILE CONFIG, or --archive URL [--to TXID|TIME] CONFIG");
     }
@@ -110,6 +121,7 @@ public final class RestoreCommand implements Callable<Integer> {
     LoopbackOrder order = LoopbackOrder.around(files.getLast());
     order.withdraw();
     try {
+      succession.check(config, archive);
       Restoration done =
           archive == null ? fromBackup(config, revoked) : fromArchive(archive, config, revoked);
       String next = order.write(new Restore(config.name(), done.position(), done.parent()));
@@ -133,6 +145,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 done.retired())
             .flush();
       }
+      command.getOut().append(succession.record(config, archive, done)).flush();
       return 0;
     } catch (EngineException e) {
       throw new IOException(e.getMessage(), e);
@@ -160,10 +173,10 @@ public final class RestoreCommand implements Callable<Integer> {
       long archivedTerm;
       try (var _ = later.store()) {
         revoked.putAll(later.revocations());
-        archivedTerm = later.highestTerm();
+        archivedTerm = Succession.of(later).highestTerm();
       } catch (IOException e) {
         throw new IOException(
-            "cannot read the revocations in the archive: %s. For a bucket that is lost, give init another"
+            "cannot read the revocations in the archive: %s. If it is meant to be new, make that folder; for a bucket that is lost, give init another"
                 .formatted(e.getMessage()),
             e);
       }
@@ -204,7 +217,7 @@ public final class RestoreCommand implements Callable<Integer> {
       revoked.putAll(source.revocations());
       return Restoration.run(
           config,
-          Restoration.firstTerm(config, config.cluster(), source.highestTerm()),
+          Restoration.firstTerm(config, config.cluster(), Succession.of(source).highestTerm()),
           revoked,
           engine ->
               restore.into(
@@ -217,13 +230,13 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private ArchiveRestore plan(Archive source) throws IOException {
     if (to == null) {
-      return ArchiveRestore.to(source, Long.MAX_VALUE);
+      return until(source, Long.MAX_VALUE);
     }
     if (to.matches("[0-9.]+")) {
       return ArchiveRestore.to(source, TxId.parse(to));
     }
     try {
-      var restore = ArchiveRestore.to(source, OffsetDateTime.parse(to).toInstant().toEpochMilli());
+      var restore = until(source, OffsetDateTime.parse(to).toInstant().toEpochMilli());
       restore.requireLogPastTheTime();
       return restore;
     } catch (DateTimeParseException e) {
@@ -231,6 +244,12 @@ public final class RestoreCommand implements Callable<Integer> {
           "--to takes an ID such as 2.451, or a time with its zone such as 2027-03-01T17:00:00Z",
           e);
     }
+  }
+
+  private ArchiveRestore until(Archive source, long millis) throws IOException {
+    return incarnation == null
+        ? ArchiveRestore.to(source, millis)
+        : ArchiveRestore.to(source, incarnation, millis);
   }
 
   private Consumer<String> progress() {

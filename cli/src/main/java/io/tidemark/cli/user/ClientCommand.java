@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -107,12 +108,28 @@ public abstract class ClientCommand implements Callable<Integer> {
     return connection.issuedIdentities();
   }
 
+  /** The status of each node that answers. */
+  protected final Collection<NodeStatus> nodeStatuses() throws IOException {
+    return StatusCommand.askAll(client(), connection).values();
+  }
+
+  /** The administrator's folder, for a verb that concerns all nodes and changes their files. */
+  protected final ClusterFolder clusterFolder() throws IOException {
+    if (connection.direct != null || connection.node != null) {
+      throw new IllegalArgumentException("this needs --dir, and neither --url nor --node");
+    }
+    var _ = connection.folder.cluster();
+    return ClusterFolder.open(connection.folder.path());
+  }
+
   /** Throws if the archive is written with a key that a restore from the folder would not have. */
   protected final void requireFoldersArchiveKey() throws IOException {
-    List<NodeStatus> users =
-        StatusCommand.askAll(client(), connection).values().stream()
-            .filter(node -> node.getArchive().getRestorable())
-            .toList();
+    requireFoldersArchiveKey(
+        nodeStatuses().stream().filter(node -> node.getArchive().getRestorable()).toList());
+  }
+
+  /** Throws if one of these nodes has another archive's key than the folder. */
+  protected final void requireFoldersArchiveKey(Collection<NodeStatus> users) throws IOException {
     Optional<String> mismatch = FolderKey.of(connection).mismatch(users);
     if (mismatch.isPresent()) {
       throw new IOException(mismatch.get());

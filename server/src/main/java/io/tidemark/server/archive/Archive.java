@@ -2,6 +2,9 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
+import io.tidemark.log.Ancestry;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.UnreadableException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.store.data.ByteReader;
@@ -11,12 +14,14 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,10 +33,12 @@ import java.util.stream.Stream;
  * <pre>
  * CLUSTER/INCARNATION/log/BILLIONS/MILLIONS/LAST-FIRST   a {@link LogChunk}
  * CLUSTER/INCARNATION/appends/BILLIONS/MILLIONS/LAST-FIRST  an {@link AppendsChunk}, for a hole
- * CLUSTER/INCARNATION/checked/last                       the {@link Receipt}
+ * CLUSTER/INCARNATION/checked/...                        a {@link ChunkHead}
  * CLUSTER/INCARNATION/pieces/NODE/HASH                   a part of a file of the state
  * CLUSTER/INCARNATION/state/SEQNO-TERM-NODE              a {@link StateCopy}, which lists pieces
  * CLUSTER/revoked/HASH                                   a revocation, of any incarnation
+ * CLUSTER/identity/INCARNATION-KIND-VALUE                the {@link ArchiveIdentity}
+ * CLUSTER/spare/NAME/UUID                                stands in for the damaged object NAME
  * </pre>
  *
  * Chunks sort by their last sequence number, so one listing finds the chunk that holds any other.
@@ -40,10 +47,10 @@ import java.util.stream.Stream;
  */
 public record Archive(
     ObjectStore store, ArchiveKey key, String cluster, long incarnation, String chunks) {
-  private static final int PAGE = 1000;
+  static final int PAGE = 1000;
   private static final int READ_TRIES = 3;
   private static final int FEW = 16;
-  private static final long LAST_SEQNO = 999_999_999_999_999_999L;
+  static final long LAST_SEQNO = 999_999_999_999_999_999L;
   private static final Pattern CHUNK = Pattern.compile(".*/([0-9]{18})-([0-9]{18})");
   private static final Pattern INCARNATION = Pattern.compile("([0-9]{15})/.*");
 
@@ -86,7 +93,7 @@ public record Archive(
   }
 
   /** The highest term that any incarnation has archived. */
-  public long highestTerm() throws IOException {
+  long highestTerm() throws IOException {
     long highest = 0;
     for (long each : incarnations()) {
       highest = Math.max(highest, in(each).lastTerm());
@@ -95,8 +102,8 @@ public record Archive(
   }
 
   /** Any ID shows when the incarnation was restored, as its later terms differ only by a few. */
-  private long lastTerm() throws IOException {
-    long vouched = onceReached().term();
+  long lastTerm() throws IOException {
+    long vouched = LogReach.of(this).vouched().term();
     try {
       return Math.max(vouched, lastReadableChunk().map(chunk -> chunk.end().term()).orElse(0L));
     } catch (DamagedObjectException e) {
@@ -107,27 +114,75 @@ public record Archive(
     }
   }
 
-  /** How far the receipt and the copies of the state show that the log once went. */
-  TxId onceReached() throws IOException {
-    return Stream.concat(
-            Receipt.read(this).map(Receipt::end).stream(),
-            StateCopy.list(this).stream().map(StateCopy.Listed::position))
-        .max(Comparator.comparingLong(TxId::seqno))
-        .orElse(TxId.ZERO);
+  /** What the names of all this incarnation's objects start with. */
+  String root() {
+    return String.format(Locale.ROOT, "%s/%015d/", cluster, incarnation);
   }
 
   String folder(String kind) {
-    return String.format(Locale.ROOT, "%s/%015d/%s/", cluster, incarnation, kind);
+    return root() + kind + "/";
   }
 
+  /** Where the store refuses to overwrite a damaged object, this adds a spare under a new name. */
   void put(String name, byte[] plain) throws IOException {
-    store.put(name, key.seal(name, plain));
+    byte[] sealed = key.seal(name, plain);
+    try {
+      store.put(name, sealed);
+    } catch (RefusedException refusal) {
+      try {
+        if (!Arrays.equals(get(name), plain)) {
+          throw refusal;
+        }
+      } catch (DamagedObjectException _) {
+        store.put(sparesOf(name) + UUID.randomUUID(), sealed);
+      } catch (NoSuchFileException _) {
+        throw refusal;
+      }
+    }
   }
 
   byte[] get(String name) throws IOException {
+    try {
+      return get(name, name);
+    } catch (DamagedObjectException damage) {
+      for (String spare : listAll(sparesOf(name))) {
+        try {
+          return get(name, spare);
+        } catch (DamagedObjectException _) {
+          // Another spare may be whole.
+        }
+      }
+      throw damage;
+    }
+  }
+
+  private String sparesOf(String name) {
+    return spareFolder() + name.substring(cluster.length() + 1) + "/";
+  }
+
+  String spareFolder() {
+    return cluster + "/spare/";
+  }
+
+  /** Deletes the spares of objects that have been deleted. */
+  void deleteNeedlessSpares() throws IOException {
+    for (String spare : listAll(spareFolder())) {
+      int end = Math.max(spareFolder().length(), spare.lastIndexOf('/'));
+      String name = cluster + "/" + spare.substring(spareFolder().length(), end);
+      try {
+        var _ = get(name, name);
+      } catch (NoSuchFileException _) {
+        store.delete(spare);
+      } catch (DamagedObjectException _) {
+        // It is still needed.
+      }
+    }
+  }
+
+  private byte[] get(String name, String storedAs) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
-        return key.open(name, store.get(name));
+        return key.open(name, store.get(storedAs));
       } catch (IOException e) {
         if (!UnreadableException.isCauseOf(e)) {
           throw e;
@@ -139,15 +194,26 @@ public record Archive(
     }
   }
 
-  List<String> listAll(String folder) throws IOException {
-    List<String> names = new ArrayList<>();
+  /** Takes some names. */
+  interface PageTaker {
+    void take(List<String> names) throws IOException;
+  }
+
+  /** Goes through all names in a folder, in order, without holding them all. */
+  void forEachPage(String folder, PageTaker taker) throws IOException {
     for (List<String> page = store.list(folder, "", PAGE); ; ) {
-      names.addAll(page);
+      taker.take(page);
       if (page.size() < PAGE) {
-        return names;
+        return;
       }
       page = store.list(folder, page.getLast(), PAGE);
     }
+  }
+
+  List<String> listAll(String folder) throws IOException {
+    List<String> names = new ArrayList<>();
+    forEachPage(folder, names::addAll);
+    return names;
   }
 
   String nameOf(Span span) {
@@ -227,20 +293,28 @@ public record Archive(
   }
 
   /**
-   * The last whole chunk's ID.
+   * The last commit that the archive proves, by its newest head or its last whole chunk.
    *
    * @param checked the caller has compared the chunks through here with its log, so it knows what
    *     one that ends here holds, even if that cannot be read now
    */
-  TxId end(TxId checked) throws IOException {
+  Optional<LogPosition> end(TxId checked) throws IOException {
+    Optional<LogPosition> head = ChunkHead.newest(this, _ -> true).map(ChunkHead::end);
     try {
-      return lastChunk().map(LogChunk::end).orElse(TxId.ZERO);
+      return Stream.concat(head.stream(), lastChunk().map(LogChunk::position).stream())
+          .max(Comparator.comparingLong(LogPosition::seqno));
     } catch (DamagedObjectException e) {
-      if (lastSpan().orElseThrow(() -> e).last() != checked.seqno()) {
+      long last = lastSpan().orElseThrow(() -> e).last();
+      if (last != checked.seqno() && last > head.map(LogPosition::seqno).orElse(0L)) {
         throw e;
       }
-      return checked;
+      return head;
     }
+  }
+
+  /** The claim that an archived position is Committed in its history. */
+  Head headAt(LogPosition position) {
+    return position.head(Ancestry.of(position.terms(), cluster).id());
   }
 
   Optional<Span> lastSpanBefore(long limit) throws IOException {
@@ -330,7 +404,7 @@ public record Archive(
         .toList();
   }
 
-  private Optional<Span> spanOf(String name) {
+  Optional<Span> spanOf(String name) {
     var matcher = CHUNK.matcher(name);
     return Optional.of(matcher)
         .filter(Matcher::matches)
@@ -339,8 +413,12 @@ public record Archive(
   }
 
   private String endingAt(long seqno) {
-    return folder(chunks)
-        + String.format(
-            Locale.ROOT, "%09d/%03d/%018d", seqno / 1_000_000_000, seqno / 1_000_000 % 1000, seqno);
+    return folder(chunks) + pathOf(seqno);
+  }
+
+  /** A number as a path that sorts as it does, in folders of at most a million. */
+  static String pathOf(long number) {
+    return String.format(
+        Locale.ROOT, "%09d/%03d/%018d", number / 1_000_000_000, number / 1_000_000 % 1000, number);
   }
 }

@@ -26,9 +26,9 @@ record ArchiveIdentity(List<Entry> records) {
     TAKEOVER("[0-9]{1,18}-[0-9]{1,18}\\.[0-9]{1,18}"),
     /** It has moved on to the URL in the object. The value is that URL's hash. */
     LEFT("[0-9a-f]{64}"),
-    /** It is moving here from the place with this hash, until it has a {@link #HISTORY} record. */
+    /** It is moving here, until it has a {@link #HISTORY} record. The value is random. */
     ARRIVING("[0-9a-f]{64}"),
-    /** An administrator has given up the retired rows through this sequence number. */
+    /** The retention or an administrator has given up the log through this sequence number. */
     LOST("[0-9]{1,18}");
 
     @SuppressWarnings("ImmutableEnumChecker") // A pattern is immutable.
@@ -67,6 +67,17 @@ record ArchiveIdentity(List<Entry> records) {
   /** Stores a record of the archive's own incarnation. */
   static void add(Archive archive, Kind kind, String value, byte[] content) throws IOException {
     archive.put(new Entry(archive.incarnation(), kind, value).nameIn(archive), content);
+  }
+
+  /**
+   * Records that rows through a sequence number are gone on purpose, so that no node reports it.
+   */
+  static void giveUpThrough(Archive archive, long seqno) throws IOException {
+    add(archive, Kind.LOST, Long.toString(seqno), new byte[0]);
+  }
+
+  long givenUpThrough() {
+    return all(Kind.LOST).stream().mapToLong(lost -> Long.parseLong(lost.value())).max().orElse(0);
   }
 
   List<Entry> all(Kind kind) {

@@ -13,7 +13,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -55,9 +54,9 @@ public final class ArchiveRestore {
           none + id + "; it has nothing of cluster " + part.cluster() + " that this key opens");
     }
     if (id.seqno() > last.end().seqno()) {
-      TxId vouched = part.onceReached();
-      if (id.seqno() <= vouched.seqno()) {
-        return lostEnd(vouched, "To do without them, restore to " + last.end());
+      LogReach reach = LogReach.of(part);
+      if (id.seqno() <= reach.vouched().seqno()) {
+        return reach.lostEnd("To do without them, restore to " + last.end());
       }
     } else if (holds(last.terms(), id)) {
       Optional<Archive.Span> before = part.lastSpanBefore(id.seqno());
@@ -93,99 +92,43 @@ public final class ArchiveRestore {
     }
   }
 
-  /** To the last transaction dated at or before a time, in the newest incarnation by then. */
-  public static ArchiveRestore to(Archive archive, long millis) throws IOException {
-    for (long incarnation : archive.incarnations().reversed()) {
-      Archive part = archive.in(incarnation);
-      if (incarnation > millis) {
-        continue;
-      }
-      // Read first, as the cluster may still be writing.
-      TxId vouched = part.onceReached();
-      Optional<Archive.Span> last = part.lastSpan();
-      if (last.isEmpty() && vouched.term() <= millis) {
-        requireEnd(part, TxId.ZERO, vouched, "Give an earlier incarnation's ID to restore to");
-      }
-      if (last.isPresent()) {
-        LogChunk chunk = lastChunk(part, last.get(), millis);
-        // The number is the time of init, perhaps long before. The mark's term is the restore's.
-        if (chunk.terms().incarnation().term() <= millis) {
-          requireNotOutlived(part, chunk);
-          if (chunk.millis() <= millis) {
-            requireEnd(part, chunk.end(), vouched, "To do without them, restore to " + chunk.end());
-          }
-          var log = new ArchivedLog(archive, _ -> {});
-          return new ArchiveRestore(archive, log, chunk.terms(), chunk.end().seqno(), millis);
-        }
-      }
-    }
-    throw new IOException("the archive has nothing of cluster " + archive.cluster() + " by then");
-  }
-
   /**
-   * A restore may have been given up, or the old cluster left running. The archive cannot tell
-   * which, so if an earlier incarnation committed after this one was last heard of, only an ID will
-   * do.
+   * To the last transaction dated at or before a time, of the cluster that had the archive then.
    */
-  private static void requireNotOutlived(Archive part, LogChunk last) throws IOException {
-    long heardOf = lastHeardOf(part, last);
-    List<String> rivals = new ArrayList<>();
-    for (long incarnation : part.incarnations()) {
-      if (incarnation < part.incarnation()) {
-        Archive earlier = part.in(incarnation);
-        Optional<LogChunk> dated = lastDatedChunk(earlier, earlier.lastSpan());
-        if (dated.isPresent()
-            && dated.get().millis() > heardOf
-            && !holds(last.terms(), dated.get().end())) {
-          rivals.add(earlier.lastReadableChunk().orElse(dated.get()).end().toString());
-        }
-      }
-    }
-    if (!rivals.isEmpty()) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "the incarnation that was restored last by then ends at %s, but an earlier one outlived it"
-                  + " and went on to %s. Give --to the ID that you mean; or, if that restore was given"
-                  + " up and nothing was restored from it, move %s/%015d/ out of the archive",
-              last.end(),
-              String.join(", and another to ", rivals),
-              part.cluster(),
-              part.incarnation()));
-    }
+  public static ArchiveRestore to(Archive archive, long millis) throws IOException {
+    return to(archive, Succession.of(archive).incarnationAt(millis), millis);
   }
 
-  /** One that has committed nothing has only the times of its mark and of its first copy. */
-  private static long lastHeardOf(Archive part, LogChunk last) throws IOException {
-    long millis =
-        Math.max(last.terms().incarnation().term(), latestMillis(part, last.end().seqno()));
-    List<StateCopy.Listed> copies = StateCopy.list(part);
-    return copies.isEmpty()
-        ? millis
-        : Math.max(millis, copies.getFirst().readIfWhole(part).map(StateCopy::millis).orElse(0L));
+  /** The same, of the incarnation that the operator has chosen. */
+  public static ArchiveRestore to(Archive archive, long incarnation, long millis)
+      throws IOException {
+    Archive part = archive.in(incarnation);
+    Succession succession = Succession.of(archive);
+    // Read first, as the cluster may still be writing.
+    LogReach reach = LogReach.of(part);
+    Optional<Archive.Span> last = part.lastSpan();
+    if (last.isEmpty()) {
+      succession.requireNotLeft(incarnation);
+      String advice =
+          succession
+              .restoredBy(incarnation)
+              .map("It was restored through %s; give --to that ID, or another"::formatted)
+              .orElse("Give an earlier incarnation's ID to restore to");
+      reach.requireEndAt(TxId.ZERO, advice);
+      throw new IOException(
+          "the archive has no log of incarnation %d. %s".formatted(incarnation, advice));
+    }
+    LogChunk chunk = lastChunk(part, last.get(), millis);
+    if (chunk.millis() <= millis) {
+      succession.requireNotLeft(incarnation);
+      reach.requireEndAt(chunk.end(), "To do without them, restore to " + chunk.end());
+    }
+    var log = new ArchivedLog(archive, _ -> {});
+    return new ArchiveRestore(archive, log, chunk.terms(), chunk.end().seqno(), millis);
   }
 
   private static boolean holds(TermHistory terms, TxId id) {
     return terms.termAt(id.seqno()) == id.term();
-  }
-
-  /** Chunks that are missing at the end leave no hole. */
-  private static void requireEnd(Archive part, TxId end, TxId vouched, String advice)
-      throws IOException {
-    if (end.seqno() < vouched.seqno()) {
-      throw lostEnd(vouched, advice);
-    }
-    if (Receipt.isDamaged(part)) {
-      throw new IOException(
-          "the archive's note of how far its log reached is damaged, so its last chunks may be missing. "
-              + advice);
-    }
-  }
-
-  private static IOException lostEnd(TxId vouched, String advice) {
-    return new IOException(
-        "the archive's log once reached %s, and its last chunks are missing. %s"
-            .formatted(vouched, advice));
   }
 
   /** Going back a chunk in silence would lose commits, unless those are too late anyway. */

@@ -2,11 +2,12 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.wire.v1.ArchiveStatus;
@@ -19,18 +20,14 @@ import java.util.function.Supplier;
 
 /** A node's archive, or its lack of one. No call waits for the archive, except on {@link #log}. */
 public interface ArchiveService extends AutoCloseable {
-  /**
-   * The clock is the one that leases run on.
-   *
-   * @param isJoining whether the node starts empty, in a cluster that it does not found
-   */
+  /** The clock is the one that leases run on. */
   static ArchiveService of(
-      NodeConfig config, Engine engine, LogReader log, LongSupplier clock, boolean isJoining)
+      NodeConfig config, Engine engine, LogReader log, HeadSigner signer, LongSupplier clock)
       throws IOException {
     ArchiveConfig archive = config.archive();
     return archive == null
         ? new NoArchive(log)
-        : new LiveArchive(config, archive, engine, log, clock, isJoining);
+        : new LiveArchive(config, archive, engine, log, signer, clock);
   }
 
   /**
@@ -53,11 +50,17 @@ public interface ArchiveService extends AutoCloseable {
   /** Whether this node wrote the archive's last chunk. */
   boolean isWriter();
 
-  /** False while the archive may hold commits that this history lacks. The core thread asks. */
-  boolean agreesWith(TermHistory terms, TxId committed);
+  /** Which commits the archive proves, or why that is unknown. The core thread asks. */
+  ArchiveEvidence evidence();
 
-  /** What the leader must know of the archive before it takes writes. The core thread asks. */
-  ArchiveView view(TermHistory terms);
+  /**
+   * Lets a roll call end though this node has not reached the archive. That lasts until it does, or
+   * is restarted. Returns what was done, in words.
+   */
+  String waive();
+
+  /** Makes this restored cluster the one that writes to the archive, which stops its parent. */
+  CompletableFuture<String> takeOver();
 
   /** The committed log from as far back as this node or the archive has it. */
   default LogReader log(Supplier<TermHistory> terms) {

@@ -64,6 +64,11 @@ final class ArchivedLog {
     return listed;
   }
 
+  /** Has them listed again, as a move may have copied one in. */
+  void forgetIncarnations() {
+    incarnations = null;
+  }
+
   private interface Search {
     List<Entry> run() throws IOException;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Entry;
@@ -27,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's way along the archive. It compares each chunk with its own log, or takes the {@link
- * Receipt} of an earlier node in turn that has. Where the archive ends, it writes the next chunk if
- * it wrote the last, or if those before it in turn have not. It starts no thread and is given its
- * clock. One thread at a time calls {@link #step}.
+ * ChunkHead} of an earlier node in turn that has. Where the archive ends, it writes the next chunk
+ * if it wrote the last, or if those before it in turn have not. It starts no thread and is given
+ * its clock. One thread at a time calls {@link #step}.
  */
 public final class Archiver {
   /** A chunk ends with the entry that takes it past this size. */
@@ -50,12 +51,17 @@ public final class Archiver {
 
   /** What the archiver needs to know of its node. */
   public interface Host {
+    String name();
+
     Standing standing();
 
     /** How many members that are up come before this one in writing to the archive. */
     int turn();
 
     long nowNanos();
+
+    /** The signed note for a position of the committed log; empty until the cluster keeps heads. */
+    Bytes sign(LogPosition committed);
 
     /** Reports an object that could not be read. */
     void damaged(IOException damage);
@@ -80,14 +86,14 @@ public final class Archiver {
   public static final class AheadException extends IOException {
     private static final long serialVersionUID = 1;
 
-    private final transient TxId archived;
+    private final transient LogPosition archived;
 
-    AheadException(TxId archived) {
-      super("it holds %s, which this cluster lacks".formatted(archived));
+    AheadException(LogPosition archived) {
+      super("it holds %s, which this cluster lacks".formatted(archived.id()));
       this.archived = archived;
     }
 
-    TxId archived() {
+    LogPosition archived() {
       return archived;
     }
   }
@@ -105,12 +111,15 @@ public final class Archiver {
   private long writtenSeqno;
   private long advancedNanos;
 
-  /** Every chunk from here to {@link #progress} has been read, by this node or for a receipt. */
+  /**
+   * Every chunk from here to {@link #progress} has been read, by this node or for a head that it
+   * took.
+   */
   private long checkedAfter;
 
   /**
-   * This node takes no receipt up to here: it has doubts, or may have written over what the receipt
-   * speaks of. After a start that is everything, until it has reached the archive's end.
+   * This node takes no other node's head up to here: it has doubts, or may have written over what
+   * that head speaks of. After a start that is everything, until it has reached the archive's end.
    */
   private long doubtedSeqno = Long.MAX_VALUE;
 
@@ -264,7 +273,7 @@ public final class Archiver {
   }
 
   /**
-   * The writer and the first two in turn read every chunk. Each later node takes their receipt, and
+   * The writer and the first two in turn read every chunk. Each later node takes their head, and
    * reads only once those before it have had their time.
    */
   private boolean leavesToOthers(Span next) throws IOException {
@@ -275,13 +284,14 @@ public final class Archiver {
         || next.last() > committedSeqno()) {
       return false;
     }
-    Receipt receipt = Receipt.read(archive).orElse(null);
-    if (receipt != null
-        && receipt.after() <= through
-        && receipt.end().seqno() > through
-        && archive.reachAfter(through) >= receipt.end().seqno()
-        && isInOwnLog(receipt.end(), receipt.hash())) {
-      advance(receipt.end(), receipt.millis(), 0);
+    ChunkHead head =
+        ChunkHead.newest(archive, listed -> !listed.byWriter() && listed.end().seqno() > through)
+            .orElse(null);
+    if (head != null
+        && head.after() <= through
+        && archive.reachAfter(through) >= head.end().seqno()
+        && isInOwnLog(head.end())) {
+      advance(head.end().id(), head.millis(), 0);
       unreadSinceNanos = OptionalLong.empty();
       return true;
     }
@@ -303,24 +313,43 @@ public final class Archiver {
 
   private boolean follow(List<Span> chain) throws IOException {
     List<Optional<LogChunk>> chunks = atOnce.map(chain, this::readOrReport);
-    for (int i = 0; i < chain.size(); i++) {
-      Span span = chain.get(i);
-      LogChunk chunk = chunks.get(i).orElse(null);
-      if (chunk == null) {
-        repair(span);
+    List<LogChunk> own = new ArrayList<>();
+    for (Optional<LogChunk> chunk : chunks) {
+      if (chunk.isEmpty() || !isInOwnLog(chunk.get().position())) {
+        break;
+      }
+      own.add(chunk.get());
+    }
+    if (!own.isEmpty()) {
+      // The head comes first, so that nothing counts as archived whose loss would go unnoticed.
+      LogPosition end = own.getLast().position();
+      long millis = own.stream().mapToLong(LogChunk::millis).reduce(progress.millis(), Math::max);
+      new ChunkHead(end, checkedAfter, millis, host.sign(end))
+          .put(archive, host.name(), end.seqno() <= writtenSeqno);
+      advance(end.id(), millis, own.stream().mapToLong(LogChunk::bytes).sum());
+    }
+    if (own.size() < chain.size()) {
+      Span next = chain.get(own.size());
+      if (chunks.get(own.size()).isEmpty()) {
+        repair(next);
         return false;
       }
-      if (!isInOwnLog(chunk.end(), chunk.hash())) {
-        awaited = span;
-        return i > 0;
-      }
-      advance(chunk.end(), chunk.millis(), chunk.bytes());
-      if (i == chain.size() - 1 && !progress.writing()) {
-        new Receipt(Receipt.FORMAT, checkedAfter, chunk.end(), chunk.hash(), progress.millis())
-            .put(archive);
+      awaited = next;
+    }
+    return !own.isEmpty();
+  }
+
+  /** Any thread. Stores the head of the last chunk again, if the archive has lost it. */
+  void mendHead() throws IOException {
+    long through = progress.through().seqno();
+    if (ChunkHead.newest(archive, head -> head.end().seqno() >= through).isEmpty()) {
+      Span last = wholeChunkWith(through);
+      if (last != null) {
+        LogPosition end = archive.get(last).position();
+        new ChunkHead(end, last.last(), 0, end.seqno() == through ? host.sign(end) : Bytes.EMPTY)
+            .put(archive, host.name(), false);
       }
     }
-    return !chain.isEmpty();
   }
 
   private void advance(TxId end, long millis, long bytes) {
@@ -337,26 +366,28 @@ public final class Archiver {
   }
 
   /** False while this node has not come that far. */
-  private boolean isInOwnLog(TxId end, long hash) throws AheadException {
+  private boolean isInOwnLog(LogPosition archived) throws AheadException {
+    TxId end = archived.id();
     Standing standing = host.standing();
     if (end.seqno() > standing.committed().seqno()) {
       if (standing.leading()
           && standing.hasLease(host.nowNanos())
           && end.seqno() > standing.applied().seqno()) {
-        throw new AheadException(end);
+        throw new AheadException(archived);
       }
       return false;
     }
     if (standing.terms().termAt(end.seqno()) != end.term()) {
-      throw new AheadException(end);
+      throw new AheadException(archived);
     }
     try {
       List<Entry> own = committedAfter(end.seqno() - 1, 0);
       if (own.isEmpty()) {
         return false;
       }
-      if (!own.getFirst().lastId().equals(end) || log.positionAt(end.seqno()).hash() != hash) {
-        throw new AheadException(end);
+      if (!own.getFirst().lastId().equals(end)
+          || log.positionAt(end.seqno()).hash() != archived.hash()) {
+        throw new AheadException(archived);
       }
     } catch (DamagedLogException _) {
       // The ID has to do, or the damaged segment could never be trimmed.

@@ -27,6 +27,11 @@ record Bookmark(Disk disk, URI archive, String name) {
         .map(words -> TxId.parse(words[0]));
   }
 
+  /** Whether this disk has used any archive, under whatever URL. */
+  boolean exists() {
+    return !disk.lacks(name);
+  }
+
   void write(TxId through) {
     try {
       disk.replace(name, FORMAT.wrap(UTF_8.encode(through + " " + archive)));

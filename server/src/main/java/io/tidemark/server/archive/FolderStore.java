@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.log.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,16 +29,25 @@ final class FolderStore implements ObjectStore {
   }
 
   @Override
+  public void create() throws IOException {
+    makeFolder(landmark);
+  }
+
+  @Override
   public void put(String name, byte[] content) throws IOException {
     requireLandmark();
     Path file = root.resolve(name);
     Path folder = requireNonNull(file.getParent());
-    create(folder);
+    makeFolder(folder);
     Path draft = folder.resolve(DRAFT_PREFIX + UUID.randomUUID());
     try {
       Files.write(draft, content);
       FileDisk.sync(draft);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      } catch (FileSystemException e) {
+        throw new RefusedException(e);
+      }
       FileDisk.sync(folder);
     } finally {
       Files.deleteIfExists(draft);
@@ -96,10 +106,10 @@ final class FolderStore implements ObjectStore {
     }
   }
 
-  private static void create(Path folder) throws IOException {
+  private static void makeFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       Path parent = requireNonNull(folder.getParent());
-      create(parent);
+      makeFolder(parent);
       Files.createDirectories(folder);
       FileDisk.sync(parent);
     }
@@ -108,7 +118,7 @@ final class FolderStore implements ObjectStore {
   private void requireLandmark() throws IOException {
     if (!Files.isDirectory(landmark)) {
       throw new IOException(
-          "the folder %s is not there; mount it, or make it if it is new or lost"
+          "the folder %s is not there; mount it. For an archive that is new or lost, run 'tidemark archive move'"
               .formatted(landmark));
     }
   }

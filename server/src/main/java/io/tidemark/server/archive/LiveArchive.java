@@ -3,17 +3,23 @@ package io.tidemark.server.archive;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
-import io.tidemark.consensus.message.ArchiveView;
-import io.tidemark.consensus.message.ArchiveView.State;
+import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.history.Missing;
+import io.tidemark.consensus.history.Stop;
+import io.tidemark.log.Ancestry;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.server.archive.ArchiveAccess.Use;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Report;
 import io.tidemark.server.replica.Standing;
@@ -46,12 +52,15 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives the {@link Archiver}, the {@link StateCopier}, the {@link UnbrokenLog} and the {@link
  * RestoreCheck} a thread each.
  */
 final class LiveArchive implements ArchiveService, Archiver.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(LiveArchive.class);
   private static final Duration BUSY_PAUSE = Duration.ofSeconds(1);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(3);
   private static final Duration STARTING_PAUSE = Duration.ofMillis(200);
@@ -74,14 +83,15 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final NodeConfig config;
   private final ArchiveConfig settings;
   private final LogReader log;
+  private final HeadSigner signer;
   private final LongSupplier clock;
   private final Archive archive;
-  private final KeyClaim claim;
+  private final ArchiveWatch watch;
   private final ArchiveHealth health;
   private final Bookmark bookmark;
-  private final NewFolder newFolder;
   private final ArchivedLog archived;
   private final Retention retention;
+  private final SharedPlace shared;
   private final UnbrokenLog unbroken;
   private final Archiver archiver;
   private final StateCopier copier;
@@ -92,11 +102,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final Semaphore wake = new Semaphore(0);
   private final Semaphore wakeSyncs = new Semaphore(0);
   private final Set<String> savedRevocations = new HashSet<>();
-  private final Bookmark endMark;
-  private final ArchiveEnd end;
   private volatile @Nullable ReplicaService replica;
-
-  private volatile @Nullable ArchiveView contradiction;
   private volatile long revocationsSeqno;
 
   LiveArchive(
@@ -104,27 +110,27 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       ArchiveConfig settings,
       Engine engine,
       LogReader log,
-      LongSupplier clock,
-      boolean isJoining)
+      HeadSigner signer,
+      LongSupplier clock)
       throws IOException {
     this.config = config;
     this.settings = settings;
     this.log = log;
+    this.signer = signer;
     this.clock = clock;
     archive = Archive.open(settings.url(), settings.key(), config);
-    claim = new KeyClaim(archive, config.name());
+    watch = new ArchiveWatch(archive, new ArchiveAccess(archive, NewArchive.of(config)), clock);
     health = new ArchiveHealth(settings.delay());
-    Path folder = config.data().resolve("archive");
+    Path folder = NewArchive.of(config).folder();
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
-    endMark = new Bookmark(bookmark.disk(), settings.url(), "end");
-    end = new ArchiveEnd(endMark.read().orElse(TxId.ZERO), System::nanoTime, wake::release);
-    newFolder = new NewFolder(bookmark, config.cluster(), isJoining);
     archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
     retention = new Retention(archive, settings.retention(), lasting);
-    unbroken =
-        new UnbrokenLog(
-            archive, retention, engine, () -> members().size() == 1, clock, health::damaged);
+    // Release 0.2.0 began an archive only once a majority had reached it.
+    shared =
+        new SharedPlace(
+            archive, config.name(), () -> isFromEarlierRelease(standing()) || voters().size() == 1);
+    unbroken = new UnbrokenLog(archive, retention, engine, shared, clock, health::damaged);
     TxId through = bookmark.read().orElse(log.base());
     archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
     Trees.delete(folder.resolve("state"));
@@ -192,28 +198,33 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     TxId before = archiver.progress().through();
     health.asking(true);
     try {
-      newFolder.makeIfDue();
-      boolean isClaimed = claim.holds();
-      end.lookUp(this::findEnd);
       Standing standing = standing();
-      if (!standing.serving()) {
-        return end.known() == null ? Duration.ZERO : STARTING_PAUSE;
+      Ancestry ancestry = standing.ancestry();
+      // A log that is empty, or that ends at a restore's mark, has no history of its own yet.
+      TermHistory terms = standing.terms();
+      if (ancestry == null
+          || terms.lastTerm() <= Math.max(terms.incarnation().term(), config.incarnation())) {
+        return STARTING_PAUSE;
       }
-      if (!isClaimed) {
-        claim.require(voters());
+      watch.look(self(ancestry, standing), before);
+      if (!watch.allows(Use.WRITES) || lackedEnd().isPresent()) {
+        return BUSY_PAUSE;
+      }
+      if (!standing.serving()) {
+        return STARTING_PAUSE;
       }
       saveRevocations(revocations.get());
       revocationsSeqno = standing.committed().seqno();
-      if (archiver.step()) {
+      boolean moved = archiver.step();
+      watch.noteContradiction(null);
+      if (moved) {
         return Duration.ZERO;
       }
       return archivedSeqno() < standing.committed().seqno() ? BUSY_PAUSE : IDLE_PAUSE;
     } catch (IOException e) {
       savedRevocations.clear();
       if (e instanceof Archiver.AheadException ahead) {
-        // A leader can judge for itself whether it has an ID that lies beyond this node's commits.
-        boolean isFork = ahead.archived().seqno() <= standing().committed().seqno();
-        contradiction = new ArchiveView(ahead.archived(), isFork ? State.FORKED : State.AWAITED);
+        watch.noteContradiction(ahead.archived());
       }
       throw e;
     } finally {
@@ -225,14 +236,30 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     }
   }
 
-  private TxId findEnd() throws IOException {
-    TxId found = archive.end(bookmark.read().orElse(TxId.ZERO));
-    endMark.write(found);
-    return found;
+  private ArchiveAccess.Self self(Ancestry ancestry, Standing standing) {
+    return new ArchiveAccess.Self(
+        ancestry.id(),
+        standing.terms().incarnation().term(),
+        isFromEarlierRelease(standing),
+        standing.head() != null,
+        bookmark.exists());
+  }
+
+  private boolean isFromEarlierRelease(Standing standing) {
+    Ancestry ancestry = standing.ancestry();
+    return ancestry != null
+        && ancestry
+            .id()
+            .equals(Ancestry.derivedId(config.cluster(), standing.terms().incarnation()));
+  }
+
+  /** Every job that stores or deletes anything asks this first. */
+  private boolean mayWrite() {
+    return watch.allows(Use.WRITES) && standing().serving() && aheadBy().isEmpty();
   }
 
   private Duration takeState() throws IOException {
-    if (standing().serving()) {
+    if (mayWrite()) {
       copier.step();
     }
     return BUSY_PAUSE;
@@ -249,7 +276,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   /** Every restore needs them all, and no copy of the state replaces them. */
   private Duration mendRevocations(Supplier<List<Row>> revocations) throws IOException {
     long start = System.nanoTime();
-    if (end.known() == null || !standing().serving() || !claim.holds()) {
+    if (!mayWrite()) {
       return BUSY_PAUSE;
     }
     for (Row row : revocations.get()) {
@@ -266,6 +293,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     }
     TxId id = asked.stream().map(Sync::archived).max(Comparator.naturalOrder()).orElseThrow();
     try {
+      if (!shared.isProven()) {
+        throw new IOException("no other node has been seen to reach the same place with this key");
+      }
       var _ = mendRevocations(revocations);
       TxId through = restoreCheck.require(id);
       asked.forEach(sync -> sync.answer().complete(through));
@@ -290,6 +320,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public long logNeededAfter() {
+    if (watch.allows(Use.READS)) {
+      return Long.MAX_VALUE;
+    }
     long through = archiver.progress().through().seqno();
     if (replica != null) {
       health.sample(
@@ -306,23 +339,56 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   /** A restore from the archive can reach this sequence number. */
   private long archivedSeqno() {
     Archiver.Progress progress = archiver.progress();
-    return progress.restorable() ? progress.through().seqno() : 0;
+    return progress.restorable() && watch.allows(Use.WRITES) ? progress.through().seqno() : 0;
   }
 
   @Override
   public boolean isWriter() {
-    return archiver.progress().writing();
+    return archiver.progress().writing() && watch.allows(Use.WRITES);
   }
 
   @Override
-  public boolean agreesWith(TermHistory terms, TxId committed) {
-    return end.isWithin(terms, committed, health.fails(LOG_JOB)) && contradiction == null;
+  public ArchiveEvidence evidence() {
+    return watch.evidence();
   }
 
   @Override
-  public ArchiveView view(TermHistory terms) {
-    ArchiveView found = contradiction;
-    return found != null ? found : end.view(terms, health.fails(LOG_JOB));
+  public String waive() {
+    if (!watch.waive()) {
+      return config.name() + " does not wait for the archive";
+    }
+    LOG.warn("An administrator has let this node go on without the archive");
+    return config.name() + " goes on without the archive, until it reaches it or is restarted";
+  }
+
+  @Override
+  public CompletableFuture<String> takeOver() {
+    Standing standing = standing();
+    standing.requireServing();
+    if (config.incarnation() == 0) {
+      throw TidemarkException.badRequest(
+          "only a cluster that was made by 'tidemark init --from' can take an archive over");
+    }
+    TxId mark = standing.terms().incarnation();
+    var restored = new TxId(standing.terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
+    return CompletableFuture.supplyAsync(() -> takeOver(mark.term(), restored), threads);
+  }
+
+  private synchronized String takeOver(long firstTerm, TxId restored) {
+    try {
+      Succession succession = Succession.of(archive);
+      if (succession.isEmpty()) {
+        throw ArchiveAccess.notThere();
+      }
+      succession.takeOver(firstTerm, restored);
+    } catch (Succession.ConflictException e) {
+      throw TidemarkException.badRequest(ArchiveHealth.reasonOf(e));
+    } catch (IOException e) {
+      throw TidemarkException.unavailable(
+          "cannot take the archive over: " + ArchiveHealth.reasonOf(e));
+    }
+    wake.release();
+    return "This cluster has taken the archive over. Any earlier one that uses it stops";
   }
 
   @Override
@@ -338,6 +404,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public CompletableFuture<TxId> sync(TxId through) {
+    wake.release();
     archiver.hurry(through.seqno());
     return whenArchived(through, archiver.checks(), SYNC_WAIT.dividedBy(SYNC_POLL))
         .thenCompose(this::whenReadBack);
@@ -363,7 +430,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       return CompletableFuture.completedFuture(id);
     }
     if (pollsLeft == 0) {
-      return CompletableFuture.failedFuture(notKnownToHold(id, health.problem()));
+      return CompletableFuture.failedFuture(
+          watch.allows(Use.READS)
+              ? TidemarkException.badRequest(problem())
+              : notKnownToHold(id, problem()));
     }
     if (pollsLeft % 10 == 0) {
       archiver.askForCheck();
@@ -383,31 +453,57 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
             .setUrl(settings.url().toString())
             .setThrough(Wire.version(progress.through()))
             .setRestorable(progress.restorable())
-            .setKeyFingerprint(archive.key().fingerprint());
-    Optional.ofNullable(end.known()).map(Wire::version).ifPresent(status::setEnd);
-    if (end.isAwaited()) {
-      status.setProblem(
-          "it may hold commits that the recovery lost, so nothing is served until it answers, or the nodes are restarted%s"
-              .formatted(status.getProblem().isEmpty() ? "" : ": " + status.getProblem()));
-    }
-    aheadBy().ifPresent(what -> status.setAhead(true).setProblem(what));
+            .setKeyFingerprint(archive.key().fingerprint())
+            .setWrites(watch.allows(Use.WRITES))
+            .setReadOnly(watch.allows(Use.READS))
+            .setAhead(aheadBy().filter(id -> !standing().terms().isLost(id)).isPresent())
+            .setProblem(problem())
+            .setFirstTerm(config.incarnation() == 0 ? 0 : standing().terms().incarnation().term());
+    watch.end().map(end -> Wire.version(end.id())).ifPresent(status::setEnd);
     return Optional.of(status.build());
   }
 
-  /** A node that lacks the archive's end may only be behind, until a leader has shown otherwise. */
-  private Optional<String> aheadBy() {
+  /** Empty if all is well. */
+  private String problem() {
+    ArchiveEvidence evidence = watch.evidence();
+    return switch (evidence.state()) {
+      case NONE, TAKEN_OVER -> evidence.detail();
+      case WAIVED -> "an administrator has waived the wait for it: " + health.problem();
+      case NOT_REACHED -> health.problem();
+      case REACHED -> aheadBy().map(this::describeAhead).orElseGet(health::problem);
+    };
+  }
+
+  private String describeAhead(TxId archivedId) {
+    return standing().terms().isLost(archivedId)
+        ? ("it holds %s, which a recovery gave up, so nothing more is archived there. Run"
+                + " 'tidemark archive move' to another place")
+            .formatted(archivedId)
+        : "the archive is ahead: it holds %s, which this cluster lacks".formatted(archivedId);
+  }
+
+  private Optional<TxId> aheadBy() {
+    return watch.contradiction().map(LogPosition::id).or(this::lackedEnd);
+  }
+
+  /** A node that lacks the archive's end may only be behind, until it has passed it or stopped. */
+  private Optional<TxId> lackedEnd() {
+    Optional<TxId> end = watch.end().map(LogPosition::id);
     Standing standing = standing();
-    TxId last = end.lastSeen();
     TxId committed = standing.committed();
-    boolean settled =
-        committed.term() > last.term()
-            || committed.seqno() >= last.seqno()
-            || (config.name().equals(standing.leader()) && committed.term() == standing.term());
-    boolean lacksIt = settled && !ArchiveEnd.isIn(last, standing.terms(), committed);
-    return Optional.ofNullable(contradiction)
-        .map(ArchiveView::end)
-        .or(() -> lacksIt ? Optional.of(last) : Optional.empty())
-        .map(id -> new Archiver.AheadException(id).getMessage());
+    Stop stop = standing.stop();
+    return end.filter(
+        id ->
+            id.seqno() <= committed.seqno()
+                ? standing.terms().termAt(id.seqno()) != id.term()
+                : committed.term() > id.term()
+                    || (stop != null
+                        && stop.missing().stream().map(Missing::id).anyMatch(id::equals)));
+  }
+
+  @Override
+  public String name() {
+    return config.name();
   }
 
   @Override
@@ -449,6 +545,11 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   @Override
   public long nowNanos() {
     return clock.getAsLong();
+  }
+
+  @Override
+  public Bytes sign(LogPosition committed) {
+    return standing().head() == null ? Bytes.EMPTY : signer.sign(archive.headAt(committed)).note();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.Entry;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
@@ -50,6 +51,10 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
 
   long firstSeqno() {
     return entries.getFirst().firstSeqno();
+  }
+
+  LogPosition position() {
+    return new LogPosition(end, hash, terms);
   }
 
   int bytes() {

@@ -3,7 +3,7 @@ package io.tidemark.server.archive;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.message.ArchiveView;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.replica.ReplicaService;
@@ -34,13 +34,18 @@ record NoArchive(LogReader local) implements ArchiveService {
   }
 
   @Override
-  public boolean agreesWith(TermHistory terms, TxId committed) {
-    return true;
+  public ArchiveEvidence evidence() {
+    return ArchiveEvidence.NONE;
   }
 
   @Override
-  public ArchiveView view(TermHistory terms) {
-    return ArchiveView.NONE;
+  public String waive() {
+    throw none();
+  }
+
+  @Override
+  public CompletableFuture<String> takeOver() {
+    throw none();
   }
 
   @Override

@@ -22,7 +22,13 @@ public interface ObjectStore extends AutoCloseable {
         : new FolderStore(Path.of(url), landmark);
   }
 
-  /** Stores the whole object durably or not at all, in place of any other of that name. */
+  /** Makes the landmark, for an archive that is meant to be new. */
+  default void create() throws IOException {}
+
+  /**
+   * Stores the whole object durably or not at all, in place of any other of that name. A store that
+   * does not overwrite throws {@link RefusedException}.
+   */
   void put(String name, byte[] content) throws IOException;
 
   /** Throws {@link NoSuchFileException} if there is none. */

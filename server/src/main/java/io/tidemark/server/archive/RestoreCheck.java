@@ -32,9 +32,7 @@ record RestoreCheck(
       archiver.hurry(copier.replace(copies));
       throw new IOException("its newest copy of the state is damaged, and is being replaced");
     }
-    if (Receipt.isDamaged(archive)) {
-      Receipt.emptyAt(through).put(archive);
-    }
+    archiver.mendHead();
     var _ = archive.revocations();
     var _ = archive.highestTerm();
     return through;

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -21,6 +22,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -30,6 +32,9 @@ import software.amazon.awssdk.utils.Md5Utils;
  */
 final class S3Store implements ObjectStore {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(1);
+
+  /** The statuses with which various servers refuse to overwrite a protected object. */
+  private static final Set<Integer> REFUSALS = Set.of(400, 403, 405, 409, 412);
 
   private final String bucket;
   private final String prefix;
@@ -99,6 +104,10 @@ final class S3Store implements ObjectStore {
       return request.apply(client());
     } catch (NoSuchKeyException e) {
       throw new NoSuchFileException(e.getMessage());
+    } catch (S3Exception e) {
+      throw REFUSALS.contains(e.statusCode())
+          ? new RefusedException(e)
+          : new IOException(e.getMessage(), e);
     } catch (SdkException e) {
       throw new IOException(e.getMessage(), e);
     }

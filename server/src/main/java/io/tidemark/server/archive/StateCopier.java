@@ -267,12 +267,39 @@ public final class StateCopier {
     for (StateCopy old : StateCopy.until(archive, nowMillis - retention.toMillis()).reversed()) {
       if (isWhole(old)) {
         deleteBefore(old.position().seqno());
+        deleteSucceeded();
+        archive.deleteNeedlessSpares();
         return;
       }
     }
   }
 
+  /** All that a parent wrote is older than this incarnation's oldest copy. */
+  private void deleteSucceeded() throws IOException {
+    for (long parent : Succession.of(archive).succeeded()) {
+      Archive part = archive.in(parent);
+      // A copy's list goes before its pieces, so that no incomplete copy is ever listed.
+      for (String folder : List.of(part.folder("state"), part.root())) {
+        archive.forEachPage(
+            folder,
+            names -> {
+              for (String name : names) {
+                archive.store().delete(name);
+              }
+            });
+      }
+    }
+  }
+
   private void deleteBefore(long seqno) throws IOException {
+    // Without a record, a retention that is lengthened later would take this for a loss.
+    ArchiveIdentity.giveUpThrough(archive, seqno);
+    for (ArchiveIdentity.Entry lost :
+        ArchiveIdentity.read(archive).all(ArchiveIdentity.Kind.LOST)) {
+      if (Long.parseLong(lost.value()) < seqno) {
+        archive.store().delete(lost.nameIn(archive));
+      }
+    }
     List<StateCopy.Listed> copies = StateCopy.list(archive);
     for (StateCopy.Listed copy : copies) {
       if (copy.position().seqno() < seqno) {
@@ -282,6 +309,7 @@ public final class StateCopier {
     // The chunk with the copy's own position stays, as a restore to it needs its term history.
     archive.deleteChunksThrough(seqno - 1);
     archive.appends().deleteChunksThrough(seqno - 1);
+    ChunkHead.deleteThrough(archive, seqno - 1);
     Set<String> unused = new HashSet<>(archive.listAll(StateCopy.pieceFolder(archive, node)));
     for (StateCopy.Listed kept : copies) {
       if (kept.position().seqno() >= seqno && kept.node().equals(node)) {

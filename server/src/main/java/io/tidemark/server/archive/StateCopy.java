@@ -68,15 +68,19 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
   /** An incarnation's copies, oldest first. */
   static List<Listed> list(Archive archive) throws IOException {
     return archive.listAll(archive.folder("state")).stream()
-        .map(NAME::matcher)
+        .flatMap(name -> parse(name).stream())
+        .toList();
+  }
+
+  static Optional<Listed> parse(String objectName) {
+    return Optional.of(NAME.matcher(objectName))
         .filter(Matcher::matches)
         .map(
             name ->
                 new Listed(
                     name.group(),
                     new TxId(Long.parseLong(name.group(2)), Long.parseLong(name.group(1))),
-                    name.group(3)))
-        .toList();
+                    name.group(3)));
   }
 
   /** The copies, from the oldest on, that are dated no later than this and can be read. */

@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import io.tidemark.log.Entry;
 import io.tidemark.log.TermHistory;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
 import java.io.IOException;
@@ -9,15 +10,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Sees to it that the archive has the rows that are due to retire, just before they leave the
- * nodes. It reads their log, as a later reader would. Where that is missing or damaged, a node that
- * is alone stores an {@link AppendsChunk} and reads that. One thread calls {@link #survey}, and any
- * other the rest.
+ * nodes. It reads their log, as a later reader would. Where that is missing or damaged, it stores
+ * an {@link AppendsChunk} and reads that. It also reports rows that have retired, and that the
+ * archive no longer lists. One thread calls {@link #survey}, and any other the rest.
  */
 final class UnbrokenLog {
   private record Stretch(long after, long through) {}
@@ -30,29 +30,41 @@ final class UnbrokenLog {
 
   private static final int CHUNKS_IN_A_SURVEY = 64;
 
+  /** After a search for retired rows that the archive lacks, the rest for each listing. */
+  private static final long SEARCH_REST_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final Archive archive;
+  private final Consumer<IOException> onDamage;
   private final ArchivedLog log;
   private final Retention retention;
   private final Engine engine;
-  private final BooleanSupplier alone;
+  private final SharedPlace shared;
   private final LongSupplier clock;
   private final AtomicLong doubts = new AtomicLong();
   private volatile Stretch wanted = new Stretch(0, 0);
   private volatile Found found = new Found(new Stretch(0, 0), 0, -1);
 
+  /** The search has found the retired rows through here listed. */
+  private long searchedSeqno;
+
+  private long searchDueNanos;
+  private long listings;
+
   UnbrokenLog(
       Archive archive,
       Retention retention,
       Engine engine,
-      BooleanSupplier alone,
+      SharedPlace shared,
       LongSupplier nanoClock,
-      Consumer<DamagedObjectException> onDamage) {
+      Consumer<IOException> onDamage) {
+    this.onDamage = onDamage;
     this.archive = archive;
-    this.log = new ArchivedLog(archive, onDamage);
+    this.log = new ArchivedLog(archive, onDamage::accept);
     this.retention = retention;
     this.engine = engine;
-    this.alone = alone;
+    this.shared = shared;
     this.clock = nanoClock;
+    searchDueNanos = nanoClock.getAsLong();
   }
 
   /** How far the rows after a position are known to be safe. Surveys go on towards {@code due}. */
@@ -79,6 +91,12 @@ final class UnbrokenLog {
     long doubted = known > asked.after ? before.doubts : doubts.get();
     long reached = asked.after;
     try {
+      if (through > 0) {
+        searchRetired(terms);
+      }
+      if (limit > known && !shared.isProven()) {
+        return false;
+      }
       long listed = listedThrough(terms, asked.after, known);
       found = new Found(new Stretch(asked.after, listed), sinceNanos, doubted);
       reached = readOn(terms, listed, limit);
@@ -96,20 +114,51 @@ final class UnbrokenLog {
     return holds ? Math.max(seqno, known.stretch.through) : seqno;
   }
 
-  /** What was read may have vanished since. It goes term by term, as the log is stored. */
+  /** Looks at one more listing of the chunks whose rows have left the nodes. */
+  private void searchRetired(TermHistory terms) throws IOException {
+    long now = clock.getAsLong();
+    if (now - searchDueNanos < 0) {
+      return;
+    }
+    long retired;
+    try (View state = engine.view()) {
+      retired = Horizon.read(state::get).retiredThrough().seqno();
+    }
+    log.forgetIncarnations();
+    long after = searchedSeqno > 0 || retired == 0 ? searchedSeqno : givenUpOnRecord(terms);
+    searchedSeqno = after < retired ? listedAfter(terms, after, after + 1) : retired;
+    if (searchedSeqno >= retired) {
+      searchedSeqno = 0;
+      searchDueNanos = now + SEARCH_REST_NANOS * (1 + listings);
+      listings = 0;
+    } else if (searchedSeqno > after) {
+      listings++;
+    } else {
+      searchedSeqno = Math.max(after, givenUpOnRecord(terms));
+      if (searchedSeqno == after) {
+        searchDueNanos = now + SEARCH_REST_NANOS;
+        onDamage.accept(
+            new IOException(
+                ("it lacks rows that have retired, after sequence number %d. Copy them from the"
+                        + " archive that has them with 'tidemark archive move --from', or give them"
+                        + " up with 'tidemark archive move --lost'")
+                    .formatted(after)));
+      }
+    }
+  }
+
+  /** A cluster that is no successor was restored with {@code --without-retired}, or had none. */
+  private long givenUpOnRecord(TermHistory terms) throws IOException {
+    return Math.max(
+        ArchiveIdentity.read(archive).givenUpThrough(),
+        archive.incarnation() == 0 ? terms.incarnation().seqno() : 0);
+  }
+
+  /** What was read may have vanished since. */
   private long listedThrough(TermHistory terms, long after, long through) throws IOException {
     long reached = after;
     while (reached < through) {
-      long term = terms.termAt(reached + 1);
-      long next =
-          ArchivedLog.markAfter(terms, reached).isEmpty()
-              ? log.of(term).reachAfter(reached, through)
-              : reached + 1;
-      for (Archive part : next > reached ? List.<Archive>of() : log.appends()) {
-        next = Math.max(next, part.reachAfter(reached, through));
-      }
-      next = Math.min(next, terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1);
-      next = next > reached ? next : retention.givenUpThrough(terms);
+      long next = listedAfter(terms, reached, through);
       if (next <= reached) {
         break;
       }
@@ -118,14 +167,27 @@ final class UnbrokenLog {
     return Math.min(reached, through);
   }
 
+  /** How far the names go on within one term, as the log is stored term by term. */
+  private long listedAfter(TermHistory terms, long seqno, long enough) throws IOException {
+    long term = terms.termAt(seqno + 1);
+    long next =
+        ArchivedLog.markAfter(terms, seqno).isEmpty()
+            ? log.of(term).reachAfter(seqno, enough)
+            : seqno + 1;
+    for (Archive part : next > seqno ? List.<Archive>of() : log.appends()) {
+      next = Math.max(next, part.reachAfter(seqno, enough));
+    }
+    next = Math.min(next, terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1);
+    return next > seqno ? next : retention.givenUpThrough(terms);
+  }
+
   private long readOn(TermHistory terms, long after, long limit) throws IOException {
     long reached = after;
     for (int i = 0; i < CHUNKS_IN_A_SURVEY && reached < limit; i++) {
       long next = readAfter(terms, reached);
       next = next > reached ? next : retention.givenUpThrough(terms);
       if (next <= reached) {
-        // No peer would read what is stored, so a leader's wrong folder or key would go unseen.
-        if (!alone.getAsBoolean() || !fill(terms, reached, limit)) {
+        if (!fill(terms, reached, limit)) {
           break;
         }
         next = readAfter(terms, reached);

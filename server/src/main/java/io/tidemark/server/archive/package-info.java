@@ -10,7 +10,7 @@
  * <p>Invariants: only committed entries are archived, so chunks that overlap agree, and any node
  * may write one without asking; a node counts a chunk as archived only after it has read it back
  * and found its own log in it; and an object is encrypted together with its name, so it fits
- * nowhere else.
+ * nowhere else. A node writes only where {@code ArchiveAccess} finds its own history's identity.
  */
 @NullMarked
 package io.tidemark.server.archive;

@@ -9,7 +9,6 @@ import io.tidemark.consensus.Settings;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
-import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.app.JarLibrary;
@@ -136,16 +135,11 @@ final class Assembly implements AutoCloseable {
               .withClocks(clock, running::nowNanos)
               .withWallClockDoubt(clock::doubt);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
-      boolean isJoining =
-          storage.log().log().last().seqno() == 0 && !storage.founding().label().used();
+      var signer = new HeadSigner(config.name(), tls::credential);
       archive =
           own(
               ArchiveService.of(
-                  config,
-                  storage.engine(),
-                  storage.log().reader(),
-                  BootClock::nowNanos,
-                  isJoining));
+                  config, storage.engine(), storage.log().reader(), signer, BootClock::nowNanos));
       var core = new CoreThread(onFailure);
       var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());
       var transfers =
@@ -160,7 +154,7 @@ final class Assembly implements AutoCloseable {
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
       var signing =
           new HeadSigning(
-              new HeadSigner(config.name(), tls::credential), () -> replica.standing().head());
+              signer, () -> replica.standing().head());
       own(new DutyLoop("signer", signing::step, onFailure)).start();
       own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
       own(new Sealing(config, clock, store, replica, catalog, archive, onFailure));
@@ -299,7 +293,8 @@ final class Assembly implements AutoCloseable {
                 core,
                 proposing,
                 (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
-                this::mayServe,
+                (_, committed) -> mayServe(committed),
+                archive::evidence,
                 onFailure));
     var replica =
         new Replica(
@@ -340,9 +335,8 @@ final class Assembly implements AutoCloseable {
   /**
    * A later incarnation has only restored states, so one with older terms was founded by mistake.
    */
-  private boolean mayServe(TermHistory terms, TxId committed) {
-    // The archive is asked first, as it must see the history that the node started with.
-    return archive.agreesWith(terms, committed) && committed.term() >= config.incarnation();
+  private boolean mayServe(TxId committed) {
+    return committed.term() >= config.incarnation();
   }
 
   private <T extends AutoCloseable> T own(T part) {

@@ -4,6 +4,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.DamagedLogException;
@@ -36,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +64,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final Proposing proposing;
   private final ObjLongConsumer<String> onCheckpointNeeded;
   private final BiPredicate<TermHistory, TxId> mayServe;
+  private final Supplier<ArchiveEvidence> archive;
 
   private final ConsensusLanes lanes;
   private final Messages<Peer.ReadIndex> readIndexes;
@@ -77,6 +80,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       Proposing proposing,
       ObjLongConsumer<String> onCheckpointNeeded,
       BiPredicate<TermHistory, TxId> mayServe,
+      Supplier<ArchiveEvidence> archive,
       Consumer<Throwable> onFailure) {
     this.self = self;
     this.storage = storage;
@@ -85,6 +89,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     this.core = core;
     this.proposing = proposing;
     this.mayServe = mayServe;
+    this.archive = archive;
 
     this.onCheckpointNeeded = onCheckpointNeeded;
     logReads = Executors.newFixedThreadPool(LOG_READ_THREADS, threads("log-reader-", onFailure));
@@ -183,6 +188,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   @Override
   public LogReader logReader() {
     return storage.log().reader();
+  }
+
+  @Override
+  public ArchiveEvidence archive() {
+    return archive.get();
   }
 
   @Override

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.transfer.Restoration;
@@ -18,7 +18,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The newest incarnation need not be the one that went on. */
+/**
+ * The newest incarnation need not be the real cluster. Those here that write without taking over
+ * are clusters of release 0.2.0; {@link ArchiveAccessTest} shows that a rehearsal now writes
+ * nothing.
+ */
 class AbandonedRestoreTest {
   private final Random random = new Random(1);
   private final FaultyStore store = new FaultyStore(random);
@@ -38,7 +42,7 @@ class AbandonedRestoreTest {
   }
 
   @Test
-  void itDoesNotHideTheClusterThatWentOn() throws IOException {
+  void anAbandonedRestoreDoesNotHideTheClusterThatWentOn() throws IOException {
     ArchivedCluster tried = restoredTo(early);
     TxId abandoned = commit(tried);
     long whileBothRan = now - 1;
@@ -48,7 +52,10 @@ class AbandonedRestoreTest {
 
     for (long millis : new long[] {whileBothRan, afterwards, Long.MAX_VALUE}) {
       assertThatThrownBy(() -> ArchiveRestore.to(archive, millis))
-          .hasMessageContainingAll("ends at " + abandoned, "went on to " + last, folderOf(tried));
+          .hasMessageContainingAll(
+              "ends at " + abandoned,
+              "ends at " + last,
+              "incarnation " + tried.archive.incarnation());
     }
     assertThat(reachedBy(ArchiveRestore.to(archive, last))).isEqualTo(last);
     assertThat(reachedBy(ArchiveRestore.to(archive, abandoned))).isEqualTo(abandoned);
@@ -59,7 +66,7 @@ class AbandonedRestoreTest {
   }
 
   @Test
-  void norDoTwoOfThemOrADamagedLastChunk() throws IOException {
+  void twoAbandonedRestoresAndADamagedLastChunkDoNotHideItEither() throws IOException {
     commit(restoredTo(early));
     commit(restoredTo(early));
     TxId readable = commit(old);
@@ -67,13 +74,15 @@ class AbandonedRestoreTest {
     store.damage(store.names(archive.folder("log")).getLast());
 
     assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
-        .hasMessageContaining("went on to " + readable);
+        .hasMessageContaining("incarnation 0 ends at " + readable);
   }
 
   @Test
-  void itDoesNotHinderTheNextIncarnation() throws IOException {
+  void anAbandonedRestoreDoesNotHinderTheOneThatTakesOver() throws IOException {
     commit(restoredTo(early));
-    TxId last = commit(restoredTo(commit(old)));
+    ArchivedCluster next = restoredTo(commit(old));
+    next.takeOver();
+    TxId last = commit(next);
 
     assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
   }
@@ -81,6 +90,7 @@ class AbandonedRestoreTest {
   @Test
   void anOldClusterThatWasStoppedLateHindersNothing() throws IOException {
     ArchivedCluster next = restoredTo(early);
+    next.takeOver();
     TxId first = commit(next);
     commit(old);
     long between = now;
@@ -90,20 +100,61 @@ class AbandonedRestoreTest {
     assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
   }
 
-  /** The archive holds the same as in the test above, which needs the opposite answer. */
+  /** But for the take-over, the archive holds the same as in the test above. */
   @Test
-  @KnownIssue("a rehearsal that shares the archive and wrote last passes for the real cluster")
   void aRehearsalThatWroteLastIsNotRestored() throws IOException {
     ArchivedCluster rehearsal = restoredTo(early);
     commit(rehearsal);
     TxId last = commit(old);
-    commit(rehearsal);
+    TxId rehearsed = commit(rehearsal);
 
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContainingAll("ends at " + last, "ends at " + rehearsed, "--incarnation");
+    assertThat(reachedBy(ArchiveRestore.to(archive, 0, Long.MAX_VALUE))).isEqualTo(last);
+
+    upgrade(old);
     assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
   }
 
   @Test
-  void norDoesOneWhoseClocksWereAheadIfAllOfItWasRestored() throws IOException {
+  void aRehearsalThatIsUpgradedFirstDoesNotPassForTheRealCluster() throws IOException {
+    ArchivedCluster rehearsal = restoredTo(early);
+    commit(rehearsal);
+    upgrade(rehearsal);
+    TxId last = commit(old);
+    commit(rehearsal);
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContaining("incarnation 0 ends at " + last);
+    upgrade(old);
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContaining("incarnation 0 ends at " + last);
+  }
+
+  @Test
+  void aTakeOverByAClusterThatNeverRanIsNamedAndGivesTheNextRestoreItsTerm() throws IOException {
+    ArchivedCluster next = restoredTo(early);
+    next.takeOver();
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContainingAll("has no log", "restored through " + early);
+    assertThat(Succession.of(archive).highestTerm()).isEqualTo(next.terms().lastTerm());
+  }
+
+  @Test
+  void anOldRehearsalCannotTakeOverFromALaterRestore() throws IOException {
+    ArchivedCluster rehearsal = restoredTo(early);
+    restoredTo(commit(old)).takeOver();
+
+    assertThatThrownBy(rehearsal::takeOver).hasMessageContaining("restored after this cluster's");
+  }
+
+  private static void upgrade(ArchivedCluster cluster) throws IOException {
+    Succession.of(cluster.archive).register(Ancestry.of(cluster.terms(), "c").id());
+  }
+
+  @Test
+  void aParentWhoseClocksWereAheadHindersNothingIfAllOfItWasRestored() throws IOException {
     long rightTime = now;
     now += 3_600_000;
     TxId end = commit(old);

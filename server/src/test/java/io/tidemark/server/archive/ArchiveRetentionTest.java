@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Entry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -164,11 +163,11 @@ class ArchiveRetentionTest {
   }
 
   @Test
-  @KnownIssue("the retention deletes nothing from before a restore")
-  void whatCameBeforeARestoreIsDeletedOnceItIsTooOld() throws IOException {
+  void whatCameBeforeATakeOverIsDeletedOnceItIsTooOld() throws IOException {
     commitUntilThereAreCopies(2);
     TxId before = cluster.committed.position();
     cluster = restored(cluster);
+    cluster.takeOver();
 
     commitFor(RETENTION.minusMinutes(1));
     assertRestores(before);
@@ -180,7 +179,7 @@ class ArchiveRetentionTest {
   }
 
   @Test
-  void butNotByARehearsalBesideAClusterThatGoesOn() throws IOException {
+  void withoutATakeOverNothingOfARunningParentIsDeleted() throws IOException {
     commitUntilThereAreCopies(1);
     TxId early = cluster.committed.position();
     ArchivedCluster live = restored(cluster, null);
@@ -200,7 +199,7 @@ class ArchiveRetentionTest {
   }
 
   @Test
-  void norBesideOneThatIsQuiet() throws IOException {
+  void withoutATakeOverNothingOfAQuietParentIsDeleted() throws IOException {
     commitUntilThereAreCopies(1);
     cluster = restored(cluster);
     var chunks = archive.chunksFrom(0);

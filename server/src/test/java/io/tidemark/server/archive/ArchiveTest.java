@@ -110,7 +110,8 @@ class ArchiveTest {
   }
 
   @Test
-  void laterNodesInTurnTakeAReceiptAndReadForThemselvesOnlyWhenThereIsNone() throws IOException {
+  void laterNodesInTurnTakeAnothersHeadAndReadForThemselvesOnlyWhenThereIsNone()
+      throws IOException {
     ArchivedCluster cluster = withChunks(founded(null), 5);
     assertThat(cluster.nodes)
         .map(node -> node.archiver.progress().bytes() > 0)
@@ -122,7 +123,7 @@ class ArchiveTest {
   }
 
   @Test
-  void aNodeReadsBackWhatItMayHaveWrittenOverWhateverTheReceiptSays() throws IOException {
+  void aNodeReadsBackWhatItMayHaveWrittenOverWhateverTheHeadsSay() throws IOException {
     ArchivedCluster cluster = withChunks(founded(null), 2);
     cluster.commit();
     for (int round = 0; round < 30; round++) {
@@ -171,6 +172,7 @@ class ArchiveTest {
     long restoredAt = old.millis + 60_000;
     LogPosition start = Restoration.resume(engine, terms, restoredAt, Map.of());
     var standby = new ArchivedCluster(archive.in(madeAt), engine, start, null, random, scratch);
+    standby.takeOver();
     standby.millis = restoredAt;
     withChunks(standby, 2);
 
@@ -461,53 +463,16 @@ class ArchiveTest {
     withChunks(founded(null), 2);
     var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
 
-    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageContaining("another key");
-    claim(archive, "b");
+    assertThatThrownBy(() -> KeyClaim.make(stranger)).hasMessageContaining("another key");
+    KeyClaim.make(archive);
     store.names("/").forEach(store::damage);
-    claim(archive, "b");
-    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageContaining("another key");
-  }
-
-  @Test
-  void evenIfItComesFirst() throws IOException {
-    var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
-
-    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageEndingWith("key: b, c");
-    assertThatThrownBy(() -> claim(archive, "b")).hasMessageEndingWith("key: a, c");
-    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageContaining("a majority");
-    claim(archive, "c");
-    claim(archive, "b");
-    assertThatThrownBy(() -> claim(stranger, "a")).hasMessageContaining("another key");
-  }
-
-  @Test
-  void aKeyThatANodeHasGivenUpOrThatANonVoterHasDoesNotCount() throws IOException {
-    var stranger = new Archive(store, ArchiveKey.generate(), "c", 0);
-    assertThat(new KeyClaim(stranger, "a").holds()).isFalse();
-    assertThat(new KeyClaim(archive, "a").holds()).isFalse();
-    assertThat(new KeyClaim(stranger, "learner").holds()).isFalse();
-
-    assertThatThrownBy(() -> claim(stranger, "b")).hasMessageContaining("a majority");
-    claim(archive, "c");
-  }
-
-  @Test
-  void aFolderThatOnlyOneNodeHasIsNotBegun() throws IOException {
-    var local = new Archive(new FaultyStore(random), KEY, "c", 0);
-    assertThat(new KeyClaim(archive, "b").holds()).isFalse();
-    claim(archive, "c");
-
-    assertThatThrownBy(() -> claim(local, "a")).hasMessageContaining("a majority");
-    assertThatThrownBy(() -> new KeyClaim(local, "a").require(List.of("a", "b")))
-        .hasMessageContaining("a majority");
-    assertThatThrownBy(() -> new KeyClaim(local, "a").require(List.of()))
-        .hasMessageContaining("a majority");
+    KeyClaim.make(archive);
+    assertThatThrownBy(() -> KeyClaim.make(stranger)).hasMessageContaining("another key");
   }
 
   @Test
   void aClaimThatArrivesLateDoesNotOustTheKeyInUse() throws IOException {
-    var claim = new KeyClaim(archive, "a");
-    claim.require(List.of("a"));
+    KeyClaim.make(archive);
     withChunks(founded(null), 2);
     ArchiveKey earlierByName =
         Stream.generate(ArchiveKey::generate)
@@ -517,19 +482,15 @@ class ArchiveTest {
     var late = new Archive(store, earlierByName, "c", 0);
     late.put("c/key/" + earlierByName.fingerprint(), new byte[0]);
 
-    assertThatThrownBy(() -> claim(late, "b")).hasMessageContaining("another key");
-    assertThat(claim.holds()).isTrue();
+    assertThatThrownBy(() -> KeyClaim.make(late)).hasMessageContaining("another key");
+    assertThat(KeyClaim.holds(archive)).isTrue();
   }
 
   @Test
   void aForeignObjectIsNoClaim() throws IOException {
     store.put("c/key/-notes", new byte[1]);
-    new KeyClaim(archive, "a").require(List.of("a"));
+    KeyClaim.make(archive);
     assertThat(store.names("/key/")).contains("c/key/" + KEY.fingerprint());
-  }
-
-  private static void claim(Archive asItSeesIt, String node) throws IOException {
-    new KeyClaim(asItSeesIt, node).require(List.of("a", "b", "c"));
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.replica.Batches;
 import io.tidemark.server.replica.Standing;
 import io.tidemark.store.data.Batch;
@@ -48,6 +49,7 @@ final class ArchivedCluster {
   final Map<TxId, Long> times = new TreeMap<>();
   boolean keepsDatesInOrder;
   boolean keepsLog;
+  @Nullable HeadSigner signer;
 
   /** The size of a row that each transaction appends to {@link #RECORD}, if any. */
   int appendedBytes;
@@ -85,6 +87,13 @@ final class ArchivedCluster {
 
   Retention retention() {
     return new Retention(archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis));
+  }
+
+  /** Does what {@code restore --take-over} does. */
+  void takeOver() throws IOException {
+    TxId mark = terms().incarnation();
+    var restored = new TxId(terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
+    Succession.of(archive).takeOver(mark.term(), restored);
   }
 
   TermHistory terms() {
@@ -159,7 +168,7 @@ final class ArchivedCluster {
       copier =
           new StateCopier(
               archive,
-              "n" + turn,
+              name(),
               engine,
               scratch.resolve("copy"),
               retention,
@@ -230,6 +239,11 @@ final class ArchivedCluster {
     }
 
     @Override
+    public String name() {
+      return "n" + turn;
+    }
+
+    @Override
     public int turn() {
       return turn;
     }
@@ -237,6 +251,11 @@ final class ArchivedCluster {
     @Override
     public long nowNanos() {
       return millis * 1_000_000;
+    }
+
+    @Override
+    public Bytes sign(LogPosition position) {
+      return signer == null ? Bytes.EMPTY : signer.sign(archive.headAt(position)).note();
     }
 
     @Override

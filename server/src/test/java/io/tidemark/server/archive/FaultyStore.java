@@ -21,6 +21,10 @@ final class FaultyStore implements ObjectStore {
   /** The chance of each fault in each request. */
   double faults;
 
+  /** Whether it refuses to overwrite, as a bucket under a retention policy does. */
+  boolean isWriteOnce;
+
+  int refusals;
   int chunkPuts;
   int copyPuts;
 
@@ -31,6 +35,10 @@ final class FaultyStore implements ObjectStore {
   @Override
   public void put(String name, byte[] content) throws IOException {
     maybeFail();
+    if (isWriteOnce && objects.containsKey(name)) {
+      refusals++;
+      throw new RefusedException(new IOException("the retention policy protects " + name));
+    }
     chunkPuts += name.contains("/log/") ? 1 : 0;
     copyPuts += name.contains("/state/") ? 1 : 0;
     unreadable.remove(name);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.transfer.Restoration;
@@ -19,6 +18,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive that was copied in part may lack its last chunks, which leaves no hole. */
 class MissingEndTest {
@@ -28,8 +29,10 @@ class MissingEndTest {
 
   @TempDir Path scratch;
 
-  @Test
-  void aRestoreToTheEndDoesNotStopShortInSilence() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreToTheEndDoesNotStopShortInSilence(boolean isWriteOnce) throws IOException {
+    store.isWriteOnce = isWriteOnce;
     ArchivedCluster cluster = founded();
     cluster.commit();
     TxId early = cluster.committed.position();
@@ -44,6 +47,7 @@ class MissingEndTest {
     cluster.settle();
     TxId last = cluster.committed.position();
     assertThat(restored(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
+    assertThat(store.refusals).isZero();
 
     store.names("/log/").stream().skip(chunks).forEach(store.objects::remove);
 
@@ -104,7 +108,7 @@ class MissingEndTest {
   }
 
   @Test
-  void aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt() throws IOException {
+  void aLastChunkThatHasNoHeadAndCannotBeReadIsPassedOnlyByANodeThatHasReadIt() throws IOException {
     ArchivedCluster cluster = founded();
     cluster.commit();
     cluster.settle();
@@ -112,15 +116,16 @@ class MissingEndTest {
     cluster.commit();
     cluster.settle();
     TxId last = cluster.committed.position();
-    assertThat(archive.end(early)).isEqualTo(last);
+    store.names("/checked/").forEach(store.objects::remove);
+    assertThat(archive.end(early)).map(LogPosition::id).contains(last);
     store.unreadable.add(store.names("/log/").getLast());
 
-    assertThat(archive.end(last)).isEqualTo(last);
+    assertThatCode(() -> archive.end(last)).doesNotThrowAnyException();
     assertThatThrownBy(() -> archive.end(early)).hasMessageContaining("cannot be read");
   }
 
   @Test
-  void aCopyOfTheStateShowsWhereTheLogReachedIfThereIsNoReceipt() throws IOException {
+  void aCopyOfTheStateShowsWhereTheLogReachedIfThereIsNoHead() throws IOException {
     ArchivedCluster cluster = founded();
     cluster.commit();
     cluster.settle();
@@ -139,7 +144,7 @@ class MissingEndTest {
   }
 
   @Test
-  void aDamagedReceiptDoesNotPassForNone() throws IOException {
+  void aDamagedHeadDoesNotPassForNone() throws IOException {
     ArchivedCluster cluster = founded();
     cluster.commit();
     cluster.settle();
@@ -178,10 +183,13 @@ class MissingEndTest {
         .isEqualTo(old.committed.position());
   }
 
-  @Test
-  @KnownIssue("an unreadable last chunk that no node had read stops the archive")
-  void orByOneWhoseLogHasItsEntries() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnreadableLastChunkIsWrittenAgainFromALogThatHasItsHead(boolean isWriteOnce)
+      throws IOException {
+    store.isWriteOnce = isWriteOnce;
     ArchivedCluster cluster = founded();
+    cluster.keepsLog = true;
     cluster.commit();
     cluster.settle();
     TxId lastRead = cluster.committed.position();
@@ -190,6 +198,26 @@ class MissingEndTest {
     store.unreadable.add(store.names("/log/").getLast());
 
     assertThatCode(() -> archive.end(lastRead)).doesNotThrowAnyException();
+    TxId last = cluster.committed.position();
+    assertThat(archive.end(lastRead)).map(LogPosition::id).contains(last);
+
+    cluster.nodes.forEach(node -> node.restart(lastRead));
+    cluster.settle();
+    assertThat(restored(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
+  }
+
+  @Test
+  void aLoneNodesMissingEndIsNoticed() throws IOException {
+    ArchivedCluster cluster = founded();
+    cluster.nodes.subList(1, 3).clear();
+    for (int chunk = 0; chunk < 3; chunk++) {
+      cluster.commit();
+      cluster.settle();
+    }
+    store.objects.remove(store.names("/log/").getLast());
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContaining("once reached " + cluster.committed.position());
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Entry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -77,7 +76,7 @@ class UnbrokenLogTest {
   }
 
   @Test
-  void soAreThoseFromBeforeALateArchiveWhateverTheirTermsAndSize() throws IOException {
+  void rowsFromBeforeALateArchiveAreStoredWhateverTheirTermsAndSize() throws IOException {
     cluster.term++;
     cluster.appendedBytes = 1 << 20;
     for (int i = 0; i < 10; i++) {
@@ -92,25 +91,25 @@ class UnbrokenLogTest {
   }
 
   @Test
-  void nothingRetiresOnWhatOnlyTheLeaderOfSeveralHasStored() throws IOException {
+  void nothingRetiresToAPlaceThatOnlyTheLeaderOfSeveralHasReached() throws IOException {
     alone = false;
+    cluster.nodes.subList(1, 3).clear();
     emptyTheArchive();
 
     assertThat(retirable(unbroken(cluster.committed, null))).isZero();
   }
 
   @Test
-  @KnownIssue("In a cluster of several nodes, nothing retires after a hole in the archive's log")
   void aHoleIsFilledInAClusterOfSeveralToo() throws IOException {
     alone = false;
     emptyTheArchive();
 
-    var _ = retirable(unbroken(cluster.committed, null));
+    assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
     assertArchiveHasEveryRow();
   }
 
   @Test
-  void butNotThoseThatTheRetentionGivesUp() throws IOException {
+  void rowsThatTheRetentionGivesUpNeedNotBeStored() throws IOException {
     emptyTheArchive();
     Duration retention = Duration.ofDays(1);
     assertThat(retirable(unbroken(new MemoryEngine(), retention))).isZero();
@@ -122,29 +121,42 @@ class UnbrokenLogTest {
   @Test
   void aStateThatHasRetiredRowsFillsNoHoleAmongThem() throws IOException {
     emptyTheArchive();
-    retireFiveTransactions();
+    retireFiveTransactions(cluster.committed);
 
     assertThat(retirable(unbroken(cluster.committed, null))).isZero();
   }
 
   @Test
-  @KnownIssue("status names no problem if the archive lacks rows that have retired")
-  void butItNamesTheHoleAsAProblem() throws IOException {
+  void retiredRowsThatTheArchiveLacksAreNamedAsAProblem() throws IOException {
     emptyTheArchive();
-    retireFiveTransactions();
+    retireFiveTransactions(cluster.committed);
 
     var _ = retirable(unbroken(cluster.committed, null));
 
     assertThat(health.problem()).isNotEmpty();
   }
 
-  private void retireFiveTransactions() {
+  @Test
+  void retiredRowsThatAreArchivedOrWereGivenUpAreNoProblem() throws IOException {
+    var state = new MemoryEngine();
+    state.replaceWith(cluster.committed.durableBatches());
+    retireFiveTransactions(state);
+    var _ = retirable(unbroken(state, null));
+
+    emptyTheArchive();
+    ArchiveIdentity.add(archive, ArchiveIdentity.Kind.LOST, "5", new byte[0]);
+    var _ = retirable(unbroken(state, null));
+
+    assertThat(health.problem()).isEmpty();
+  }
+
+  private void retireFiveTransactions(MemoryEngine state) {
     var writer = new BatchWriter();
-    writer.begin(cluster.term, last() + 1, 0);
+    writer.begin(cluster.term, state.position().seqno() + 1, 0);
     var horizon = new Horizon(1, 0, 0, 1, new TxId(1, 5), 0, 0, 0, List.of());
     writer.write(Space.of(Horizon.TABLE).key(Horizon.KEY), Json.write(horizon).array());
     writer.endTransaction();
-    cluster.committed.apply(List.of(writer.seal()));
+    state.apply(List.of(writer.seal()));
   }
 
   @Test
@@ -209,7 +221,7 @@ class UnbrokenLogTest {
         cluster.archive,
         retention,
         state,
-        () -> alone,
+        new SharedPlace(cluster.archive, "n0", () -> alone),
         () -> cluster.millis * 1_000_000,
         health::damaged);
   }

@@ -1,8 +1,10 @@
 package io.tidemark.sim;
 
 import com.google.common.collect.Comparators;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.server.archive.Archive;
@@ -126,6 +128,11 @@ final class Archiving implements ObjectStore {
     @Override
     public long nowNanos() {
       return node.machine().clock();
+    }
+
+    @Override
+    public Bytes sign(LogPosition committed) {
+      return Bytes.EMPTY; // Simulated nodes have no keys.
     }
 
     @Override

@@ -17,6 +17,8 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ArchiveSyncReply;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
+import io.tidemark.wire.v1.ArchiveTakeOverRequest;
+import io.tidemark.wire.v1.ArchiveWaiveRequest;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.ChangeMemberRequest;
@@ -179,6 +181,16 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   @Override
   public void archiveSync(ArchiveSyncRequest request, StreamObserver<ArchiveSyncReply> reply) {
     unary(Request.newBuilder().setArchiveSync(request), Reply::getArchiveSync, reply);
+  }
+
+  @Override
+  public void archiveTakeOver(ArchiveTakeOverRequest request, StreamObserver<AdminReply> reply) {
+    unary(Request.newBuilder().setArchiveTakeOver(request), Reply::getAdmin, reply);
+  }
+
+  @Override
+  public void archiveWaive(ArchiveWaiveRequest request, StreamObserver<AdminReply> reply) {
+    unary(Request.newBuilder().setArchiveWaive(request), Reply::getAdmin, reply);
   }
 
   @Override

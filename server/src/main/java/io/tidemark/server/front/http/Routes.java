@@ -15,6 +15,8 @@ import io.tidemark.api.TxId;
 import io.tidemark.server.front.request.RequestIdHeader;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
+import io.tidemark.wire.v1.ArchiveTakeOverRequest;
+import io.tidemark.wire.v1.ArchiveWaiveRequest;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.Call;
 import io.tidemark.wire.v1.Commit;
@@ -117,7 +119,7 @@ final class Routes {
                       target.choice("traffic", Map.of("true", true, "false", false), false)));
       case "GET /v1/digest" -> request.setDigest(digest());
       case "GET /v1/backup" -> backup();
-      case "POST /v1/archive" -> request.setArchiveSync(archiveSync());
+      case "POST /v1/archive" -> archive(request);
       case "POST /v1/transfer-leader" ->
           request.setTransferLeader(
               TransferLeaderRequest.newBuilder().setTo(target.text("to").orElse("")));
@@ -294,10 +296,18 @@ final class Routes {
     return digest;
   }
 
+  private Request.Builder archive(Request.Builder request) {
+    return switch (target.segment()) {
+      case "sync" -> request.setArchiveSync(archiveSync());
+      case "take-over" -> request.setArchiveTakeOver(ArchiveTakeOverRequest.getDefaultInstance());
+      case "waive" -> request.setArchiveWaive(ArchiveWaiveRequest.getDefaultInstance());
+      default ->
+          throw new TidemarkException(
+              ErrorCode.NOT_FOUND, "POST /v1/archive has only /sync, /take-over and /waive");
+    };
+  }
+
   private ArchiveSyncRequest.Builder archiveSync() {
-    if (!target.segment().equals("sync")) {
-      throw new TidemarkException(ErrorCode.NOT_FOUND, "there is only POST /v1/archive/sync");
-    }
     ArchiveSyncRequest.Builder sync = ArchiveSyncRequest.newBuilder();
     target.version("through").ifPresent(sync::setThrough);
     return sync;

@@ -10,6 +10,7 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.history.Backup;
 import io.tidemark.store.history.History;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ArchiveSyncReply;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
 import io.tidemark.wire.v1.BackupChunk;
@@ -66,6 +67,17 @@ final class Backups {
     return through
         .thenCompose(sources.archive()::sync)
         .thenApply(id -> ArchiveSyncReply.newBuilder().setThrough(Wire.version(id)).build());
+  }
+
+  CompletableFuture<AdminReply> takeOverArchive() {
+    return sources
+        .archive()
+        .takeOver()
+        .thenApply(done -> AdminReply.newBuilder().setMessage(done).build());
+  }
+
+  AdminReply waiveArchive() {
+    return AdminReply.newBuilder().setMessage(sources.archive().waive()).build();
   }
 
   /** This node may lag, so it learns from a majority what has been Committed by now, and waits. */

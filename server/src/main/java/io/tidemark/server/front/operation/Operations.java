@@ -212,6 +212,14 @@ public final class Operations {
         requireAdmin(caller);
         yield backups.syncArchive(request.getArchiveSync()).thenApply(reply::setArchiveSync);
       }
+      case ARCHIVE_TAKE_OVER -> {
+        requireAdmin(caller);
+        yield backups.takeOverArchive().thenApply(reply::setAdmin);
+      }
+      case ARCHIVE_WAIVE -> {
+        requireAdmin(caller);
+        yield CompletableFuture.completedFuture(reply.setAdmin(backups.waiveArchive()));
+      }
       case TRANSFER_LEADER -> {
         requireAdmin(caller);
         yield administration.transferLeader(origin, request).thenApply(reply::setAdmin);

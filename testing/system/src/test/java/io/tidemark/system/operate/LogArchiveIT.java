@@ -71,7 +71,8 @@ class LogArchiveIT {
       }
 
       shell.ok("tidemark init --dir new --from old");
-      String restore = Bucket.ENV + "tidemark restore --archive '%s' --to %s new/east-1/node.toml";
+      String restore =
+          Bucket.ENV + "tidemark restore --take-over --archive '%s' --to %s new/east-1/node.toml";
       assertThat(shell.run(restore.formatted(bucket.url(), "1.99999")).output())
           .contains("its last is");
       assertThat(shell.run(restore.formatted(bucket.url(), "2999-01-01T00:00:00Z")).output())
@@ -159,7 +160,8 @@ class LogArchiveIT {
     shell.ok("tidemark init --dir standby --from old");
     shell.ok("tidemark init --dir new --from old");
     shell.ok(
-        "tidemark restore --archive '%s' --to %s new/east-1/node.toml".formatted(url, between));
+        "tidemark restore --take-over --archive '%s' --to %s new/east-1/node.toml"
+            .formatted(url, between));
     Inventory restored = Inventory.read(folder.resolve("new"));
     try (var _ = startRestored(shell);
         var admin = connect(restored, restored.admin())) {
@@ -174,7 +176,7 @@ class LogArchiveIT {
     Files.move(archive, folder.resolve("unmounted"));
     Files.createDirectory(archive);
     assertThat(shell.run("tidemark restore old.backup standby/east-1/node.toml").output())
-        .contains("cannot read the revocations", "mount it, or make it");
+        .contains("cannot read the revocations", "mount it", "make that folder");
   }
 
   @Test

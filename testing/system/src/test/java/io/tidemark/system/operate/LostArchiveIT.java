@@ -91,8 +91,8 @@ class LostArchiveIT {
     shell.eventually("tidemark status --dir c", "is not there; mount it");
     inTheMountPoint = MoreFiles.listFiles(archive);
 
+    shell.ok("tidemark archive move --dir c --lost " + ConfigFile.read(config).archive().url());
     cluster.process(node.name()).kill();
-    Files.createDirectory(archive.resolve(ConfigFile.read(config).cluster()));
     Files.writeString(
         config,
         Files.readString(config)

@@ -1,0 +1,292 @@
+package io.tidemark.server.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.server.archive.ArchiveIdentity.Kind;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Gives a running cluster an archive in a new place, on an administrator's order. The new place
+ * gets its identity last, so no node uses it while it lacks retired rows. A move that fails can be
+ * run again, and goes on where it stopped.
+ */
+public final class ArchiveMove {
+  /**
+   * The cluster whose archive moves.
+   *
+   * @param firstTerm the term of its restore's mark, or 0 if that is unknown or it is no successor
+   * @param restored the last ID that its restore kept
+   * @param hasGivenUp whether it says that an ID is not in its history, as after a recovery
+   */
+  public record Cluster(
+      HistoryId history, long firstTerm, TxId restored, Predicate<TxId> hasGivenUp) {}
+
+  /** Waits until no node writes to the old place any more. */
+  public interface Pause {
+    void await() throws IOException;
+  }
+
+  private final Archive target;
+  private final Cluster cluster;
+  private final AtOnce atOnce;
+  private final Consumer<String> progress;
+  private final List<String> damaged = new ArrayList<>();
+  private final String attempt;
+  private long copied;
+
+  /** Contacts nothing yet. The progress is told of each object. */
+  public ArchiveMove(Archive target, Cluster cluster, AtOnce atOnce, Consumer<String> progress) {
+    this.target = target;
+    this.cluster = cluster;
+    this.atOnce = atOnce;
+    this.progress = progress;
+    attempt = target.key().nameOf(UUID.randomUUID().toString().getBytes(UTF_8));
+  }
+
+  /** The number of objects that have been copied. */
+  public long copied() {
+    return copied;
+  }
+
+  /** The objects of the old place that are damaged, and so were left out. */
+  public List<String> damaged() {
+    return damaged.stream().distinct().toList();
+  }
+
+  /**
+   * Begins an archive with nothing in it.
+   *
+   * @param lostThrough the rows that have retired through this sequence number are given up
+   */
+  public void begin(long lostThrough) throws IOException {
+    announce();
+    if (lostThrough > 0) {
+      ArchiveIdentity.giveUpThrough(target, lostThrough);
+    }
+    finish();
+  }
+
+  /**
+   * Copies an archive. If it is the cluster's own and not a parent's, the nodes then stop writing
+   * to it, and keep their logs until they are given the new URL.
+   */
+  public void from(Archive source, URI newUrl, Pause pause) throws IOException {
+    if (!KeyClaim.holds(source)) {
+      throw new IOException(
+          "the old place has no archive of this cluster. Mount it; or if it is gone for good, give --lost");
+    }
+    announce();
+    ArchiveIdentity old = ArchiveIdentity.read(source);
+    if (isTheTarget(old)) {
+      finish();
+      return;
+    }
+    boolean isOwn = isOwn(source, old);
+    if (isOwn) {
+      requireNoSuccessor(new Succession(source, old));
+    } else if (source.incarnation() == 0) {
+      throw new IOException("the old place has nothing of history " + cluster.history);
+    }
+    copyAll(source, isOwn);
+    if (isOwn) {
+      new Succession(source, old).leaveFor(newUrl);
+      pause.await();
+      copyAll(source, true);
+    }
+    for (ArchiveIdentity.Entry record : old.records()) {
+      if (record.incarnation() < source.incarnation()
+          ? record.kind() != Kind.LEFT && record.kind() != Kind.ARRIVING
+          : isOwn && record.kind() == Kind.LOST) {
+        target.put(record.nameIn(target), contentOf(source, record));
+      }
+    }
+    finish();
+    // The parents' objects in the new place are copies, which no other cluster uses.
+    if (cluster.firstTerm > 0) {
+      Succession.of(target).takeOver(cluster.firstTerm, cluster.restored);
+    }
+  }
+
+  /**
+   * After {@link #begin}, marks a place that was given up as moved, so that no restore takes it for
+   * current. It does nothing if that place is empty, or is the new one.
+   */
+  public void abandon(Archive source, URI newUrl) throws IOException {
+    ArchiveIdentity old = ArchiveIdentity.read(source);
+    if (!isTheTarget(old) && isOwn(source, old)) {
+      new Succession(source, old).leaveFor(newUrl);
+    }
+  }
+
+  /** Two URLs may name one place. */
+  private boolean isTheTarget(ArchiveIdentity other) {
+    return other.all(Kind.ARRIVING).stream().anyMatch(move -> move.value().equals(attempt));
+  }
+
+  private boolean isOwn(Archive place, ArchiveIdentity identity) throws IOException {
+    Optional<HistoryId> owner = identity.historyOf(place.incarnation());
+    return owner.isPresent() ? owner.get().equals(cluster.history) : place.lastSpan().isPresent();
+  }
+
+  /** Refuses a place that another history uses, and else marks it as being filled. */
+  private void announce() throws IOException {
+    target.store().create();
+    ArchiveIdentity identity = ArchiveIdentity.read(target);
+    var succession = new Succession(target, identity);
+    long own = target.incarnation();
+    boolean isUsed = KeyClaim.holds(target) || !identity.records().isEmpty();
+    boolean isOurs =
+        isOwn(target, identity)
+            || (identity.isArriving() && identity.first(Kind.ARRIVING, own).isPresent());
+    if ((isUsed && !isOurs) || identity.first(Kind.LEFT, own).isPresent()) {
+      throw new IOException(
+          "the new place has another history's archive, or one that has moved on; give an empty place");
+    }
+    requireNoSuccessor(succession);
+    ArchiveIdentity.add(target, Kind.ARRIVING, attempt, new byte[0]);
+    KeyClaim.make(target);
+  }
+
+  private static void requireNoSuccessor(Succession succession) throws IOException {
+    Optional<String> successor = succession.successor();
+    if (successor.isPresent()) {
+      throw new IOException(successor.get() + ", so only that cluster can move it");
+    }
+  }
+
+  private void finish() throws IOException {
+    ArchiveIdentity identity = ArchiveIdentity.read(target);
+    if (identity.historyOf(target.incarnation()).isEmpty()) {
+      new Succession(target, identity).register(cluster.history);
+    }
+  }
+
+  /** Retired rows go first. Whatever vouches for other objects goes after them. */
+  private void copyAll(Archive source, boolean isOwn) throws IOException {
+    long own = source.incarnation();
+    long kept = isOwn ? keptThrough(source) : Long.MAX_VALUE;
+    List<Long> incarnations =
+        source.incarnations().stream()
+            .filter(each -> each < own || (isOwn && each == own))
+            .toList();
+    for (String kind : List.of("appends", "log", "pieces", "state", "checked")) {
+      for (long incarnation : incarnations) {
+        boolean isWhole = incarnation < own || kept == Long.MAX_VALUE || kind.equals("pieces");
+        copy(
+            source,
+            source.in(incarnation).folder(kind),
+            name -> isWhole || seqnoOf(source, name).filter(at -> at <= kept).isPresent());
+      }
+    }
+    copy(source, source.revocationFolder(), _ -> true);
+  }
+
+  /** After a recovery, the archive's last chunks may hold commits that the cluster gave up. */
+  private long keptThrough(Archive source) throws IOException {
+    long kept = Long.MAX_VALUE;
+    TxId vouched = LogReach.of(source).vouched();
+    if (vouched.seqno() > 0 && cluster.hasGivenUp.test(vouched)) {
+      kept = 0;
+    }
+    for (Optional<Archive.Span> span = source.lastSpan();
+        span.isPresent();
+        span = source.lastSpanBefore(span.get().last())) {
+      try {
+        if (!cluster.hasGivenUp.test(source.get(span.get()).end())) {
+          return Math.max(kept, span.get().last());
+        }
+        kept = 0;
+      } catch (DamagedObjectException _) {
+        // It is not copied anyway.
+      }
+    }
+    return kept;
+  }
+
+  private static Optional<Long> seqnoOf(Archive source, String name) {
+    return source
+        .spanOf(name)
+        .or(() -> source.appends().spanOf(name))
+        .map(Archive.Span::last)
+        .or(
+            () ->
+                name.startsWith(source.folder("state"))
+                    ? StateCopy.parse(name).map(copy -> copy.position().seqno())
+                    : ChunkHead.parse(name).map(head -> head.end().seqno()));
+  }
+
+  private void copy(Archive source, String folder, Predicate<String> isWanted) throws IOException {
+    source.forEachPage(
+        folder,
+        names ->
+            atOnce.forEach(
+                lacking(folder, names).stream().filter(isWanted).toList(),
+                name -> copy(source, name),
+                (name, isSound) -> {
+                  if (isSound) {
+                    progress.accept(
+                        "Copied %,d objects, the last being %s".formatted(++copied, name));
+                  } else {
+                    damaged.add(name);
+                  }
+                }));
+  }
+
+  /** Those of these sorted names that the new place does not have. */
+  private TreeSet<String> lacking(String folder, List<String> names) throws IOException {
+    var lacking = new TreeSet<>(names);
+    String after = names.isEmpty() ? "" : names.getFirst().replaceFirst(".$", "");
+    while (!lacking.isEmpty() && after.compareTo(lacking.last()) < 0) {
+      List<String> present = target.store().list(folder, after, Archive.PAGE);
+      if (present.isEmpty()) {
+        break;
+      }
+      present.forEach(lacking::remove);
+      after = present.getLast();
+    }
+    return lacking;
+  }
+
+  /** False if the original is damaged. */
+  private boolean copy(Archive source, String name) throws IOException {
+    byte[] content;
+    try {
+      content = source.get(name);
+    } catch (DamagedObjectException _) {
+      return false;
+    } catch (NoSuchFileException _) {
+      return true; // The retention has deleted it.
+    }
+    for (int tries = 1; ; tries++) {
+      target.put(name, content);
+      try {
+        var _ = target.get(name);
+        return true;
+      } catch (DamagedObjectException e) {
+        if (tries == 3) {
+          target.store().delete(name); // The next attempt would take it for copied.
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static byte[] contentOf(Archive source, ArchiveIdentity.Entry record) throws IOException {
+    try {
+      return source.get(record.nameIn(source));
+    } catch (DamagedObjectException _) {
+      return new byte[0];
+    }
+  }
+}

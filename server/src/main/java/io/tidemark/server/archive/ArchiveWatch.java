@@ -1,0 +1,135 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.history.ArchiveEvidence.State;
+import io.tidemark.log.LogPosition;
+import io.tidemark.server.archive.ArchiveAccess.Decision;
+import io.tidemark.server.archive.ArchiveAccess.Use;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node's latest look at the archive has shown: whether it may write there, and which commits
+ * the archive proves. The replica goes by that after a roll call. One thread calls {@link #look},
+ * and any other the rest.
+ */
+final class ArchiveWatch {
+  /** A request that hangs does not fail, so an older look counts as none. */
+  private static final long FRESH_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final ArchiveEvidence SILENT = without(State.NOT_REACHED, "it has not answered");
+  private static final ArchiveEvidence WAIVED = without(State.WAIVED, "");
+
+  private record Look(@Nullable Use use, ArchiveEvidence evidence, long nanos) {}
+
+  private final Archive archive;
+  private final ArchiveAccess access;
+  private final LongSupplier clock;
+  private volatile Look latest = new Look(null, SILENT, 0);
+  private volatile boolean isWaived;
+  private volatile Optional<LogPosition> end = Optional.empty();
+  private volatile Optional<LogPosition> contradiction = Optional.empty();
+
+  ArchiveWatch(Archive archive, ArchiveAccess access, LongSupplier nanoClock) {
+    this.archive = archive;
+    this.access = access;
+    this.clock = nanoClock;
+  }
+
+  /**
+   * Asks the archive, and waits for it.
+   *
+   * @param checked how far this node has compared the archive with its log
+   */
+  void look(ArchiveAccess.Self self, TxId checked) throws IOException {
+    try {
+      Decision decision = access.decide(self);
+      ArchiveEvidence found =
+          switch (decision.use()) {
+            case WRITES -> heads(checked);
+            case READS -> without(State.NONE, decision.reason());
+            case STOPS -> without(State.TAKEN_OVER, decision.reason());
+          };
+      publish(decision.use(), found);
+      isWaived = false;
+    } catch (IOException | RuntimeException e) {
+      // An outage neither ends a stop, nor makes a rehearsal wait for its parent's archive.
+      if (latest.use == null || latest.use == Use.WRITES) {
+        publish(null, without(State.NOT_REACHED, ArchiveHealth.reasonOf(e)));
+      }
+      throw e;
+    }
+  }
+
+  /** Whether the latest look allowed this use. */
+  boolean allows(Use use) {
+    return latest.use == use;
+  }
+
+  /** It never waits, and gives the same object for as long as nothing changes. */
+  ArchiveEvidence evidence() {
+    Look look = latest;
+    boolean isStale = look.use == Use.WRITES && clock.getAsLong() - look.nanos > FRESH_NANOS;
+    if (look.use != null && !isStale) {
+      return look.evidence;
+    }
+    return isWaived ? WAIVED : isStale ? SILENT : look.evidence;
+  }
+
+  /** Lets a roll call end without the archive, until it is next reached. False if it is reached. */
+  boolean waive() {
+    State state = evidence().state();
+    isWaived = state == State.NOT_REACHED || state == State.WAIVED;
+    return isWaived;
+  }
+
+  /** The last commit that the archive has been seen to hold. */
+  Optional<LogPosition> end() {
+    return end;
+  }
+
+  /** The end of a chunk that differs from this node's committed log, if one has been met. */
+  Optional<LogPosition> contradiction() {
+    return contradiction;
+  }
+
+  void noteContradiction(@Nullable LogPosition archived) {
+    contradiction = Optional.ofNullable(archived);
+  }
+
+  /**
+   * A writer may have stopped between a chunk and its head, so a first look reads the chunk too.
+   */
+  private ArchiveEvidence heads(TxId checked) throws IOException {
+    Optional<LogPosition> known = end;
+    long knownSeqno = known.map(LogPosition::seqno).orElse(0L);
+    end =
+        latest.use == Use.WRITES
+            ? ChunkHead.newest(archive, head -> head.end().seqno() > knownSeqno)
+                .map(ChunkHead::end)
+                .or(() -> known)
+            : archive.end(checked);
+    return new ArchiveEvidence(
+        State.REACHED,
+        Stream.concat(contradiction.stream(), end.stream())
+            .map(archive::headAt)
+            .distinct()
+            .toList(),
+        "");
+  }
+
+  private void publish(@Nullable Use use, ArchiveEvidence found) {
+    ArchiveEvidence before = latest.evidence;
+    latest = new Look(use, found.equals(before) ? before : found, clock.getAsLong());
+  }
+
+  private static ArchiveEvidence without(State state, String detail) {
+    return new ArchiveEvidence(state, List.of(), detail);
+  }
+}

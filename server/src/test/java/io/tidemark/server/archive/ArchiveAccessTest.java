@@ -1,0 +1,242 @@
+package io.tidemark.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.api.history.SignedHead;
+import io.tidemark.consensus.history.ArchiveEvidence.State;
+import io.tidemark.log.LogPosition;
+import io.tidemark.server.archive.ArchiveAccess.Self;
+import io.tidemark.server.archive.ArchiveAccess.Use;
+import io.tidemark.server.heads.HeadSigner;
+import io.tidemark.server.heads.HeadVerifier;
+import io.tidemark.server.identity.CertificateAuthority;
+import io.tidemark.store.engine.MemoryEngine;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Who may write to an archive, and what the replica is told of it. */
+class ArchiveAccessTest {
+  private static final long RESTORED_AT = 5000;
+  private static final TxId CUT = new TxId(1, 1);
+  private static final Self FOUNDED = new Self(history('a'), 0, false, true, false);
+  private static final Self RESTORED = new Self(history('b'), RESTORED_AT, false, true, false);
+
+  private final Random random = new Random(1);
+  private final FaultyStore store = new FaultyStore(random);
+  private final Archive archive = new Archive(store, ArchiveKey.generate(), "c", 0);
+  private final Archive successors = archive.in(4000);
+  private long nanos;
+
+  @TempDir Path scratch;
+
+  @Test
+  void onlyTheFounderWithThePermitBeginsAnArchiveAndOnlyOnce() throws IOException {
+    assertThatThrownBy(() -> use(archive, FOUNDED)).hasMessageContaining("is not there");
+    assertThat(store.objects).isEmpty();
+
+    found();
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.WRITES);
+
+    store.objects.clear();
+    assertThatThrownBy(() -> use(archive, FOUNDED)).hasMessageContaining("is not there");
+    assertThat(store.objects).isEmpty();
+  }
+
+  @Test
+  void thePermitOutlastsAnOutageAtTheFounding() throws IOException {
+    permit().grant();
+    store.faults = 1;
+    assertThatThrownBy(() -> use(archive, FOUNDED)).hasMessage("it is down");
+
+    store.faults = 0;
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.WRITES);
+  }
+
+  @Test
+  void aSecondFoundingIsRefusedAndStopsIfItHappensAnyway() throws IOException {
+    found();
+    var before = Map.copyOf(store.objects);
+    var again = new Self(history('0'), 0, false, true, false);
+
+    assertThat(NewArchive.objection(archive, ArchiveIdentity.read(archive), again.history()))
+        .hasValueSatisfying(text -> assertThat(text).contains(FOUNDED.history().hex()));
+    assertThat(use(archive, again)).isEqualTo(Use.STOPS);
+    permit().grant();
+    assertThat(use(archive, again)).isEqualTo(Use.STOPS);
+    assertThat(store.objects).isEqualTo(before);
+  }
+
+  @Test
+  void aNodeWithAnotherKeyIsKeptOutEvenIfEveryObjectIsDamaged() throws IOException {
+    found();
+    store.names("/").forEach(store::damage);
+
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.WRITES);
+    assertThatThrownBy(() -> use(new Archive(store, ArchiveKey.generate(), "c", 0), FOUNDED))
+        .hasMessageContaining("another key");
+  }
+
+  @Test
+  void aRehearsalWritesNothingAndATakeOverStopsTheParent() throws IOException {
+    found();
+    var before = Map.copyOf(store.objects);
+    assertThat(use(successors, RESTORED)).isEqualTo(Use.READS);
+    var byAnEarlierRelease = new Self(history('e'), RESTORED_AT, true, true, false);
+    assertThat(use(successors, byAnEarlierRelease)).isEqualTo(Use.READS);
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.WRITES);
+    assertThat(store.objects).isEqualTo(before);
+
+    Succession.of(successors).takeOver(RESTORED_AT, CUT);
+
+    assertThat(use(successors, RESTORED)).isEqualTo(Use.WRITES);
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.STOPS);
+    var fromACopyOfTheFolder = new Self(history('c'), RESTORED_AT + 1, false, true, false);
+    assertThat(use(successors, fromACopyOfTheFolder)).isEqualTo(Use.READS);
+    var fromACopyOfTheDisk = new Self(history('0'), RESTORED_AT, false, true, false);
+    assertThat(use(successors, fromACopyOfTheDisk)).isEqualTo(Use.STOPS);
+  }
+
+  @Test
+  void aSuccessorTakesNeitherAnEmptyMountNorAnOldCopyForItsArchive() throws IOException {
+    assertThatThrownBy(() -> use(successors, RESTORED)).hasMessageContaining("is not there");
+
+    found();
+    var hasArchived = new Self(RESTORED.history(), RESTORED_AT, false, true, true);
+    assertThatThrownBy(() -> use(successors, hasArchived)).hasMessageContaining("is not there");
+  }
+
+  @Test
+  void anUpgradedClusterAdoptsItsArchiveAtTheMarkButNeverAnEmptyMount() throws IOException {
+    var beforeMark = new Self(history('d'), 0, true, false, true);
+    var afterMark = new Self(history('d'), 0, true, true, true);
+    assertThatThrownBy(() -> use(archive, afterMark)).hasMessageContaining("is not there");
+    var _ = archived(cluster());
+
+    assertThat(use(archive, beforeMark)).isEqualTo(Use.WRITES);
+    assertThat(store.names("/identity/")).isEmpty();
+    assertThat(use(archive, afterMark)).isEqualTo(Use.WRITES);
+    assertThat(ArchiveIdentity.read(archive).historyOf(0)).contains(afterMark.history());
+  }
+
+  @Test
+  void anArchiveThatHasMovedOnCountsAsDown() throws IOException {
+    found();
+    Succession.of(archive).leaveFor(URI.create("s3://next/place"));
+
+    assertThatThrownBy(() -> use(archive, FOUNDED)).hasMessageContaining("s3://next/place");
+  }
+
+  @Test
+  void theReplicaIsShownTheNewestHeadOnlyWhileTheArchiveAnswers() throws IOException {
+    found();
+    ArchivedCluster cluster = cluster();
+    ArchiveWatch watch = watch(archive);
+    assertThat(watch.evidence().state()).isEqualTo(State.NOT_REACHED);
+
+    for (int chunk = 0; chunk < 2; chunk++) {
+      TxId last = archived(cluster);
+      watch.look(FOUNDED, TxId.ZERO);
+      assertThat(watch.evidence().heads()).map(Head::id).containsExactly(last);
+    }
+
+    nanos += Duration.ofMinutes(1).toNanos();
+    assertThat(watch.evidence().state()).isEqualTo(State.NOT_REACHED);
+  }
+
+  @Test
+  void aChunksHeadIsSignedAndNamesTheCommitThatTheReplicaIsShown() throws IOException {
+    var authority = CertificateAuthority.create("c");
+    var tls =
+        authority.issue(new Principal("n0", Role.NODE), List.of("localhost"), Duration.ofDays(1));
+    var verifier = new HeadVerifier("c", () -> List.of(authority.certificate()), _ -> false);
+    found();
+    ArchivedCluster cluster = cluster();
+    cluster.signer = new HeadSigner("n0", () -> tls);
+    var _ = archived(cluster);
+    ArchiveWatch watch = watch(archive);
+    watch.look(FOUNDED, TxId.ZERO);
+
+    ChunkHead stored = ChunkHead.newest(archive, ChunkHead.Listed::byWriter).orElseThrow();
+
+    assertThat(verifier.verify(stored.note()))
+        .map(SignedHead::head)
+        .contains(watch.evidence().heads().getFirst());
+  }
+
+  @Test
+  void aWaiverLastsUntilTheArchiveIsNextReached() throws IOException {
+    found();
+    ArchiveWatch watch = watch(archive);
+    assertThat(watch.waive()).isTrue();
+    failALook(watch);
+    assertThat(watch.evidence().state()).isEqualTo(State.WAIVED);
+
+    watch.look(FOUNDED, TxId.ZERO);
+    assertThat(watch.waive()).isFalse();
+    failALook(watch);
+    assertThat(watch.evidence().state()).isEqualTo(State.NOT_REACHED);
+  }
+
+  @Test
+  void neitherAnOutageNorAWaiverLiftsATakeOver() throws IOException {
+    found();
+    Succession.of(successors).takeOver(RESTORED_AT, CUT);
+    ArchiveWatch watch = watch(archive);
+    watch.look(FOUNDED, TxId.ZERO);
+
+    failALook(watch);
+    assertThat(watch.waive()).isFalse();
+    assertThat(watch.evidence().state()).isEqualTo(State.TAKEN_OVER);
+  }
+
+  private void failALook(ArchiveWatch watch) {
+    store.faults = 1;
+    assertThatThrownBy(() -> watch.look(FOUNDED, TxId.ZERO)).hasMessage("it is down");
+    store.faults = 0;
+  }
+
+  private void found() throws IOException {
+    permit().grant();
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.WRITES);
+  }
+
+  private Use use(Archive place, Self self) throws IOException {
+    return new ArchiveAccess(place, permit()).decide(self).use();
+  }
+
+  private ArchiveWatch watch(Archive place) {
+    return new ArchiveWatch(place, new ArchiveAccess(place, permit()), () -> nanos);
+  }
+
+  private NewArchive permit() {
+    return new NewArchive(scratch.resolve("archive"));
+  }
+
+  private ArchivedCluster cluster() {
+    return new ArchivedCluster(
+        archive, new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
+  }
+
+  private static TxId archived(ArchivedCluster cluster) throws IOException {
+    cluster.commit();
+    cluster.settle();
+    return cluster.committed.position();
+  }
+
+  private static HistoryId history(char digit) {
+    return new HistoryId(String.valueOf(digit).repeat(2 * HistoryId.BYTES));
+  }
+}

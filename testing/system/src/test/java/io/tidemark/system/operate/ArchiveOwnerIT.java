@@ -1,0 +1,121 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.admin.Inventory;
+import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.cluster.Ports;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whose an archive is, on real nodes: rehearsals, take-overs, moves and the waiver. */
+@Timeout(400)
+class ArchiveOwnerIT {
+  private static final String WRITABLE = "\"writable\":true";
+  private static final String CHECKSUMS =
+      "sh -c 'find archive -type f -exec sha256sum {} + | sort; find archive | sort'";
+
+  @TempDir Path folder;
+  private Shell shell;
+
+  @BeforeEach
+  void openShell() {
+    shell = new Shell(folder);
+  }
+
+  @Test
+  void aRehearsalLeavesTheArchiveAloneUntilItTakesOverAndStopsItsParent() throws IOException {
+    try (var parent = options(1).archive(url("archive"), null).start()) {
+      String node = parent.file().names().getFirst();
+      shell.ok("tidemark put --dir old notes k real");
+      shell.ok("tidemark archive sync --dir old");
+      parent.process(node).stop();
+      String before = shell.ok(CHECKSUMS);
+
+      shell.ok(
+          "tidemark init --dir new --from old --memory 256MiB east=127.0.0.1:" + Ports.find(3));
+      assertThat(
+              shell.ok(
+                  "tidemark restore --archive %s new/east-1/node.toml".formatted(url("archive"))))
+          .contains("archive nothing");
+      try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
+        shell.eventually("tidemark status --dir new --json", WRITABLE);
+        shell.ok("tidemark put --dir new notes k rehearsed");
+        shell.ok("tidemark cert issue --dir new --role member south");
+        shell.ok("tidemark cert revoke --dir new --name south");
+        shell.failsInTheEnd("tidemark archive sync --dir new --wait", "archives nothing");
+        assertThat(shell.ok("tidemark status --dir new")).contains("archives nothing");
+        assertThat(shell.ok(CHECKSUMS)).isEqualTo(before);
+
+        parent.start(List.of(node));
+        shell.ok("tidemark archive take-over --dir new");
+        shell.ok("tidemark archive sync --dir new");
+        shell.eventually("tidemark status --dir old", "taken over");
+        assertThat(shell.run("tidemark put --dir old --timeout 2 notes k late").exitCode())
+            .isNotZero();
+      }
+
+      // The manual's way to undo a take-over.
+      long incarnation = Inventory.read(folder.resolve("new")).incarnation();
+      shell.ok("sh -c 'rm -r archive/*/*%d archive/*/identity/*%1$d-*'".formatted(incarnation));
+      shell.eventually("tidemark status --dir old --json", WRITABLE);
+      assertThat(shell.ok("tidemark get --dir old notes k")).contains("real");
+    }
+  }
+
+  @Test
+  void anArchiveIsAddedWaitedForWaivedAndMoved() throws IOException {
+    try (var cluster = options(3).start()) {
+      List<String> nodes = cluster.file().names();
+      shell.ok("tidemark put --dir old notes k first");
+      shell.ok("tidemark archive move --dir old " + url("archive"));
+
+      Files.move(folder.resolve("archive"), folder.resolve("unmounted"));
+      Files.createDirectory(folder.resolve("archive"));
+      for (String node : nodes) {
+        cluster.powerOff(node);
+      }
+      for (String node : nodes) {
+        cluster.process(node).launch();
+      }
+      for (String node : nodes) {
+        shell.eventually("tidemark status --dir old --node " + node, "archive waive");
+      }
+      assertThat(shell.run("tidemark status --dir old").exitCode()).isNotZero();
+      shell.ok("tidemark archive waive --dir old");
+      shell.eventually("tidemark status --dir old --json", WRITABLE);
+      assertThat(folder.resolve("archive")).isEmptyDirectory();
+      shell.ok("mv -T unmounted archive");
+      shell.ok("tidemark archive sync --dir old");
+
+      shell.ok("tidemark archive move --dir old " + url("second"));
+      for (String node : nodes) {
+        cluster.process(node).stop();
+        cluster.start(List.of(node));
+      }
+      shell.ok("tidemark put --dir old notes k second");
+      shell.ok("tidemark archive sync --dir old");
+    }
+
+    shell.ok("tidemark init --dir new --from old");
+    String restore = "tidemark restore --archive %s new/east-1/node.toml";
+    assertThat(shell.run(restore.formatted(url("archive"))).output()).contains("has moved to");
+    shell.ok(restore.formatted(url("second") + " --take-over"));
+  }
+
+  private ClusterOptions options(int voters) {
+    return LocalCluster.options().folder(folder.resolve("old")).voters(voters).small();
+  }
+
+  private URI url(String name) {
+    return URI.create("file://" + folder.resolve(name));
+  }
+}
