@@ -1,0 +1,66 @@
+# Whose an archive is
+
+**Decided:** an archive names the history that writes to it. Only a founding, a restore, the upgrade or `archive move` writes that name, and a restored cluster only reads until an operator lets it take over.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+## The problem
+
+Release 0.2.0 guessed three things about [its archive](archive.md), and each guess lost data.
+
+| Question | The guess | How it failed |
+| --- | --- | --- |
+| Is this empty place new, or not mounted? | The node's permit and bookmark, and then a vote of the majority | It took [three](bugs/empty-mount-point-is-filled.md) [separate](bugs/joining-node-fills-an-empty-mount-point.md) [fixes](bugs/founder-archives-to-its-own-disk.md), and a changed `url` still [stranded the retired rows](bugs/new-archive-strands-retired-rows.md) |
+| Which incarnation is the real cluster? | The newest, unless an earlier one wrote last | [A rehearsal became the real restore](bugs/rehearsal-becomes-the-real-restore.md) |
+| Where did the log end? | One receipt, overwritten after each chunk | [A write-once bucket kept the first one](bugs/write-once-bucket-hides-a-missing-end.md) |
+
+Two pairs of tests left the same objects in the archive and needed opposite answers. No better guess could pass both, so the archive needed one more fact, and only an operator has it.
+
+## The identity
+
+It is a few small objects, each written once. Who may write follows from their names alone, so one listing decides it, and a flipped bit cannot lock a cluster out.
+
+| Who makes it at a founding | Verdict |
+| --- | --- |
+| The administrator's machine | It often cannot reach the place: a folder is mounted on the nodes, and a bucket's credentials are theirs |
+| Every founder | Each one whose mount is missing would begin an archive of its own |
+| A majority's vote, as before | It cannot tell a founding from a changed `url`, or from a share that all nodes have lost |
+| **One founder, once, on the founding order** | Chosen. At most one place ever gets the identity, and for all others an empty place is down |
+
+The price is that this founder may be the one with a missing mount or a wrong key, which the vote would have outvoted. The other nodes then report the archive as down and keep their logs.
+Nothing retires, and `archive sync` fails, until a second node has stored a head in the same place. So it costs an operator's attention and no data. A cluster of one has nobody to compare with.
+
+That second node's head is also what lets a larger cluster [fill a hole](bugs/leader-alone-vouches-for-a-hole.md).
+
+## Take-overs
+
+| Option | Verdict |
+| --- | --- |
+| Write by default, with a flag for rehearsals | Whoever forgets the flag poisons production in silence |
+| Refuse a restore that names neither | It breaks every rehearsal's script, and adds a question in the worst hour |
+| **Read by default, with `--take-over` for the real one** | Chosen. Whoever forgets it is told by `restore`, `status`, the alert and `archive sync`, and can take over later |
+
+`archive sync` fails on a cluster that only reads. Letting it pass would keep more rehearsal scripts running, but a script that forgot `--take-over` would then be told that its payments are safe.
+
+A take-over's record stops the parent, orders the incarnations for later restores, and bounds their first term from below. It is also the word that the retention needed to [delete the parent's objects](bugs/retention-spares-earlier-incarnations.md).
+An archive of 0.2.0 has no such records. Where two of its incarnations each hold what the other lacks, a restore now asks the operator.
+
+## A head for each chunk
+
+The writer and each reader store a head under a name of its own, and the names count down, so that one short listing finds the newest. A chunk counts as archived only once its head is stored.
+The head has the log's position and hash, which gives a restore its end, gives a starting node its floor, and lets any log with that position [rewrite an unreadable chunk](bugs/unreadable-last-chunk-stops-the-archive.md).
+
+A head carries the node's signed note, as clients get it. Nodes do not go by that signature, but by the archive's own seal. Whoever has the archive's key could forge the chunk itself, and a floor that depended on the signature would vanish when its certificate was revoked.
+
+After a roll call the cluster waits for that floor, where 0.2.0 gave up after 3 s. A power cut with the archive down therefore needs an operator now, who runs `archive waive`.
+
+## Cost
+
+A chunk costs up to three small puts in place of one, and each look at the archive lists the identity and the newest heads. None of that is on a commit's path. It was not timed.
+Heads stay until the retention deletes their chunks.
+
+## What is left
+
+- A leader whose `url` leads to a stale copy of the whole archive finds an identity and other nodes' heads there. Rows that it stores to fill a hole are then only in that copy.
+- A restore begins an archive if its own place is empty. A rehearsal can therefore occupy the place of an archive that has been emptied, and production then needs another place.
+- The parent learns of a take-over only from the archive. What it commits until then, or while it cannot reach the archive, is not in its successor.
