@@ -121,6 +121,11 @@ final class Archiving implements ObjectStore {
     }
 
     @Override
+    public String name() {
+      return node.machine().name();
+    }
+
+    @Override
     public int turn() {
       return node.machine().index() % 2;
     }
