@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -244,7 +245,7 @@ public final class ArchiveMove {
   }
 
   /** Those of these sorted names that the new place does not have. */
-  private TreeSet<String> lacking(String folder, List<String> names) throws IOException {
+  private Set<String> lacking(String folder, List<String> names) throws IOException {
     var lacking = new TreeSet<>(names);
     String after = names.isEmpty() ? "" : names.getFirst().replaceFirst(".$", "");
     while (!lacking.isEmpty() && after.compareTo(lacking.last()) < 0) {
