@@ -83,7 +83,7 @@ record ClusterStatus(
               && end.compareTo(highest(answers, NodeStatus::getDurable)) > 0
           ? Optional.of(
               ("it holds %s, which no node that answers has. If the disks that have it are lost,"
-                      + " restore from the archive; after 'recover' nothing would be served")
+                      + " restore from the archive; 'recover' would have to give it up")
                   .formatted(end))
           : Optional.empty();
     }

@@ -293,7 +293,6 @@ final class Assembly implements AutoCloseable {
                 core,
                 proposing,
                 (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
-                (_, committed) -> mayServe(committed),
                 archive::evidence,
                 onFailure));
     var replica =
@@ -330,13 +329,6 @@ final class Assembly implements AutoCloseable {
     LogbookKeeper keeper = own(new LogbookKeeper(logbook, held, onFailure));
     core.afterStep(keeper::look);
     keeper.start();
-  }
-
-  /**
-   * A later incarnation has only restored states, so one with older terms was founded by mistake.
-   */
-  private boolean mayServe(TxId committed) {
-    return committed.term() >= config.incarnation();
   }
 
   private <T extends AutoCloseable> T own(T part) {

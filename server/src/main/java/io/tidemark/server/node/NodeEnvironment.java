@@ -11,7 +11,6 @@ import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Entry;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.NodeId;
-import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.WitnessState;
 import io.tidemark.server.front.operation.Revocations;
@@ -34,7 +33,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -63,7 +61,6 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final CoreThread core;
   private final Proposing proposing;
   private final ObjLongConsumer<String> onCheckpointNeeded;
-  private final BiPredicate<TermHistory, TxId> mayServe;
   private final Supplier<ArchiveEvidence> archive;
 
   private final ConsensusLanes lanes;
@@ -79,7 +76,6 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       CoreThread core,
       Proposing proposing,
       ObjLongConsumer<String> onCheckpointNeeded,
-      BiPredicate<TermHistory, TxId> mayServe,
       Supplier<ArchiveEvidence> archive,
       Consumer<Throwable> onFailure) {
     this.self = self;
@@ -88,7 +84,6 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     this.revocations = revocations;
     this.core = core;
     this.proposing = proposing;
-    this.mayServe = mayServe;
     this.archive = archive;
 
     this.onCheckpointNeeded = onCheckpointNeeded;
@@ -173,11 +168,6 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   @Override
   public long dateAfter(long latestMillis) {
     return storage.clock().ledger().dateAfter(latestMillis);
-  }
-
-  @Override
-  public boolean mayServe(TermHistory terms, TxId committed) {
-    return mayServe.test(terms, committed);
   }
 
   @Override

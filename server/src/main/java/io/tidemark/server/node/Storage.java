@@ -100,7 +100,11 @@ record Storage(
       var state =
           new StateFacts(engine.position(), flushed.read(), InstalledPosition.read(folder.path()));
       var machine =
-          new MachineFacts(config.memberNames(), witness.read().orElse(null), logbook.held());
+          new MachineFacts(
+              config.memberNames(),
+              config.incarnation(),
+              witness.read().orElse(null),
+              logbook.held());
       StartDecision decision =
           Start.on(
               log,

@@ -1,13 +1,11 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.NodeId;
-import io.tidemark.log.TermHistory;
 import io.tidemark.log.WitnessState;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -83,13 +81,6 @@ public interface Environment {
   /** Until it does, only its own clock would date what it runs. */
   default boolean knowsTime() {
     return !clockDoubt().equals(ChronoUnit.FOREVER.getDuration());
-  }
-
-  /**
-   * False while something outside the log, such as the archive, may know of commits that it lacks.
-   */
-  default boolean mayServe(TermHistory terms, TxId committed) {
-    return true;
   }
 
   default ArchiveEvidence archive() {

@@ -272,7 +272,7 @@ public final class Replica {
     // A leader's window speaks for the cluster only if it holds the whole log.
     boolean partial = consensus.isLeader() && !applied.equals(log.last());
     Stop stop = consensus.stop();
-    boolean mayServe = environment.mayServe(log.terms(), applier.committed()) && stop == null;
+    boolean mayServe = stop == null;
     boolean knowsTime = environment.knowsTime();
     return new Standing(
         consensus.term(),

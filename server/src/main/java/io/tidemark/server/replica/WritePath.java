@@ -113,8 +113,6 @@ final class WritePath {
     followRole();
     TxId last = log.last();
     able = consensus.canPropose() && environment.knowsTime() && store.head().equals(last);
-    // A follower that cannot reach the archive still proposes, and a restore would lose its writes.
-    able = able && environment.mayServe(log.terms(), consensus.committed());
     able = able && store.knowsLatestDate();
     boolean hasRoom = able && !store.isFull();
     if (hasRoom || !consensus.isLeader()) {

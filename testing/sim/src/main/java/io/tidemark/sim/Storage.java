@@ -97,7 +97,7 @@ final class Storage {
             log,
             new StateFacts(position, Optional.empty(), Optional.of(folder.checkpoint())),
             new FolderFacts(true, false, new Stored.Present<>(List.of()), founder),
-            new MachineFacts(List.of(), machine.witness(), machine.logbook().held()),
+            new MachineFacts(List.of(), 0, machine.witness(), machine.logbook().held()),
             _ -> {}));
   }
 

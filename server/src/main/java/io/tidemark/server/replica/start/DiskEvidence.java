@@ -81,11 +81,16 @@ public record DiskEvidence(
    * What the machine keeps outside the data folder.
    *
    * @param members the sorted names in the configuration
+   * @param incarnation 0 unless the configuration continues another cluster. A restore into it
+   *     begins in this term or a later one
    * @param witness what the last process told its peers; null after a reboot
    * @param logbook a commit that the data folder has held. It outlives a reboot, but may be late
    */
   public record MachineFacts(
-      List<String> members, @Nullable WitnessState witness, Stored<TxId> logbook) {
+      List<String> members,
+      long incarnation,
+      @Nullable WitnessState witness,
+      Stored<TxId> logbook) {
     /** Only a node that has been confirmed leaves a witness or a logbook. */
     public boolean hasRun() {
       return witness != null || !logbook.isAbsent();

@@ -53,7 +53,19 @@ public final class StartRules {
     if (!evidence.folder().identityIsSound()) {
       return refuse(Fault.LOG, "the record of its identity is damaged");
     }
-    return mismatch(evidence.log(), evidence.state()).or(() -> otherMembers(evidence));
+    return mismatch(evidence.log(), evidence.state())
+        .or(() -> otherMembers(evidence))
+        .or(() -> neverRestored(evidence));
+  }
+
+  /** Release 0.2.0 let a successor found itself empty by mistake, and then served nothing. */
+  private static Optional<Refuse> neverRestored(DiskEvidence evidence) {
+    TxId last = evidence.log().last();
+    return last.seqno() > 0 && last.term() < evidence.machine().incarnation()
+        ? refuse(
+            Fault.CONFIGURATION,
+            "it should continue another cluster, but was founded without a restore; begin again with 'tidemark init --from'")
+        : Optional.empty();
   }
 
   /** The log must continue from the state. Otherwise one is damaged, or was restored alone. */

@@ -49,6 +49,7 @@ class StartTest {
   private DiskLabel label = new DiskLabel("d1");
   private @Nullable HistoryId pinned;
   private List<String> configured = List.of("n1", "n2", "n3");
+  private long incarnation;
   private Stored<List<String>> recorded = new Stored.Present<>(configured);
   private @Nullable WitnessState witness;
   private Stored<TxId> logbook = new Stored.Present<>(LAST);
@@ -212,6 +213,14 @@ class StartTest {
   }
 
   @Test
+  void aSuccessorThatWasFoundedWithoutItsRestoreDoesNotStart() {
+    incarnation = LAST.term();
+    assertThat(start()).isNotInstanceOf(Refuse.class);
+    incarnation++;
+    assertRefused(Fault.CONFIGURATION, "founded without a restore");
+  }
+
+  @Test
   void aNodeDoesNotStartWithOtherMembersThanItHadBefore() {
     configured = List.of("n1");
     assertRefused(Fault.CONFIGURATION, "a cluster of n1, n2, n3");
@@ -263,7 +272,7 @@ class StartTest {
               isCopy,
               recorded,
               new Founder("c", "n1", Set.copyOf(configured), label, pinned)),
-          new MachineFacts(configured, witness, logbook),
+          new MachineFacts(configured, incarnation, witness, logbook),
           names -> recorded = new Stored.Present<>(names));
     }
   }

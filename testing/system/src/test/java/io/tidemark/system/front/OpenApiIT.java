@@ -43,7 +43,8 @@ class OpenApiIT {
    * Operations that a cluster with no archive and no application refuses. Their errors are checked
    * instead.
    */
-  private static final Set<String> REFUSED = Set.of("syncArchive", "takeOverArchive", "waiveArchive", "scanIndex");
+  private static final Set<String> REFUSED =
+      Set.of("syncArchive", "takeOverArchive", "waiveArchive", "scanIndex");
 
   private record Operation(String method, String path, JsonNode item, JsonNode spec) {
     String id() {
