@@ -53,6 +53,7 @@ independent testers are given.
 | [Checkpoint transfer](checkpoint-transfer.md) | A lagging replica pulls the engine's files, while every member keeps the log after them |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
 | [Founding](founding.md) | Only an administrator's order founds a cluster, and it names the disks |
+| [Whose an archive is](archive-identity.md) | An archive names its history, and a restored cluster only reads it until it takes over |
 | [What a restore keeps](restore.md) | Old IDs keep their status, later ones are lost, and whole-state work takes no long pin |
 | [The client transport](front-transport.md) | gRPC and HTTPS on one port, with many requests to a message |
 | [Going wide](going-wide.md) | Less work on the paths of HTTPS, single gets and the feed, and no new paths |

@@ -1,8 +1,8 @@
 # The archive
 
 **Decided:** any node may write chunks of the committed log, which may overlap, and each node trims its log only as far as it, or a node other than the writer, has read the archive back.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** yes, but for the receipt and the wait of 3 s.
+**Superseded by:** [Whose an archive is](archive-identity.md), in those two parts.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A restore that was given up hid the cluster that went on from later restores
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model testing the operator's tools at e81c006.
 
@@ -9,15 +9,15 @@ A later restore to the end exited with 0 and the abandoned state. One to a time 
 
 **Cause.** A restore to a time or to the end took the newest incarnation, and looked at no other.
 
-**Fix.** It refuses if an earlier incarnation has a commit that the chosen one lacks, dated after the chosen one's mark, first copy and last commit.
-The refusal names both ends, and the folder to move away so that times count in the earlier one again.
+**First fix.** It refused if an earlier incarnation had a commit that the chosen one lacked, dated after the chosen one's last.
 
 **Rejected.** To take whichever wrote last: an old cluster that was left running looks the same, and would then hide the restored one.
 To refuse whenever the old one wrote after the restore: it is often stopped a little late.
 
-**What it cannot see.** A rehearsal in the same archive that wrote last looks like a real restore, so it still needs an archive of its own. `aRehearsalThatWroteLastIsNotRestored` is the known issue, and `anOldClusterThatWasStoppedLateHindersNothing` needs the opposite answer of the same archive. The dates are those of different machines' clocks.
-`status` and `archive sync` do not mention a later incarnation.
+**What that left.** A [rehearsal that wrote last](rehearsal-becomes-the-real-restore.md) looked like a real restore, and the dates were those of different machines' clocks.
 
-**Test.** `AbandonedRestoreTest`. Its two refusals failed without the fix, and the rest are restores that must still pass.
+**Fix.** Restores follow the [recorded take-overs](../archive-identity.md#take-overs), and never those dates. An archive of 0.2.0 has none, so there a restore refuses whenever an earlier incarnation holds what the newest lacks, and takes `--incarnation`.
 
-**Cost.** Such a restore reads the last chunk of each earlier incarnation. It needs an ID if the old cluster wrote last, or if commits that the restore dropped are dated ahead by wrong clocks.
+**Test.** `AbandonedRestoreTest`. `aRehearsalThatWroteLastIsNotRestored` and `anOldClusterThatWasStoppedLateHindersNothing` differ in the take-over.
+
+**Cost.** A real restore needs `--take-over`.

@@ -7,12 +7,8 @@ Kind: loss. State: fixed.
 **Cause.** A missing folder counted as an outage, but an empty one as an archive that had been emptied. The node would write its log and
 state under the mount point, trim its log, and tell `archive sync` that all was safe. Losing the machines would then lose the archive too.
 
-**Fix.** A node that has used the archive needs the cluster's own folder in it. Without that, it keeps its log and `status` says to mount
-the file system, or to make the folder.
+**Fix.** A place without an [identity](../archive-identity.md) is down. The node keeps its log, and `status` says to mount the file system.
 
 **Test.** `LostArchiveIT.anEmptyMountPointIsNotFilled`. Without the fix its class fails, waiting for `status` to name the problem.
 
-**Cost.** An archive folder that is really lost needs one `mkdir`.
-
-**What is left.** A node with an empty disk cannot tell a missing mount from a new archive, and makes the folder. The other nodes go on
-filling the real one.
+**Cost.** An archive that is really lost needs `archive move --lost`.

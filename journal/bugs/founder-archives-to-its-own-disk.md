@@ -8,10 +8,9 @@ Kind: loss. State: fixed.
 
 **Cause.** An empty mount point looks like a new folder, and one node could begin an archive.
 
-**Fix.** [A majority must reach a new archive](wrong-key-overwrites-the-archive.md). That node archives nothing, keeps its log, refuses `sync` and says why.
+**Fix.** At first a majority had to reach a new archive. Now [one founder begins it, once](../archive-identity.md#the-identity), and any other node without the mount takes it to be down.
+If that founder lacks the mount, the others keep their logs and say why, and nothing retires or passes `sync`.
 
 **What is left.** A cluster of one has nobody to compare with. Making the operator create the folder would not help, as the same empty mount point takes a `mkdir` too.
 
-**Test.** `ArchiveTest.aFolderThatOnlyOneNodeHasIsNotBegun`.
-
-**Cost.** That of the other fix.
+**Test.** `ArchiveAccessTest.onlyTheFounderWithThePermitBeginsAnArchiveAndOnlyOnce` and `UnbrokenLogTest.nothingRetiresToAPlaceThatOnlyTheLeaderOfSeveralHasReached`.

@@ -9,9 +9,9 @@ By reading, a new machine whose share is not mounted would do the same at its st
 
 **Cause.** Any node without a bookmark took the archive for new, and did so again at each look for its end.
 
-**Fix.** A node makes the folder once, and not at all if it starts empty without a founding permit. Such a node writes a bookmark at once, for its next start.
+**Fix.** A place without an [identity](../archive-identity.md) is down, and a joining node never makes one.
 A founder whose share is not mounted was [another bug](founder-archives-to-its-own-disk.md).
 
-**Test.** `NewFolderTest`.
+**Test.** `ArchiveAccessTest.onlyTheFounderWithThePermitBeginsAnArchiveAndOnlyOnce`.
 
 **Cost.** None known.

@@ -1,6 +1,6 @@
 # A cluster whose archive lacked the start of its log never retired a payment
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model testing the operator's tools at 9bd4e92, as a worse bug: a cluster restored from a backup of 0.1.0 retired its rows, and `ledger statement`, `export` and
 `audit --reread` then failed for good, as they read the feed from 0.0 and no log has that.
@@ -14,7 +14,7 @@ after trimming its log, or that began from a backup. Its disks grew as those of 
 reads them back. Gets, scans, statements, exports, audits and `archive check` fall back on those. A feed does so only if it says `appends_only`, since any other
 would take such a transaction for all that happened. No restore reads them.
 
-That holds only for a cluster of one. In a larger one it [lost payments](leader-alone-vouches-for-a-hole.md), and is switched off.
+In a larger cluster that at first [lost payments](leader-alone-vouches-for-a-hole.md), and was switched off until the archive had an identity.
 
 **What else was weighed.** Leaving the rows of a hole on the nodes. The horizon, the engine's expiry of files, digests and every reader take the retired rows for a prefix, and those rows would stay for ever.
 

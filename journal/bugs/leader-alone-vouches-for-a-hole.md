@@ -8,11 +8,8 @@ Kind: loss. State: fixed.
 
 **Cause.** Each node keeps ordinary log until it has seen it in its own archive. The rows that [fill a hole](late-archive-retires-nothing.md) were stored and read back by the leader alone.
 
-**Fix.** That part of c08fb66 is undone for clusters of more than one node: they fill no hole, and retire nothing past it.
+**First fix.** Clusters of more than one node filled no hole, and retired nothing past it, so their disks grew again.
 
-**Test.** `UnbrokenLogTest.nothingRetiresOnWhatOnlyTheLeaderOfSeveralHasStored`. With `alone` true, the same steps retire everything, as the test before it requires.
+**Fix.** A local folder has no [identity](../archive-identity.md), so the leader takes it to be down. It also retires nothing until it has opened another node's head in that place.
 
-**Cost.** The disks of such a cluster grow again, which is the lesser fault.
-
-**Left to try.** Have a majority read the stored rows with their own URL and key, and tell the leader before it retires them.
-That [a majority began the archive](wrong-key-overwrites-the-archive.md) is not enough, as a leader's stale copy of the folder shows the same.
+**Test.** `UnbrokenLogTest.nothingRetiresToAPlaceThatOnlyTheLeaderOfSeveralHasReached` and `aHoleIsFilledInAClusterOfSeveralToo`.

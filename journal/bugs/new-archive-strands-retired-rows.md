@@ -1,6 +1,6 @@
 # Pointing `url` at a new archive put every retired payment out of reach
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model testing the operator's tools on a real node at e81c006.
 
@@ -9,9 +9,10 @@ Dropping the old archive would have lost all retired payments. Copying all its o
 
 **Cause.** Retired rows are in the old archive alone, and the manual's row did not say so. Nothing but `archive check` looks for rows that have already retired.
 
-**Fix.** The manual says to keep the old archive, and which chunks to copy: those that begin within what has retired. They cannot be ahead, as they were read back before the transaction that retired them.
-With that step added to the tester's script, the statement was whole, also after a restart, and `archive check` passed (one run, one node, a folder).
+**First fix.** The manual said which chunks to copy. `status` and `sync` still named no problem.
 
-**What stays.** `status` and `sync` name no problem. `UnbrokenLogTest.butItNamesTheHoleAsAProblem` is expected to fail.
+**Fix.** A changed `url` [begins no archive](../archive-identity.md). `archive move` does, and makes the identity only after it has copied the retired rows. The leader also looks for the chunks of retired rows, and `status` names a hole among them.
 
-**Weighed, and not tried.** The survey could look for the first and last retired chunks. But a `retention` that was lengthened leaves the same hole on purpose, and the alarm would then stand for good, in the one line that other problems need.
+**Why that raises no false alarm.** A `retention` that was lengthened leaves the same hole on purpose. So the retention, and `move --lost`, record what they give up.
+
+**Test.** `ArchiveMoveTest`, `UnbrokenLogTest.retiredRowsThatTheArchiveLacksAreNamedAsAProblem` and `retiredRowsThatAreArchivedOrWereGivenUpAreNoProblem`.

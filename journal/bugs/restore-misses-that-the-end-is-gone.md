@@ -14,7 +14,7 @@ Kind: loss. State: fixed.
 
 **Second fix.** A copy of the state is proof as a receipt is. An incarnation with proof and no log stops a restore to any time since it was restored. A damaged receipt stops a restore to the end, which names the ID to give, and `sync` replaces it.
 
-**What it cannot see.** Chunks after the newest copy that no second node had read, as in a cluster of one, or whose receipt is gone too. Nothing in the archive then differs from one whose cluster stopped earlier. The restore prints the ID that it reached.
+**Third fix.** A cluster of one had no receipt, and [a write-once bucket kept a stale one](write-once-bucket-hides-a-missing-end.md). A head for each chunk, which the writer stores too, has replaced it.
 
 **Test.** `MissingEndTest`, seen to fail without the fix.
 

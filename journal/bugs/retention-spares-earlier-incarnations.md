@@ -1,6 +1,6 @@
-# The retention deletes nothing from before a restore
+# The retention deleted nothing from before a restore
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a model testing the operator's tools, as a lead at f571b86, and shown by another at eca52f2.
 
@@ -14,6 +14,6 @@ That is worse than wasted space, so the deletion was taken out before any releas
 
 **Not tried.** Each incarnation could keep an object with its own retention and a heartbeat. A cluster that is stopped would still look dead.
 
-**Why no safe fix is automatic.** The two tests below leave the same objects, and in neither does the old cluster run again. One wants them deleted and the other kept. Only an operator knows that an incarnation is gone for good, so a fix needs a command that says so.
+**Fix.** Only an operator knows that an incarnation is gone for good, and a [take-over](../archive-identity.md#take-overs) says so. The successor deletes its parents' objects once it has a whole copy of its own state that is older than the retention.
 
-**Tests.** `ArchiveRetentionTest.whatCameBeforeARestoreIsDeletedOnceItIsTooOld` is a known issue. `norBesideOneThatIsQuiet` failed with the deletion, and passes without it.
+**Tests.** `ArchiveRetentionTest.whatCameBeforeATakeOverIsDeletedOnceItIsTooOld` and `withoutATakeOverNothingOfAQuietParentIsDeleted`.

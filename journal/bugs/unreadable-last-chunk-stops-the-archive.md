@@ -1,6 +1,6 @@
 # A bad sector under the last chunk stopped the archive after a restart, and every restore
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model testing the operator's tools, as a lead that it had not run.
 
@@ -12,8 +12,9 @@ Kind: promise. State: partly fixed.
 
 **Restores too.** A model testing the fixes at 0b9e599 showed that such a chunk also stopped the restore of a backup, or to an earlier ID, since each looks for the archive's highest term. That now goes by an earlier chunk, the receipt or a copy of the state, and fails only if there is none. A restore that needs the chunk names the last ID before it.
 
-**What stays.** A chunk that no node had read before they all restarted. Nothing can show that it holds no lost commits, and `status` names it. `MissingEndTest.orByOneWhoseLogHasItsEntries` is the known issue.
+**Second fix.** That left a chunk which was beyond every starting node's bookmark. The writer now stores [a head after each chunk](../archive-identity.md#a-head-for-each-chunk), and any log that contains the head writes the chunk again.
+A node still waits if the writer died between the chunk and its head, and that very chunk is unreadable: nothing then shows what it held.
 
-**Test.** `MissingEndTest.aLastChunkThatCannotBeReadIsPassedOnlyByANodeThatHasReadIt` and `anUnreadableLastChunkStopsOnlyTheRestoresThatNeedIt`, seen to fail without the fix. The lone node now writes the chunk again, and `sync` passes.
+**Test.** `MissingEndTest.anUnreadableLastChunkIsWrittenAgainFromALogThatHasItsHead`, `aLastChunkThatHasNoHeadAndCannotBeReadIsPassedOnlyByANodeThatHasReadIt` and `anUnreadableLastChunkStopsOnlyTheRestoresThatNeedIt`.
 
-**Cost.** None.
+**Cost.** One small object for each chunk.

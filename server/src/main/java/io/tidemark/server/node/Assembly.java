@@ -152,9 +152,7 @@ final class Assembly implements AutoCloseable {
       var installation = new Installation(storage, store, core, disks.betweenDrains());
       repair = new Repair(config.name(), storage, transfers, installation);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
-      var signing =
-          new HeadSigning(
-              signer, () -> replica.standing().head());
+      var signing = new HeadSigning(signer, () -> replica.standing().head());
       own(new DutyLoop("signer", signing::step, onFailure)).start();
       own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
       own(new Sealing(config, clock, store, replica, catalog, archive, onFailure));

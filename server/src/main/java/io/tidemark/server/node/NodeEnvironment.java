@@ -2,7 +2,6 @@ package io.tidemark.server.node;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.api.TxId;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.message.Message;
