@@ -12,6 +12,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -191,7 +192,7 @@ public final class Succession {
     return takeOverBy(incarnation).map(TakeOver::restored);
   }
 
-  private long among(TreeSet<Long> rivals) throws IOException {
+  private long among(SortedSet<Long> rivals) throws IOException {
     List<ArchiveIdentity.Entry> named =
         identity.all(Kind.HISTORY).stream()
             .filter(record -> rivals.contains(record.incarnation()))
@@ -226,7 +227,7 @@ public final class Succession {
   }
 
   /** Whether no rival has written since a running cluster put its history's name on the archive. */
-  private boolean hasBeenAloneSince(ArchiveIdentity.Entry named, TreeSet<Long> rivals)
+  private boolean hasBeenAloneSince(ArchiveIdentity.Entry named, SortedSet<Long> rivals)
       throws IOException {
     Optional<Bytes> content = contentOf(named);
     if (content.isEmpty()) {
@@ -239,7 +240,7 @@ public final class Succession {
             end -> end.incarnation() == named.incarnation() || registration.others().contains(end));
   }
 
-  private List<End> endsOf(TreeSet<Long> incarnations) throws IOException {
+  private List<End> endsOf(SortedSet<Long> incarnations) throws IOException {
     List<End> ends = new ArrayList<>();
     for (long each : incarnations) {
       ends.add(new End(each, archive.in(each).lastSpan().map(Archive.Span::last).orElse(0L)));
@@ -261,7 +262,7 @@ public final class Succession {
     return term > 0 || part.lastSpan().isPresent() ? Optional.of(term) : Optional.empty();
   }
 
-  private TreeSet<Long> incarnations() throws IOException {
+  private SortedSet<Long> incarnations() throws IOException {
     var all = new TreeSet<>(archive.incarnations());
     chain.forEach(each -> all.add(each.incarnation));
     return all;
