@@ -12,10 +12,6 @@ import picocli.CommandLine.Option;
 
 /** Settles whether a restored cluster writes to its parent's archive, or only reads it. */
 final class RestoreSuccession {
-  private static final String READS_ONLY =
-      "This cluster will only read its parent's archive, and archive nothing, as suits a rehearsal."
-          + "%nIf it is the real one, run 'tidemark archive take-over' once it is up.%n";
-
   @Option(
       names = "--take-over",
       description =
@@ -57,7 +53,9 @@ final class RestoreSuccession {
       archive.store().create();
       Succession succession = Succession.of(archive);
       if (!takesOver && !succession.isEmpty()) {
-        return READS_ONLY.formatted();
+        return ("This cluster will only read its parent's archive, and archive nothing, as suits a rehearsal."
+                + "%nIf it is the real one, run 'tidemark archive take-over' once it is up.%n")
+            .formatted();
       }
       succession.takeOver(term, done.restored());
       if (!takesOver) {
