@@ -108,7 +108,8 @@ public final class Consensus {
 
   /** Why this node must serve nothing, if a proved commit is the cause. */
   public @Nullable Stop stop() {
-    return roles.current().stop();
+    Stop stop = roles.current().stop();
+    return stop == null && state.floors().isEndingFork() ? Stop.endingFork() : stop;
   }
 
   /** Whether the node must keep its disk as it is, so that no checkpoint may be installed. */

@@ -316,6 +316,11 @@ final class Floors {
     return forked || archive.state() == ArchiveEvidence.State.TAKEN_OVER;
   }
 
+  /** Whether a recovery has chosen one side of a fork, and has yet to commit its break here. */
+  boolean isEndingFork() {
+    return recovering != null && all.stream().anyMatch(kept -> kept.floor.forked());
+  }
+
   /** Whether the committed log has something else in the place of a proved commit. */
   boolean contradicted() {
     return lacksAny && all.stream().anyMatch(kept -> binds(kept) && kept.contradicted);

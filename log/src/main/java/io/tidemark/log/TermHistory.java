@@ -237,7 +237,13 @@ public final class TermHistory {
       return false;
     }
     var lastKept = new TxId(next == 0 ? 0 : terms[next - 1], firstSeqnos[next] - 1);
-    return id.compareTo(lastKept) > 0;
+    // A branch that was given up may have had a term 2 from 2.4, where this one's begins at 2.6.
+    boolean isOfOtherElection =
+        next > 0
+            && id.seqno() > 0
+            && id.seqno() < firstSeqnos[next - 1]
+            && mayFollowALoss(next - 1);
+    return id.compareTo(lastKept) > 0 || isOfOtherElection;
   }
 
   private boolean mayFollowALoss(int index) {

@@ -42,6 +42,12 @@ public record Stop(Kind kind, List<Missing> missing, String reason) {
             .formatted(Missing.describe(missing)));
   }
 
+  /** Until the break is Committed, a node cannot know whether its own side of the fork is kept. */
+  public static Stop endingFork() {
+    return new Stop(
+        Kind.FORKED, List.of(), "the history has forked, and a recovery has yet to commit its break");
+  }
+
   /** The stop of a node whose committed log ends at {@code held}. */
   public static Stop givenUp(TxId held) {
     return new Stop(

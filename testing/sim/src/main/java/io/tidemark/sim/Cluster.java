@@ -56,6 +56,7 @@ final class Cluster {
   private final History history;
   private final Leases leases = new Leases();
   private final Contract contract;
+  private @Nullable Consumer<Node> onlyCheck;
   private List<Machine> machines = List.of();
   private Membership staffed;
   private Duration reconnectTime = Host.RECONNECT_TIME;
@@ -245,7 +246,16 @@ final class Cluster {
     }
   }
 
+  /** Replaces the usual checks, which know of one history only. */
+  void checkOnlyWith(Consumer<Node> check) {
+    onlyCheck = check;
+  }
+
   void afterStep(Node node) {
+    if (onlyCheck != null) {
+      onlyCheck.accept(node);
+      return;
+    }
     contract.afterStep(node);
     leases.check(node);
     if (!history.members().equals(staffed)) {

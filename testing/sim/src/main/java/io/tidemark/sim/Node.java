@@ -353,7 +353,7 @@ final class Node implements Core {
 
     @Override
     public void checkpointNeeded(String source, long throughSeqno) {
-      storage.fetchCheckpoint(throughSeqno);
+      storage.fetchCheckpoint(source, throughSeqno);
     }
 
     @Override

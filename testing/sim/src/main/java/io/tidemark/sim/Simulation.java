@@ -12,29 +12,38 @@ final class Simulation {
    *
    * @param fingerprint the same whenever the seed is run on the same code
    */
-  record Verdict(long seed, @Nullable Violation violation, Tally tally, long fingerprint) {
+  record Verdict(long seed, boolean ofDisasters, @Nullable Violation violation, Tally tally, long fingerprint) {
     /** What went wrong, and the command that shows it again. */
     String describe() {
       return violation == null
           ? "seed " + seed + " passes"
-          : "seed %d: %s%n  replay: bin/simulate --seed %d --trace"
-              .formatted(seed, violation.getMessage(), seed);
+          : "seed %d: %s%n  replay: bin/simulate %s--seed %d --trace"
+              .formatted(seed, violation.getMessage(), ofDisasters ? "--disasters " : "", seed);
     }
   }
 
   private Simulation() {}
 
   static Verdict run(long seed, @Nullable Consumer<String> trace) {
+    return run(seed, false, trace);
+  }
+
+  /** Runs a seed of the usual faults, or of {@link Disasters}. */
+  static Verdict run(long seed, boolean disasters, @Nullable Consumer<String> trace) {
     var world = new World(seed, trace);
     Violation violation = null;
     try {
-      run(world, seed % 2 == 1);
+      if (disasters) {
+        new Disasters(world).run();
+      } else {
+        run(world, seed % 2 == 1);
+      }
     } catch (Violation broken) {
       violation = broken;
     } catch (RuntimeException thrown) {
       violation = new Violation(thrown);
     }
-    return new Verdict(seed, violation, world.tally(), world.fingerprint());
+    return new Verdict(seed, disasters, violation, world.tally(), world.fingerprint());
   }
 
   private static void run(World world, boolean withJavaClient) {
@@ -46,7 +55,7 @@ final class Simulation {
     var clients = new Clients(cluster);
     clients.startAllKinds(world.millis(15, 120));
     JavaClient javaClient = withJavaClient ? new JavaClient(cluster, clients) : null;
-    new HeadKeepers(cluster).start();
+    HeadKeepers.ofSound(cluster).start();
     cluster.contract().expectNoStop();
     var nemesis = new Nemesis(cluster, clients);
 

@@ -25,6 +25,11 @@ public final class Simulator implements Callable<Integer> {
   @Option(names = "--threads", description = "Default: ${DEFAULT-VALUE}.")
   private int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
+  @Option(
+      names = "--disasters",
+      description = "Lose Committed writes to snapshots and old images, then recover or restore.")
+  private boolean disasters;
+
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   private boolean trace;
 
@@ -47,7 +52,7 @@ public final class Simulator implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     if (trace) {
-      Simulation.Verdict verdict = Simulation.run(firstSeed, System.out::println);
+      Simulation.Verdict verdict = Simulation.run(firstSeed, disasters, System.out::println);
       System.out.println(verdict.describe());
       if (verdict.violation() != null) {
         verdict.violation().printStackTrace(System.out);
@@ -74,7 +79,7 @@ public final class Simulator implements Callable<Integer> {
     long seed;
     do {
       seed = next.getAndIncrement();
-    } while (seed < firstSeed + seeds && report(Simulation.run(seed, null)));
+    } while (seed < firstSeed + seeds && report(Simulation.run(seed, disasters, null)));
   }
 
   /** Takes one verdict, and says whether to go on. */

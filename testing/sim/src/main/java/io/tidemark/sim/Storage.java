@@ -187,7 +187,7 @@ final class Storage {
     node.later(world.millis(50, 400), this::drain);
   }
 
-  void fetchCheckpoint(long throughSeqno) {
+  void fetchCheckpoint(String followed, long throughSeqno) {
     List<Storage> sources =
         cluster.nodes().stream()
             .filter(other -> !other.equals(node) && !other.paused())
@@ -207,6 +207,9 @@ final class Storage {
     }
     if (!position.id().equals(source.engine().position())) {
       return; // Its disk still has the log from before that. A real source refuses likewise.
+    }
+    if (!node.replica().mayTake(position, source.machine.name().equals(followed))) {
+      return;
     }
     List<Batch> state = source.engine().durableBatches();
     fetching = true;

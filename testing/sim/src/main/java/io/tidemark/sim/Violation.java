@@ -43,6 +43,10 @@ final class Violation extends RuntimeException {
     PROGRESS,
     /** 14: a cluster that has lost nothing disputes no true head, and no confirmed node stops. */
     FALSE_STOP,
+    /** 14: nothing is answered or committed that contradicts a head which has been shown. */
+    HEAD_CONTRADICTED,
+    /** 13, 14: a proved commit is given up only by an operator who has been told of it. */
+    SILENT_LOSS,
     /** The node's own checks, and anything else that it throws. */
     NODE_STOPPED
   }

@@ -1,0 +1,233 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.history.Stop;
+import io.tidemark.sim.Branches.Point;
+import io.tidemark.sim.HeadKeepers.Signed;
+import io.tidemark.sim.Violation.Rule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Ends one of the {@link Disasters}: all machines and clients return, and an operator acts if the
+ * cluster waits for one. Then every head must be in the history, or have been given up knowingly.
+ */
+final class Aftermath {
+  private static final Duration LIMIT = ofSeconds(30);
+
+  /** One for each side of a fork, and one that succeeds. */
+  private static final int MOST_TRIES = 3;
+
+  private final Cluster cluster;
+  private final World world;
+  private final Branches branches;
+  private final HeadContract contract;
+  private final HeadKeepers keepers;
+
+  /** How many of the clients' heads were signed before the last disaster was settled. */
+  private int settledHeads;
+
+  Aftermath(Cluster cluster, Branches branches, HeadContract contract, HeadKeepers keepers) {
+    this.cluster = cluster;
+    this.branches = branches;
+    this.contract = contract;
+    this.keepers = keepers;
+    world = cluster.world();
+  }
+
+  /** The clients' last head of each branch that has not been given up. */
+  List<Signed> lastHeads() {
+    var last = new ArrayList<Signed>();
+    for (Signed signed : keepers.kept().subList(settledHeads, keepers.kept().size())) {
+      Point point = Point.of(signed.head());
+      if (last.stream().noneMatch(other -> branches.includes(Point.of(other.head()), point))) {
+        last.removeIf(other -> branches.includes(point, Point.of(other.head())));
+        last.add(signed);
+      }
+    }
+    return last;
+  }
+
+  /**
+   * Brings the cluster back into service.
+   *
+   * @param isNoticed whether the nodes that run have had evidence of the loss from their start
+   */
+  void settle(boolean isNoticed, Backup backup) {
+    cluster.heal(cluster.machines());
+    boolean hasHolder = isNoticed && someDiskHasEveryCommit();
+    world.run(Duration.ofNanos(world.millis(10, 4000)));
+    showAllHeads();
+    hasHolder |= someDiskHasEveryCommit();
+    List<Signed> proved = lastHeads();
+
+    if (hasHolder) {
+      require(
+          () -> allServe() || branches.hasForked() || mostDisksAreLost(),
+          "a holder is back, and its commits are not");
+    }
+    if (await(this::allServe, ofSeconds(hasHolder ? 3 : 6)) || !awaitsOperator()) {
+      requireService();
+      Violation.unless(lostOf(proved).isEmpty(), Rule.SILENT_LOSS, lostOf(proved));
+      world.tally().count("ended by itself");
+    } else if (allDisksAreEmpty() || world.chance(0.2)) {
+      backup.restore(cluster, branches);
+      requireService();
+      requireNotInvalid(lostOf(proved));
+      world.tally().count("ended by a restore");
+    } else {
+      recover(proved, hasHolder && !branches.hasForked());
+    }
+    branches.giveUpOthers();
+    settledHeads = keepers.kept().size();
+    keepers.keepHeadOf(leader());
+    contract.setSound(true);
+  }
+
+  private void showAllHeads() {
+    List<Signed> heads = lastHeads();
+    heads.forEach(head -> keepers.show(world.pick(cluster.nodes()), head));
+    world.run(ofSeconds(1));
+    heads.forEach(head -> contract.holdAllTo(head.head()));
+    lastHeads().forEach(head -> keepers.show(world.pick(cluster.nodes()), head));
+    keepers.setSilent(false);
+  }
+
+  private boolean awaitsOperator() {
+    require(
+        () -> allServe() || mostDisksAreLost() || hasStopped(),
+        "the cluster neither serves nor says why");
+    return !await(this::allServe, ofSeconds(3));
+  }
+
+  private void recover(List<Signed> proved, boolean mustKeepAll) {
+    boolean expectsLoss = mostDisksAreLost();
+    world.tally().count(branches.hasForked() ? "recover after a fork" : "recover after a loss");
+    var operator = new Recoverer(cluster);
+    for (int tries = 1; !operator.run(); tries++) {
+      Violation.unless(tries < MOST_TRIES, Rule.PROGRESS, "recover refuses its own advice");
+    }
+    require(
+        () -> {
+          emptyThoseGivenUp();
+          return allServe();
+        },
+        "recover does not end the stop");
+    requireService();
+
+    List<TxId> lost = lostOf(proved);
+    for (TxId id : lost) {
+      boolean isAccepted = operator.wasToldOf(id) && (expectsLoss || operator.hasNamed(id));
+      Violation.unless(isAccepted, Rule.SILENT_LOSS, "recover loses", id, "unasked");
+      Violation.unless(!mustKeepAll, Rule.COMMITTED_FOR_GOOD, "recover passes over a disk with", id);
+    }
+    requireNotInvalid(lost);
+  }
+
+  private void emptyThoseGivenUp() {
+    for (Node node : cluster.nodes()) {
+      Stop stop = node.standing().stop();
+      if (stop != null && stop.kind() == Stop.Kind.GIVEN_UP) {
+        node.machine().toTheDataOnly(Machine::wipe);
+        node.machine().start();
+      }
+    }
+  }
+
+  private void requireNotInvalid(List<TxId> lost) {
+    for (Node node : cluster.nodes()) {
+      for (TxId id : lost) {
+        boolean denied = node.standing().finalStatus(id) == TxStatus.INVALID;
+        Violation.unless(!denied, Rule.STATUS_MOVES_FORWARD, node, "calls the lost", id, "Invalid");
+      }
+    }
+  }
+
+  private List<TxId> lostOf(List<Signed> heads) {
+    return heads.stream()
+        .map(signed -> Point.of(signed.head()))
+        .filter(point -> !branches.includes(branches.newest(), point))
+        .map(Point::id)
+        .toList();
+  }
+
+  /** Requires that all nodes serve, and that a new commit reaches all of them. */
+  void requireService() {
+    require(this::allServe, "not every node serves");
+    Point before = branches.newest();
+    require(() -> !branches.newest().equals(before), "no write commits");
+    Point commit = branches.newest();
+    require(
+        () ->
+            allServe()
+                && cluster.nodes().stream()
+                    .allMatch(node -> branches.includes(branches.committedOn(node), commit)),
+        "not every node commits " + commit);
+    cluster.nodes().forEach(keepers::keepHeadOf);
+  }
+
+  Node leader() {
+    require(() -> !cluster.leaders().isEmpty(), "nobody leads");
+    return cluster.leaders().getLast();
+  }
+
+  private boolean allServe() {
+    return cluster.nodes().stream().allMatch(node -> node.standing().serving())
+        && !cluster.leaders().isEmpty();
+  }
+
+  /** A fork must stop every node. For a missing commit, a minority may only wait for the rest. */
+  private boolean hasStopped() {
+    long stopped = cluster.nodes().stream().filter(node -> node.standing().stop() != null).count();
+    return stopped >= (lastHeads().size() > 1 ? cluster.machines().size() : cluster.quorum());
+  }
+
+  private boolean allDisksAreEmpty() {
+    return cluster.nodes().stream().allMatch(node -> node.storage().log().last().seqno() == 0);
+  }
+
+  private boolean someDiskHasEveryCommit() {
+    return cluster.nodes().stream()
+        .anyMatch(node -> branches.includes(branches.lastOn(node), branches.newest()));
+  }
+
+  /** Nodes that know this of their disks wait for an operator, whatever the others hold. */
+  private boolean mostDisksAreLost() {
+    return cluster.nodes().stream().filter(node -> !node.storage().log().vote().intact()).count()
+        >= cluster.quorum();
+  }
+
+  private boolean await(BooleanSupplier goal, Duration limit) {
+    long deadline = world.now() + limit.toNanos();
+    while (!goal.getAsBoolean()) {
+      if (world.now() > deadline) {
+        return false;
+      }
+      world.run(ofMillis(50));
+    }
+    return true;
+  }
+
+  private void require(BooleanSupplier goal, String failure) {
+    if (!await(goal, LIMIT)) {
+      var details = new StringBuilder(failure);
+      for (Node node : cluster.nodes()) {
+        details.append(
+            "\n  %s, %s at %s of %s: %s"
+                .formatted(
+                    node,
+                    node.replica().report().role(),
+                    branches.committedOn(node).id(),
+                    branches.lastOn(node).id(),
+                    node.replica().report().limitedBy()));
+      }
+      throw new Violation(Rule.PROGRESS, details.toString());
+    }
+  }
+}

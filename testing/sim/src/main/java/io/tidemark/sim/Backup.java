@@ -1,0 +1,52 @@
+package io.tidemark.sim;
+
+import io.tidemark.api.TxId;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.SegmentedLog;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.Vote;
+import io.tidemark.server.transfer.Restoration;
+import io.tidemark.sim.Branches.Point;
+import io.tidemark.store.data.Batch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** One node's committed state, from which the whole cluster can be restored. */
+record Backup(List<Batch> state, TermHistory terms, Point end) {
+  /** Backs up a node that serves. */
+  static Backup of(Node node, Branches branches) {
+    node.storage().store().drain();
+    var engine = node.machine().folder().engine();
+    TxId position = engine.flush();
+    return new Backup(
+        engine.durableBatches(),
+        node.storage().log().terms().truncateAfter(position.seqno()),
+        branches.ancestorAt(branches.lastOn(node), position.seqno()));
+  }
+
+  /** Empties all machines, restores one of them, and founds the cluster on that. */
+  void restore(Cluster cluster, Branches branches) {
+    World world = cluster.world();
+    List<Machine> all = cluster.machines();
+    all.forEach(Machine::powerOff);
+    all.forEach(Machine::wipe);
+    world.run(Duration.ofSeconds(1));
+
+    Machine first = world.pick(all);
+    Machine.Folder folder = first.folder();
+    folder.engine().replaceWith(state);
+    long term = first.wallClock().toEpochMilli();
+    LogPosition mark = Restoration.resume(folder.engine(), terms, term, Map.of());
+    try (var files = SegmentedLog.open(folder.disk(), cluster.profile().log(), world.random(), 0)) {
+      files.log().saveVote(new Vote(term, null));
+      files.log().reset(mark);
+      files.writer().step();
+    }
+    branches.add(Point.of(mark), end);
+    world.trace(first, "is restored to " + end.id());
+
+    all.forEach(Machine::grantPermit);
+    cluster.heal(all);
+  }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.sim;
+
+import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.Stop;
+import io.tidemark.consensus.history.Verdict;
+import io.tidemark.server.replica.Standing;
+import io.tidemark.sim.Branches.Point;
+import io.tidemark.sim.Violation.Rule;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Checks promise 14 after every step of a cluster that may lose commits, where {@link Contract}
+ * does not apply.
+ */
+final class HeadContract implements HeadKeepers.Judge {
+  private final Branches branches;
+  private final Map<Node, Set<Head>> shown = new HashMap<>();
+  private final Map<Node, Point> watermarks = new HashMap<>();
+  private final Set<Head> knownToAll = new LinkedHashSet<>();
+  private boolean isSound = true;
+
+  HeadContract(Branches branches) {
+    this.branches = branches;
+  }
+
+  /** Says whether every loss so far has been made good or given up, so that nothing may stop. */
+  void setSound(boolean sound) {
+    isSound = sound;
+  }
+
+  /** From now on no node may commit anything else in this head's place, unless it is given up. */
+  void holdAllTo(Head head) {
+    knownToAll.add(head);
+  }
+
+  @Override
+  public void shown(Node node, Head head) {
+    // The last head of a branch implies all before it.
+    Set<Head> last = shown.computeIfAbsent(node, _ -> new LinkedHashSet<>());
+    if (last.stream().noneMatch(other -> branches.includes(Point.of(other), Point.of(head)))) {
+      last.removeIf(other -> branches.includes(Point.of(head), Point.of(other)));
+      last.add(head);
+    }
+  }
+
+  @Override
+  public void answered(Node node, Head head, Verdict verdict) {
+    Point watermark = branches.committedOn(node);
+    Point proved = Point.of(head);
+    Standing standing = node.standing();
+    boolean right =
+        switch (verdict) {
+          case CONTAINED, TOO_OLD ->
+              branches.includes(watermark, proved)
+                  && standing.finalStatus(head.id()) == TxStatus.COMMITTED;
+          case AHEAD -> standing.finalStatus(head.id()) != TxStatus.INVALID;
+          case CONTRADICTED -> branches.conflict(watermark, proved) && !standing.serving();
+          case GIVEN_UP -> !branches.includes(watermark, proved) && precedesBreak(head, node);
+          case FOREIGN -> false;
+        };
+    Violation.unless(right, Rule.HEAD_CONTRADICTED, node, "at", watermark, "finds", head, verdict);
+  }
+
+  void afterStep(Node node) {
+    Point watermark = branches.committedOn(node);
+    Point before = watermarks.put(node, watermark);
+    boolean kept = before == null || branches.includes(watermark, before);
+    Violation.unless(kept, Rule.COMMITTED_FOR_GOOD, node, "goes from", before, "to", watermark);
+
+    Set<Head> own = shown.getOrDefault(node, Set.of());
+    List<Point> fresh = branches.commit(watermark);
+    for (Point commit : fresh) {
+      own.forEach(head -> checkCommit(node, commit, head));
+      knownToAll.forEach(head -> checkCommit(node, commit, head));
+    }
+    Standing standing = node.standing();
+    if (standing.hasLease(node.machine().clock())) {
+      boolean isLatest = own.stream().allMatch(head -> head.id().term() <= standing.term());
+      Violation.unless(isLatest, Rule.LEASE_OUTLIVES_TERM, node, "has seen a later term's head");
+    }
+    Stop stop = standing.stop();
+    if (stop != null) {
+      boolean hasCause =
+          stop.kind() == Stop.Kind.MISSING
+              ? !isSound || node.replica().report().role().equals("unconfirmed")
+              : branches.hasForked();
+      Violation.unless(hasCause, Rule.FALSE_STOP, node, "stops:", stop.reason());
+    }
+  }
+
+  private void checkCommit(Node node, Point commit, Head head) {
+    if (precedesBreak(head, node)) {
+      boolean wasUndone =
+          commit.id().term() < head.id().term() && commit.id().seqno() >= head.termStart();
+      Violation.unless(!wasUndone, Rule.INVALID_IS_GONE, node, "commits", commit, "despite", head);
+    } else {
+      boolean fits = !branches.conflict(commit, Point.of(head));
+      Violation.unless(fits, Rule.HEAD_CONTRADICTED, node, "commits", commit, "despite", head);
+    }
+  }
+
+  private static boolean precedesBreak(Head head, Node node) {
+    return head.id().term() < node.storage().log().terms().breakTerm();
+  }
+}

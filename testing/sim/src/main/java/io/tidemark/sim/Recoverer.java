@@ -1,0 +1,71 @@
+package io.tidemark.sim;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.RecoveryPlan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** An operator who runs {@code tidemark recover}, and gives up whatever its refusal lists. */
+final class Recoverer {
+  private static final Pattern ADVICE = Pattern.compile("--give-up (\\S+)");
+  private static final Pattern COMMA = Pattern.compile(",");
+
+  private final Cluster cluster;
+  private final World world;
+  private final List<TxId> named = new ArrayList<>();
+  private final List<TxId> reported = new ArrayList<>();
+
+  Recoverer(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+  }
+
+  /** Asks each node in turn, as the command does. Returns false at the first refusal. */
+  boolean run() {
+    Set<String> all = cluster.machines().stream().map(Machine::name).collect(toSet());
+    for (Node node : cluster.nodes()) {
+      CompletableFuture<Optional<RecoveryPlan>> answer =
+          node.reception().recover(all, List.copyOf(named), node.machine().wallClock());
+      boolean answered = world.runUntil(answer::isDone, Duration.ofSeconds(5));
+      Violation.unless(answered, Violation.Rule.PROGRESS, node, "does not answer recover");
+      if (answer.isCompletedExceptionally()) {
+        followAdvice(String.valueOf(answer.exceptionNow().getMessage()));
+        return false;
+      }
+      world.trace("operator", "recovers " + node + ": " + answer.join());
+      answer.join().ifPresent(plan -> plan.lost().forEach(lost -> reported.add(lost.id())));
+      world.run(Duration.ofNanos(world.millis(1, 300)));
+    }
+    return true;
+  }
+
+  private void followAdvice(String refusal) {
+    world.trace("operator", "is refused: " + refusal);
+    Matcher advice = ADVICE.matcher(refusal);
+    if (advice.find()) {
+      COMMA.splitAsStream(advice.group(1)).map(TxId::parse).forEach(named::add);
+    }
+  }
+
+  /** Whether the operator has named this commit, or a later one of its term. */
+  boolean hasNamed(TxId id) {
+    return covers(named, id);
+  }
+
+  /** Whether an answer has listed this commit as lost, or a later one of its term. */
+  boolean wasToldOf(TxId id) {
+    return covers(reported, id);
+  }
+
+  private static boolean covers(List<TxId> ids, TxId id) {
+    return ids.stream().anyMatch(other -> other.term() == id.term() && other.seqno() >= id.seqno());
+  }
+}
