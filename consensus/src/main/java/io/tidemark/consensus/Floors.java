@@ -238,10 +238,17 @@ final class Floors {
       return end.compareTo(floor.id()) < 0 ? Verdict.AHEAD : Verdict.CONTAINED;
     }
     Verdict verdict = log.judge(head, end, onDisk);
-    // The hash that showed the fork may have left memory since.
-    return floor.forked() && verdict == Verdict.TOO_OLD
+    // If nothing else explains the fork, the hash that showed it has left memory since.
+    return floor.forked() && verdict == Verdict.TOO_OLD && !seesOtherSideOfFork()
         ? log.judge(head, end, HashCheck.DIFFERS)
         : verdict;
+  }
+
+  private boolean seesOtherSideOfFork() {
+    return all.stream()
+        .map(kept -> kept.floor.head())
+        .filter(Objects::nonNull)
+        .anyMatch(head -> log.judge(head, log.last(), HashCheck.UNKNOWN) == Verdict.CONTRADICTED);
   }
 
   /** A head of a later epoch shows no fork, but that a recovery gave this log up. */
@@ -351,7 +358,7 @@ final class Floors {
    * term.
    */
   boolean isRefutedBy(TxId last, long termHash) {
-    return refuting().stream()
+    return recovering == null && refuting().stream()
         .anyMatch(
             head ->
                 head.id().term() == last.term()
@@ -359,8 +366,9 @@ final class Floors {
                     && head.termHash() == termHash);
   }
 
+  /** It includes those being given up, so that all roll calls of a recovery choose one log. */
   private List<Head> refuting() {
-    return select(kept -> binds(kept) && kept.inLog == Verdict.CONTRADICTED).stream()
+    return select(kept -> kept.inLog == Verdict.CONTRADICTED).stream()
         .map(floor -> Objects.requireNonNull(floor.head()))
         .toList();
   }

@@ -217,6 +217,11 @@ final class HardState {
     host.note("is confirmed by " + how);
   }
 
+  /** Stops counting until a roll call or a leader confirms this boot again. */
+  void unconfirm() {
+    confirmed = false;
+  }
+
   /** Stops counting and serving, for good: this log can never follow the cluster's. */
   void withdraw() {
     if (disk.vote().intact()) {

@@ -3,6 +3,7 @@ package io.tidemark.consensus;
 import static io.tidemark.consensus.Timing.NEVER;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.CopyRequest;
 
@@ -18,6 +19,7 @@ final class LogCopy {
   private final CheckpointNeed checkpoint;
   private long askedAt = NEVER;
   private long progressedAt;
+  private boolean isOnLosingSide;
 
   LogCopy(
       Settings settings,
@@ -56,6 +58,9 @@ final class LogCopy {
     if (!reply.target().equals(target) || !reply.last().equals(before) || complete()) {
       return;
     }
+    Floors floors = state.floors();
+    isOnLosingSide =
+        (floors.halts() || floors.isEndingFork()) && log.holdsACommitBeyond(reply.anchor());
     if (log.alignTo(reply.anchor()) && log.last().equals(before)) {
       reply.entries().forEach(log::append);
       // Or else all of it would stay in memory, as entries that may yet be undone.
@@ -65,12 +70,20 @@ final class LogCopy {
     if (!log.last().equals(before)) {
       progressedAt = now;
       askedAt = NEVER;
-    } else if (checkpoint.needed()) {
+    } else if (checkpoint.needed() || isOnLosingSide) {
       progressedAt = now;
     }
   }
 
+  /** Whether a recovery has chosen the other side of a fork, so that this log can never copy it. */
+  boolean isOnLosingSide() {
+    return isOnLosingSide;
+  }
+
   String waitingFor() {
+    if (isOnLosingSide) {
+      return "an operator: " + Stop.givenUp(log.committed()).reason();
+    }
     if (complete()) {
       return "its own disk";
     }

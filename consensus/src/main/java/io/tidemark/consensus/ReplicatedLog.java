@@ -293,13 +293,19 @@ final class ReplicatedLog {
     if (last().term() > anchor.term()) {
       return false;
     }
-    TxId keep = mostInCommonWith(anchor);
-    if (keep.seqno() < Math.max(committed.seqno(), provedSeqno)) {
+    if (holdsACommitBeyond(anchor)) {
       // The author is out of date: we have this from a later term, by way of a checkpoint.
       return false;
     }
+    TxId keep = mostInCommonWith(anchor);
     truncateAfter(keep);
     return keep.term() == theirs.term();
+  }
+
+  /** Whether this log holds a commit that the anchor's author lacks. */
+  boolean holdsACommitBeyond(Anchor anchor) {
+    return last().term() <= anchor.term()
+        && mostInCommonWith(anchor).seqno() < Math.max(committed.seqno(), provedSeqno);
   }
 
   /**

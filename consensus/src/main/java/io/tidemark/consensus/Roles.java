@@ -194,8 +194,7 @@ final class Roles implements Transitions {
     state.boots().hear(from);
     if (message instanceof Gossip gossip) {
       gossip.sightings().forEach(state.boots()::hear);
-      floors.hear(from.member(), gossip.proofs(), now);
-      obeyFloors();
+      hearProofs(from, gossip, now);
     }
     restartIfOutdated(now);
     if (floors.halts() && !belongsToRollCall(message)) {
@@ -205,6 +204,16 @@ final class Roles implements Transitions {
     if (!state.boots().isSuperseded(from) || message instanceof Hello) {
       dispatch(message, now);
     }
+  }
+
+  private void hearProofs(Origin from, Gossip gossip, long now) {
+    boolean wasBarred = floors.breakTerm() == 0 && (floors.lacksAny() || floors.halts());
+    floors.hear(from.member(), gossip.proofs(), now);
+    if (wasBarred && floors.breakTerm() > 0) {
+      // A recovery lifts all floors, so only a roll call keeps this log from beating the chosen one.
+      state.unconfirm();
+    }
+    obeyFloors();
   }
 
   private static boolean belongsToRollCall(Message message) {

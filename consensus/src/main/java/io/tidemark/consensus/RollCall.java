@@ -227,6 +227,9 @@ final class RollCall implements Role {
     if (floors.archive().state() == State.TAKEN_OVER) {
       return new Stop(Stop.Kind.TAKEN_OVER, List.of(), floors.archive().detail());
     }
+    if (copy != null && copy.isOnLosingSide()) {
+      return Stop.givenUp(log.committed());
+    }
     long since = now - timing.patience();
     Roll roll = rollSince(since, now);
     if (floors.halts()) {

@@ -3,6 +3,7 @@ package io.tidemark.sim;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.history.Stop;
@@ -20,9 +21,6 @@ import java.util.function.BooleanSupplier;
  */
 final class Aftermath {
   private static final Duration LIMIT = ofSeconds(30);
-
-  /** One for each side of a fork, and one that succeeds. */
-  private static final int MOST_TRIES = 3;
 
   private final Cluster cluster;
   private final World world;
@@ -110,15 +108,11 @@ final class Aftermath {
     boolean expectsLoss = mostDisksAreLost();
     world.tally().count(branches.hasForked() ? "recover after a fork" : "recover after a loss");
     var operator = new Recoverer(cluster);
-    for (int tries = 1; !operator.run(); tries++) {
-      Violation.unless(tries < MOST_TRIES, Rule.PROGRESS, "recover refuses its own advice");
+    operator.recover();
+    if (emptyThoseGivenUp() && !await(this::allServe, ofSeconds(3))) {
+      operator.recover(); // The side that was given up was a majority, and is now empty.
+      emptyThoseGivenUp();
     }
-    require(
-        () -> {
-          emptyThoseGivenUp();
-          return allServe();
-        },
-        "recover does not end the stop");
     requireService();
 
     List<TxId> lost = lostOf(proved);
@@ -127,17 +121,28 @@ final class Aftermath {
       Violation.unless(isAccepted, Rule.SILENT_LOSS, "recover loses", id, "unasked");
       Violation.unless(!mustKeepAll, Rule.COMMITTED_FOR_GOOD, "recover passes over a disk with", id);
     }
+    for (TxId id : operator.reported()) {
+      Violation.unless(branches.isLost(id), Rule.FALSE_STOP, "recover calls the kept", id, "lost");
+    }
     requireNotInvalid(lost);
   }
 
-  private void emptyThoseGivenUp() {
-    for (Node node : cluster.nodes()) {
-      Stop stop = node.standing().stop();
-      if (stop != null && stop.kind() == Stop.Kind.GIVEN_UP) {
-        node.machine().toTheDataOnly(Machine::wipe);
-        node.machine().start();
+  /** Follows the nodes' advice for a while, and returns whether it emptied a data folder. */
+  @CanIgnoreReturnValue
+  private boolean emptyThoseGivenUp() {
+    boolean emptied = false;
+    for (int seconds = 0; seconds < 8 && !allServe(); seconds++) {
+      world.run(ofSeconds(1));
+      for (Node node : cluster.nodes()) {
+        Stop stop = node.standing().stop();
+        if (stop != null && stop.kind() == Stop.Kind.GIVEN_UP) {
+          node.machine().toTheDataOnly(Machine::wipe);
+          node.machine().start();
+          emptied = true;
+        }
       }
     }
+    return emptied;
   }
 
   private void requireNotInvalid(List<TxId> lost) {

@@ -67,6 +67,11 @@ final class Branches {
     return fresh;
   }
 
+  /** Whether something was committed under this ID that the newest commit lacks. */
+  boolean isLost(TxId id) {
+    return committed.stream().anyMatch(point -> point.id().equals(id) && !includes(newest(), point));
+  }
+
   boolean hasForked() {
     return tips.size() > 1;
   }

@@ -75,7 +75,7 @@ final class Disasters {
       images.add(machine.image());
       run(0.1, 100);
     }
-    if (world.chance(0.4)) {
+    if (world.chance(0.5)) {
       disturb();
     }
     List<Machine> order = shuffled(all);

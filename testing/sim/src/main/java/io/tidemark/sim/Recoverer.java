@@ -18,6 +18,9 @@ final class Recoverer {
   private static final Pattern ADVICE = Pattern.compile("--give-up (\\S+)");
   private static final Pattern COMMA = Pattern.compile(",");
 
+  /** One to hear what is missing, one if a client has shown more meanwhile, and the last. */
+  private static final int MOST_TRIES = 3;
+
   private final Cluster cluster;
   private final World world;
   private final List<TxId> named = new ArrayList<>();
@@ -28,8 +31,19 @@ final class Recoverer {
     world = cluster.world();
   }
 
+  void recover() {
+    for (int tries = 1; !askAll(); tries++) {
+      Violation.unless(tries < MOST_TRIES, Violation.Rule.PROGRESS, "recover keeps refusing");
+    }
+  }
+
+  /** The commits that the answers have listed as lost. */
+  List<TxId> reported() {
+    return reported;
+  }
+
   /** Asks each node in turn, as the command does. Returns false at the first refusal. */
-  boolean run() {
+  private boolean askAll() {
     Set<String> all = cluster.machines().stream().map(Machine::name).collect(toSet());
     for (Node node : cluster.nodes()) {
       CompletableFuture<Optional<RecoveryPlan>> answer =
@@ -42,7 +56,7 @@ final class Recoverer {
       }
       world.trace("operator", "recovers " + node + ": " + answer.join());
       answer.join().ifPresent(plan -> plan.lost().forEach(lost -> reported.add(lost.id())));
-      world.run(Duration.ofNanos(world.millis(1, 300)));
+      world.run(Duration.ofNanos(world.millis(3, 1500)));
     }
     return true;
   }

@@ -1,0 +1,83 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.Stop;
+import io.tidemark.consensus.history.Verdict;
+import io.tidemark.consensus.message.Message;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two nodes of three are resumed from snapshots, and commit. The third has the most advanced log,
+ * so a recovery gives up the side of the majority.
+ */
+class EndOfForkTest {
+  private final Scenario s = new Scenario(3);
+  private final List<Machine> all = s.cluster.machines();
+  private final Machine holder = s.leader();
+  private final List<Machine> pair = s.allBut(holder);
+  private final Head kept;
+  private final Head givenUp;
+
+  EndOfForkTest() {
+    s.allowForks();
+    List<Machine.Image> snapshots = pair.stream().map(Machine::image).toList();
+    for (int elections = 0; elections < 3; elections++) {
+      all.forEach(Machine::kill);
+      s.cluster.heal(all);
+      s.commit(s.leader());
+    }
+    kept = s.headOf(holder, s.commit(s.leader()));
+    all.forEach(Machine::kill);
+    s.run(ofSeconds(1));
+    pair.forEach(machine -> machine.goBackTo(snapshots.get(pair.indexOf(machine))));
+    s.cluster.heal(pair);
+    givenUp = s.commitAndSign(s.leaderAmong(pair));
+    holder.start();
+    s.run(ofSeconds(2));
+  }
+
+  @Test
+  void neitherSideAnswersUntilTheRecoveryHasCommittedItsBreak() {
+    s.cluster.setTap(
+        (_, _, message) -> message instanceof Message.Hello || message instanceof Message.Report);
+
+    s.recover(holder, all, givenUp.id());
+    s.run(ofSeconds(3));
+
+    assertThat(s.cluster.nodes()).noneMatch(node -> node.standing().serving());
+    assertThat(holder.running().standing().finalStatus(givenUp.id())).isNull();
+  }
+
+  @Test
+  void theMajorityThatWasGivenUpElectsNoneOfItsOwn() {
+    s.cluster.setTap(
+        (from, _, message) -> !(from.equals(holder) && message instanceof Message.VoteRequest));
+
+    s.recover(holder, all, givenUp.id());
+    s.run(ofSeconds(5));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+  }
+
+  @Test
+  void theMajorityAsksForEmptyFoldersAndASecondRecoveryGoesOnFromTheHolder() {
+    pair.forEach(machine -> s.recover(machine, all, givenUp.id()));
+    s.recover(holder, all, givenUp.id());
+    s.run(ofSeconds(5));
+    assertThat(pair).allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.GIVEN_UP);
+
+    pair.forEach(machine -> machine.toTheDataOnly(Machine::wipe));
+    s.cluster.heal(all);
+    s.run(ofSeconds(2));
+    all.forEach(machine -> s.recover(machine, all));
+    Machine leader = s.leader();
+    s.commit(leader);
+
+    assertThat(s.verdict(s.show(leader, kept, holder)).isHeld()).isTrue();
+    assertThat(s.verdict(s.show(leader, givenUp, holder))).isEqualTo(Verdict.GIVEN_UP);
+  }
+}
