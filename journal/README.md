@@ -15,6 +15,7 @@ independent testers are given.
 | [The log decides who counts](members-in-the-log.md) | Members are a log entry with generations, and what that does to the roll call |
 | [Lost disks](lost-disks.md) | A cluster whose disks are mostly lost waits, and is founded only once |
 | [The logbook](logbook.md) | A machine remembers what its data folder held, and so notices an old one after a reboot |
+| [Floors](floors.md) | No log that lacks a proved commit leads, and one that contradicts it stops the cluster |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
 | [Waiting clients](waiting-clients.md) | Each event loop keeps its own, so a rollback wakes a few threads rather than 70,000 clients |

@@ -1,6 +1,8 @@
 # A leader whose monotonic clock runs over 1% slow may say Pending of a write that is already Invalid
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed, but for an assumption.
+
+**Since 0.3.0.** A lease also ends by the wall clock, and when a client shows a head of a later term. That one of the two clocks runs is an [assumption](../../docs/guarantees.md#assumptions). See `ClockDriftTest.aLeaderWhoseMonotonicClockHasStoppedNeverSaysPendingOfAnInvalidWrite` and `ShownHeadsTest.aHeadOfALaterTermEndsTheLeaseOfALeaderWhoseClockHasStopped`. The rest of this page describes 0.2.0.
 
 ## Found by
 

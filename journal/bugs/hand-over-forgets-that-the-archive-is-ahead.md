@@ -1,6 +1,8 @@
 # A leader that knew the archive to be ahead handed over, and its successor committed
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
+
+**Since 0.3.0.** The warning and the majority's say are gone. The archive's heads are [floors](../floors.md), which are kept on disk until an operator names them. See `ArchiveAheadTest.theFindingOutlastsARestartOfAllOtherNodesAtOnce` and `aMajorityThatFindsNothingInTheArchiveDoesNotOverruleAnAbsentNode`. The rest of this page describes 0.2.0.
 
 **Found by** a model that tried to break [the followers' word on the archive](unaware-node-is-elected-behind-the-archive.md), on real nodes at 0b9e599.
 

@@ -2,6 +2,8 @@
 
 Kind: loss. State: fixed.
 
+**Since 0.3.0.** The rule of [floors](../floors.md) replaces this fix. No roll call or recovery ends before the archive has been read or waived, and `recover` must name what the archive holds beyond the disks. `ArchiveAheadTest` has the cases. The rest of this page describes 0.2.0.
+
 **Found by** a model testing the operator's tools at eca52f2.
 
 **How it showed.** The archive was down and had 30 payments that a recovery lacked. Two nodes waited for it. The third got the recovery's term and the next in one step, and 395 payments were Committed through it.

@@ -2,6 +2,8 @@
 
 Kind: crash or hang. State: fixed.
 
+**Since 0.3.0.** No leader waits for the archive, so the hand-over is gone. Only a roll call does, by the rule of [floors](../floors.md). See `ArchiveAheadTest.neitherAnElectionNorARebootedFollowerWaitsForTheArchive`. The rest of this page describes 0.2.0.
+
 **Found by** a model that tried to break [the wait for the archive](late-node-takes-a-recovery-for-history.md), on real nodes at 8de3a2a. That fix caused it, and stays, as it ended a loss.
 
 **How it showed.** In a cluster that had once been recovered, the archive went down, and a node with a new disk caught up and was elected. None of 40 payments committed in 40 s, though the two others knew that the archive was not ahead.

@@ -1,6 +1,8 @@
 # `recover` commits a write that had been called Invalid, if only its old leader's disk is left
 
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: fixed, but for an assumption.
+
+**Since 0.3.0.** A head of the later term tells the two runs apart, so `recover` drops the entries that one of its [floors](../floors.md) refutes. With no head it keeps them, and lists them as in doubt; that case is an [assumption](../../docs/guarantees.md#assumptions). `LossyRecoverTest` asserts both. The rest of this page describes 0.2.0.
 
 **Found by** a model testing the core on real nodes at b58e6aa.
 

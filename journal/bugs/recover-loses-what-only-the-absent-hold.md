@@ -1,6 +1,8 @@
 # `recover` loses a commit that only the absent members hold
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed, but for an assumption.
+
+**Since 0.3.0.** The answer of `recover` lists each proved commit that it gives up, with its holders, from the nodes' [floors](../floors.md). To go on without them is the operator's choice. The rest of this page describes 0.2.0.
 
 **Found by** reasoning: the manual of 0.1.0 states it.
 

@@ -2,6 +2,8 @@
 
 Kind: loss. State: fixed.
 
+**Since 0.3.0.** The rule of [floors](../floors.md) replaces this fix. No roll call or recovery ends before the archive has been read or waived, and `recover` must name what the archive holds beyond the disks. `ArchiveAheadTest` has the cases. The rest of this page describes 0.2.0.
+
 **Found by** a model testing the operator's tools at f571b86.
 
 **How it showed.** Two of three disks were lost, and the survivor lacked 30 payments that the archive had. After `recover` it committed 242 more, then stopped and asked

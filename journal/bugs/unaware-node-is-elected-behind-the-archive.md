@@ -1,6 +1,8 @@
 # Nodes that know the archive to be ahead elected one that did not, and it committed
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
+
+**Since 0.3.0.** The archive's heads are [floors](../floors.md), which every node passes on and keeps on disk. A roll call waits for the archive, and a new `url` no longer ends a stop. See `ArchiveAheadTest.theFindingOutlastsARestartOfAllOtherNodesAtOnce`. The rest of this page describes 0.2.0.
 
 **Found by** a model that tried to break [the fix for a leader behind its archive](leader-commits-behind-its-archive.md), on real nodes at 8de3a2a.
 

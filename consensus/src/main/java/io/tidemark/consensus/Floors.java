@@ -358,12 +358,13 @@ final class Floors {
    * term.
    */
   boolean isRefutedBy(TxId last, long termHash) {
-    return recovering == null && refuting().stream()
-        .anyMatch(
-            head ->
-                head.id().term() == last.term()
-                    && head.id().seqno() <= last.seqno()
-                    && head.termHash() == termHash);
+    return recovering == null
+        && refuting().stream()
+            .anyMatch(
+                head ->
+                    head.id().term() == last.term()
+                        && head.id().seqno() <= last.seqno()
+                        && head.termHash() == termHash);
   }
 
   /** It includes those being given up, so that all roll calls of a recovery choose one log. */

@@ -210,7 +210,8 @@ final class Roles implements Transitions {
     boolean wasBarred = floors.breakTerm() == 0 && (floors.lacksAny() || floors.halts());
     floors.hear(from.member(), gossip.proofs(), now);
     if (wasBarred && floors.breakTerm() > 0) {
-      // A recovery lifts all floors, so only a roll call keeps this log from beating the chosen one.
+      // A recovery lifts all floors, so only a roll call keeps this log from beating the chosen
+      // one.
       state.unconfirm();
     }
     obeyFloors();

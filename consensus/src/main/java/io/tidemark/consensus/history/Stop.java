@@ -45,7 +45,9 @@ public record Stop(Kind kind, List<Missing> missing, String reason) {
   /** Until the break is Committed, a node cannot know whether its own side of the fork is kept. */
   public static Stop endingFork() {
     return new Stop(
-        Kind.FORKED, List.of(), "the history has forked, and a recovery has yet to commit its break");
+        Kind.FORKED,
+        List.of(),
+        "the history has forked, and a recovery has yet to commit its break");
   }
 
   /** The stop of a node whose committed log ends at {@code held}. */

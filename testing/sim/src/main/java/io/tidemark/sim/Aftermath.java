@@ -12,7 +12,9 @@ import io.tidemark.sim.HeadKeepers.Signed;
 import io.tidemark.sim.Violation.Rule;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -58,6 +60,7 @@ final class Aftermath {
    * @param isNoticed whether the nodes that run have had evidence of the loss from their start
    */
   void settle(boolean isNoticed, Backup backup) {
+    boolean hadStopped = cluster.nodes().stream().anyMatch(node -> node.standing().stop() != null);
     cluster.heal(cluster.machines());
     boolean hasHolder = isNoticed && someDiskHasEveryCommit();
     world.run(Duration.ofNanos(world.millis(10, 4000)));
@@ -73,7 +76,7 @@ final class Aftermath {
     if (await(this::allServe, ofSeconds(hasHolder ? 3 : 6)) || !awaitsOperator()) {
       requireService();
       Violation.unless(lostOf(proved).isEmpty(), Rule.SILENT_LOSS, lostOf(proved));
-      world.tally().count("ended by itself");
+      world.tally().count(hadStopped ? "ended by a holder's return" : "ended with no stop");
     } else if (allDisksAreEmpty() || world.chance(0.2)) {
       backup.restore(cluster, branches);
       requireService();
@@ -119,7 +122,8 @@ final class Aftermath {
     for (TxId id : lost) {
       boolean isAccepted = operator.wasToldOf(id) && (expectsLoss || operator.hasNamed(id));
       Violation.unless(isAccepted, Rule.SILENT_LOSS, "recover loses", id, "unasked");
-      Violation.unless(!mustKeepAll, Rule.COMMITTED_FOR_GOOD, "recover passes over a disk with", id);
+      Violation.unless(
+          !mustKeepAll, Rule.COMMITTED_FOR_GOOD, "recover passes over a disk with", id);
     }
     for (TxId id : operator.reported()) {
       Violation.unless(branches.isLost(id), Rule.FALSE_STOP, "recover calls the kept", id, "lost");
@@ -189,8 +193,15 @@ final class Aftermath {
 
   /** A fork must stop every node. For a missing commit, a minority may only wait for the rest. */
   private boolean hasStopped() {
-    long stopped = cluster.nodes().stream().filter(node -> node.standing().stop() != null).count();
-    return stopped >= (lastHeads().size() > 1 ? cluster.machines().size() : cluster.quorum());
+    List<Stop.Kind> stops =
+        cluster.nodes().stream()
+            .map(node -> node.standing().stop())
+            .filter(Objects::nonNull)
+            .map(Stop::kind)
+            .toList();
+    return lastHeads().size() > 1
+        ? Collections.frequency(stops, Stop.Kind.FORKED) == cluster.machines().size()
+        : stops.size() >= cluster.quorum();
   }
 
   private boolean allDisksAreEmpty() {

@@ -1,16 +1,19 @@
 package io.tidemark.sim;
 
 import io.tidemark.api.TxId;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.Vote;
+import io.tidemark.server.replica.founding.FoundingOrder;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.sim.Branches.Point;
 import io.tidemark.store.data.Batch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** One node's committed state, from which the whole cluster can be restored. */
 record Backup(List<Batch> state, TermHistory terms, Point end) {
@@ -46,7 +49,12 @@ record Backup(List<Batch> state, TermHistory terms, Point end) {
     branches.add(Point.of(mark), end);
     world.trace(first, "is restored to " + end.id());
 
-    all.forEach(Machine::grantPermit);
+    var disks = new TreeMap<String, String>();
+    all.forEach(machine -> disks.put(machine.name(), machine.folder().label().id()));
+    var restore =
+        new FoundingOrder.Restore(first.name(), mark.id(), Ancestry.of(terms, Cluster.ID).id());
+    var order = new FoundingOrder(Cluster.ID, first.protocol(), disks, restore);
+    all.forEach(machine -> machine.relabel(machine.folder().label().given(order)));
     cluster.heal(all);
   }
 }

@@ -16,7 +16,8 @@ import java.util.Set;
 
 /**
  * Every entry that any log has held, as a tree. Unlike in {@link History}, several branches may be
- * committed, and may use the same IDs. It shares no code with the judgement of heads that it checks.
+ * committed, and may use the same IDs. It shares no code with the judgement of heads that it
+ * checks.
  */
 final class Branches {
   /** The end of one entry. The log's running hash tells it from another with the same ID. */
@@ -69,7 +70,8 @@ final class Branches {
 
   /** Whether something was committed under this ID that the newest commit lacks. */
   boolean isLost(TxId id) {
-    return committed.stream().anyMatch(point -> point.id().equals(id) && !includes(newest(), point));
+    return committed.stream()
+        .anyMatch(point -> point.id().equals(id) && !includes(newest(), point));
   }
 
   boolean hasForked() {

@@ -8,6 +8,7 @@ import io.tidemark.server.replica.Standing;
 import io.tidemark.sim.Branches.Point;
 import io.tidemark.sim.Violation.Rule;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class HeadContract implements HeadKeepers.Judge {
   private final Map<Node, Set<Head>> shown = new HashMap<>();
   private final Map<Node, Point> watermarks = new HashMap<>();
   private final Set<Head> knownToAll = new LinkedHashSet<>();
+  private final Set<Node> serving = new HashSet<>();
   private boolean isSound = true;
 
   HeadContract(Branches branches) {
@@ -83,6 +85,11 @@ final class HeadContract implements HeadKeepers.Judge {
       boolean isLatest = own.stream().allMatch(head -> head.id().term() <= standing.term());
       Violation.unless(isLatest, Rule.LEASE_OUTLIVES_TERM, node, "has seen a later term's head");
     }
+    if (!standing.serving()) {
+      serving.remove(node);
+    } else if (serving.add(node)) {
+      own.forEach(head -> checkService(node, watermark, head));
+    }
     Stop stop = standing.stop();
     if (stop != null) {
       boolean hasCause =
@@ -91,6 +98,12 @@ final class HeadContract implements HeadKeepers.Judge {
               : branches.hasForked();
       Violation.unless(hasCause, Rule.FALSE_STOP, node, "stops:", stop.reason());
     }
+  }
+
+  private void checkService(Node node, Point watermark, Head head) {
+    long breakTerm = node.standing().terms().truncateAfter(watermark.id().seqno()).breakTerm();
+    boolean fits = head.id().term() < breakTerm || !branches.conflict(watermark, Point.of(head));
+    Violation.unless(fits, Rule.HEAD_CONTRADICTED, node, "serves", watermark, "despite", head);
   }
 
   private void checkCommit(Node node, Point commit, Head head) {

@@ -12,7 +12,12 @@ final class Simulation {
    *
    * @param fingerprint the same whenever the seed is run on the same code
    */
-  record Verdict(long seed, boolean ofDisasters, @Nullable Violation violation, Tally tally, long fingerprint) {
+  record Verdict(
+      long seed,
+      boolean ofDisasters,
+      @Nullable Violation violation,
+      Tally tally,
+      long fingerprint) {
     /** What went wrong, and the command that shows it again. */
     String describe() {
       return violation == null

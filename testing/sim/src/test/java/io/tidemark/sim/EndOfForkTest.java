@@ -49,7 +49,7 @@ class EndOfForkTest {
     s.run(ofSeconds(3));
 
     assertThat(s.cluster.nodes()).noneMatch(node -> node.standing().serving());
-    assertThat(holder.running().standing().finalStatus(givenUp.id())).isNull();
+    assertThat(holder.running().standing().status(givenUp.id(), 0)).isNull();
   }
 
   @Test

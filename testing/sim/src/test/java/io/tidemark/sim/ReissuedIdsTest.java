@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.Stop;
@@ -11,6 +12,7 @@ import io.tidemark.consensus.history.Verdict;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.Logbook;
+import io.tidemark.log.TermHistory;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,15 @@ class ReissuedIdsTest {
 
     assertThat(s.verdict(s.show(rival, head, leader))).isEqualTo(Verdict.CONTAINED);
     assertThat(all).allMatch(machine -> s.stopOf(machine) == null);
+  }
+
+  @Test
+  void anIdFromTheOtherElectionOfATermIsLostThoughThatTermBeganLaterHere() {
+    TermHistory forked = TermHistory.EMPTY.with(1, 1).with(2, 6);
+    var ofOtherElection = new TxId(2, 5);
+
+    assertThat(forked.afterRecovery(1002, 14, 0).isLost(ofOtherElection)).isTrue();
+    assertThat(forked.afterRecovery(1002, 14, 2).isLost(ofOtherElection)).isFalse();
   }
 
   /** The log keeps nothing in memory that it need not. */

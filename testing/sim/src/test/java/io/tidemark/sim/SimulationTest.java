@@ -12,19 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   @Test
   void aFixedSetOfSeedsKeepsTheContractAndReachesTheHardCases() {
-    var tally = new Tally();
-    List<Simulation.Verdict> verdicts =
-        LongStream.rangeClosed(1, 1500)
-            .parallel()
-            .mapToObj(seed -> Simulation.run(seed, null))
-            .toList();
-    for (Simulation.Verdict verdict : verdicts) {
-      if (verdict.violation() != null) {
-        throw new AssertionError(verdict.describe(), verdict.violation());
-      }
-      tally.add(verdict.tally());
-    }
-    assertThat(tally.counts())
+    assertThat(tallyOfPassing(1500, false).counts())
         .containsKeys(
             "runs with 3 voters",
             "runs with 5 voters",
@@ -56,6 +44,39 @@ class SimulationTest {
             "progress of a bare majority");
   }
 
+  @Test
+  void aFixedSetOfDisastersContradictsNoHeadAndReachesEveryEnding() {
+    assertThat(tallyOfPassing(400, true).counts())
+        .containsKeys(
+            "loss by SNAPSHOT",
+            "loss by IMAGE",
+            "loss by EMPTY_DISK",
+            "loss after a removal",
+            "stopped clocks",
+            "head CONTRADICTED",
+            "head GIVEN_UP",
+            "ended by a holder's return",
+            "recover after a fork",
+            "recover after a loss",
+            "ended by a restore");
+  }
+
+  private static Tally tallyOfPassing(int seeds, boolean disasters) {
+    var tally = new Tally();
+    List<Simulation.Verdict> verdicts =
+        LongStream.rangeClosed(1, seeds)
+            .parallel()
+            .mapToObj(seed -> Simulation.run(seed, disasters, null))
+            .toList();
+    for (Simulation.Verdict verdict : verdicts) {
+      if (verdict.violation() != null) {
+        throw new AssertionError(verdict.describe(), verdict.violation());
+      }
+      tally.add(verdict.tally());
+    }
+    return tally;
+  }
+
   /**
    * Every seed beyond the fixed set that has ever failed. A change to the protocol deals a seed
    * anew, so each of their stories also has a scenario of its own.
@@ -77,16 +98,17 @@ class SimulationTest {
     assertThat(Simulation.run(seed, null).violation()).isNull();
   }
 
-  @Test
-  void aSeedReplaysExactlyWhetherOrNotItIsTraced() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSeedReplaysExactlyWhetherOrNotItIsTraced(boolean disasters) {
     for (long seed = 1; seed <= 20; seed++) {
       var first = new ArrayList<String>();
       var second = new ArrayList<String>();
-      Simulation.run(seed, first::add);
-      long traced = Simulation.run(seed, second::add).fingerprint();
+      Simulation.run(seed, disasters, first::add);
+      long traced = Simulation.run(seed, disasters, second::add).fingerprint();
 
       assertThat(second).isNotEmpty().isEqualTo(first);
-      assertThat(Simulation.run(seed, null).fingerprint()).isEqualTo(traced);
+      assertThat(Simulation.run(seed, disasters, null).fingerprint()).isEqualTo(traced);
     }
   }
 }

@@ -1,0 +1,20 @@
+# A recovery freed both sides of a fork to serve and to elect
+
+Kind: loss. State: fixed. No release had it.
+
+**Found by** the simulator's [random disasters](../floors.md).
+
+**How it showed.** After a fork, `recover` gives up all floors of earlier terms, and the news travels with hellos. Each node that heard it stopped halting.
+
+- Until the break was Committed, nodes of both sides answered reads again, and called the other side's IDs Invalid.
+- If the given-up side was a confirmed majority, it could elect one of its own. The commits that the operator had chosen to keep were then lost instead.
+- If that majority called the roll, it waited for ever for a log that it could not copy, and `status` gave no advice.
+
+**Cause.** The floors were all that kept those nodes from acting, and the recovery put nothing in their place.
+
+**Fix.** A node that knows of a fork serves nothing until it has committed the break. A node that a floor had barred must call the roll when it hears of a recovery, and so must copy the chosen log before it votes.
+If its own commits are in the way, it asks for an empty data folder.
+
+**Tests.** `EndOfForkTest`, and the planted `serve-before-the-break`.
+
+**Cost.** If the given-up side is a majority, the operator runs `recover` again after emptying it.
