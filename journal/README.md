@@ -39,6 +39,7 @@ independent testers are given.
 | [Exports and drops](export-and-drop.md) | Both are made of ordinary reads and transactions |
 | [Versions of applications](application-versions.md) | The active jar is a row in the log, and indexes are checked or built by ordinary transactions before it changes |
 | [The request floor](request-floor.md) | A resend is refused by what has been swept, not by the setting |
+| [Finishing an upgrade from 0.1.0](finishing-an-upgrade.md) | What cannot be told from an old request is refused until an administrator's declaration |
 | [What stops an import](import-doubts.md) | Whatever could bear on a balance is named, and is passed over only on request or with a control total |
 | [Request IDs](request-ids.md) | Only an ID that carries its own date is forgotten, below a committed horizon and by a majority's time |
 | [The canonical form](batch-format.md) | Each transaction carries an envelope, and replicas derive its request row from that |

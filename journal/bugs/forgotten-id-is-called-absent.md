@@ -1,6 +1,6 @@
 # A payment whose request ID 0.1.0 had forgotten was said not to have run
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model testing 0.2.0, as a lead from reading the code.
 
@@ -17,11 +17,9 @@ the Java client `WritesTest.aCancelStatesAFirstAttemptOnlyIfItIsGivenOne`, and t
 
 **Cost.** On such a cluster that holds for good, also for IDs that are new. UUIDs of version 7, which the Java client makes, are not affected. IDs with a day [are](value-date-hides-a-forgotten-id.md).
 
-**What is left.** The resend of such a write, with no stated time, runs again, as it did under 0.1.0 and as that release's manual said.
-`ResendsTest.whatTheFirstReleaseForgotIsRefusedWithoutAStatedTimeToo` shows it, as a known issue.
+**The resend itself** still ran again under 0.2.0, if it stated no time. `ResendsTest.whatTheFirstReleaseForgotIsRefusedWithoutAStatedTimeToo` and `aNewUndatedIdRunsWhereTheFirstReleaseHasForgottenOthers`
+gave the same store the same request and needed opposite answers, so no fix was thought to exist. That assumed that nobody is asked. Both are now refused until an administrator
+[declares the upgrade finished](../finishing-an-upgrade.md), and the second test has that step.
 
-**No general fix exists.** That test and `aNewUndatedIdRunsWhereTheFirstReleaseHasForgottenOthers` give the same store the same request, and need opposite answers. To refuse both would stop
-every HTTPS program at the upgrade.
-
-**Payments are mended.** Settled transfers, captures and nettings left their IDs in the record, and [are now refused](forgotten-payment-pays-again.md). What is left wrote no
-such row: declines, holds, releases, openings, grants, plain writes and other applications' calls. Of those, a declined payment can move money when it is resent.
+**Payments are mended.** Settled transfers, captures and nettings left their IDs in the record, and [are now refused](forgotten-payment-pays-again.md). The other requests wrote no
+such row: declines, holds, releases, openings, grants, plain writes and other applications' calls. Of those, a declined payment can move money if it is resent after the declaration.

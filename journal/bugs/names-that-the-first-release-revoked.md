@@ -1,6 +1,6 @@
 # A restore let in a name that 0.1.0 had revoked
 
-Kind: security. State: partly fixed.
+Kind: security. State: fixed.
 
 **Found by** a model testing the operator's tools at 0b9e599.
 
@@ -10,9 +10,11 @@ Kind: security. State: partly fixed.
 
 **Fix.** `status` and `backup`, when the admin runs them from the cluster's folder, copy the keys of `sys.revoked` there. That also brings in revocations that were made over HTTPS. The changelog has it as a step of the upgrade.
 
-**Still open.** Until one of them has run, the folder does not know the name. Its files cannot tell: 0.1.0 left the same copy for a name as for a serial number. To take every such copy for a name would
+**Second fix.** Until one of them has run, the folder does not know the name. Its files cannot tell: 0.1.0 left the same copy for a name as for a serial number. To take every such copy for a name would
 shut out for good a bank whose stolen key was revoked. `cert rotate` and `init` work without a cluster, and do not ask one.
+So they now refuse while a client's copy has neither its serial number nor its name in the list. `status` adds the one that is true. If the cluster is lost, the administrator adds it, as the error says.
+Copies of nodes' certificates are passed over: later releases leave those unlisted too, and a restore revokes every old node's certificate.
 
-**Test.** `LeftoversIT.theFolderLearnsOfARevokedNameFromAStatusAndFromABackup`, seen to fail. `MainTest.norDoesOneThatTheFirstReleaseRevoked` is expected to fail.
+**Test.** `LeftoversIT.theFolderLearnsOfARevokedNameFromAStatusAndFromABackup`, seen to fail. `MainTest.norDoesOneThatTheFirstReleaseRevoked` failed until the second fix. `LeftoversIT.aStatusTellsTheFolderThatOnlyACertificateWasRevoked` shows the way out.
 
 **Cost.** One more read for each of the two commands.

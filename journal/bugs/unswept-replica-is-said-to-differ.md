@@ -1,6 +1,6 @@
 # `compare` called a sound replica different if it never swept under 0.1.0
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model that tried to break the fixes.
 
@@ -10,11 +10,12 @@ Kind: wrong answer. State: partly fixed.
 
 **Fix.** A digest in parts, which is what `compare` asks for, never has those IDs.
 
-**What is left.** A whole digest still has them on a node that never swept. 0.1.0 gave that very digest for the version, and `FrozenFormatsIT` proves by it that the release's data opens whole. One hash cannot equal both
+**Second fix.** A whole digest still had them on a node that never swept. 0.1.0 gave that very digest for the version, and `FrozenFormatsIT` proved by it that the release's data opens whole. One hash cannot equal both
 that one and the digest of a replica which has deleted the IDs. It takes a replica that was down from a cluster's first sweep until its upgrade.
+So there are two hashes now. No digest has those IDs. A backup's hash has them, and `FrozenFormatsIT` compares that with the digest of 0.1.0.
 
 **Rejected.** Leaving the IDs out only at versions after the upgrade. The earlier versions would still differ, and a backup's hash would stop being the digest in clusters that have no such replica.
 
-**Tests.** `ForgottenPaymentsTest.aReplicaThatNeverSweptComparesEqualToOneThatDid`, seen to fail without the fix. `andItsWholeDigestIsTheSameToo` is the known issue. They load the states by hand, and do not run 0.1.0.
+**Tests.** `ForgottenPaymentsTest.aReplicaThatNeverSweptComparesEqualToOneThatDid`, seen to fail without the fix. `andItsWholeDigestIsTheSameToo` failed until the second fix. They load the states by hand, and do not run 0.1.0.
 
 **Cost.** `compare` no longer covers those IDs in a cluster that never swept.

@@ -1,5 +1,6 @@
 package io.tidemark.admin;
 
+import java.util.function.Predicate;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -101,6 +102,7 @@ public final class ClusterFolder {
    * archive's key, which its retired rows are stored under, and what is revoked.
    */
   public ClusterFolder renewedIn(Path folder) throws IOException {
+    requireRevocationsKnown(_ -> true);
     createAuthority(authority.cluster(), folder.resolve(CERTS));
     Path key = Path.of(CERTS, ArchiveKey.FILE_NAME);
     if (Files.exists(root.resolve(key))) {
@@ -118,6 +120,7 @@ public final class ClusterFolder {
    * certificates and the archive's key. The old nodes' certificates count as revoked there.
    */
   public ClusterFolder successorIn(Path folder) throws IOException {
+    requireRevocationsKnown(_ -> true);
     Path certs = root.resolve(CERTS);
     Path copy = Files.createDirectories(folder).resolve(CERTS);
     if (Files.exists(copy)) {
@@ -217,6 +220,32 @@ public final class ClusterFolder {
       throw new IllegalArgumentException(
           name + " was revoked by name, which is for good; use another name");
     }
+    requireRevocationsKnown(name::equals);
+  }
+
+  /**
+   * Release 0.1.0 left only a copy of a revoked certificate, whether it revoked the serial number or
+   * the name. Throws if the list of revocations does not say which it was, for one of these clients.
+   */
+  private void requireRevocationsKnown(Predicate<String> clients) throws IOException {
+    Set<String> known = notedIn(root);
+    for (Identity copy : revokedCopies(root)) {
+      String name = copy.principal().name();
+      String byName = Revocations.NAME_PREFIX + name;
+      if (copy.principal().role() != Role.NODE
+          && clients.test(name)
+          && !known.contains(copy.serial())
+          && !known.contains(byName)) {
+        throw new IllegalArgumentException(
+            "this folder does not know whether %s was revoked by name. Run 'tidemark status --dir %s' as the admin first. If the cluster is lost, add a line to %s: %s if it was, or %s if only that certificate was"
+                .formatted(name, root, revokedKeys(root), byName, copy.serial()));
+      }
+    }
+  }
+
+  /** The keys that {@link #noteRevoked} has listed in a cluster's folder. */
+  public static Set<String> notedIn(Path folder) throws IOException {
+    return Set.copyOf(linesOf(revokedKeys(folder)));
   }
 
   private static Path revokedKeys(Path root) {
@@ -230,16 +259,22 @@ public final class ClusterFolder {
 
   /** The keys of all that a cluster's folder knows to be revoked. It needs no authority's key. */
   public static Set<String> revokedIn(Path folder) throws IOException {
-    var keys = new TreeSet<>(linesOf(revokedKeys(folder)));
+    var keys = new TreeSet<>(notedIn(folder));
+    revokedCopies(folder).forEach(copy -> keys.add(copy.serial()));
+    return keys;
+  }
+
+  private static List<Identity> revokedCopies(Path folder) throws IOException {
+    List<Identity> identities = new ArrayList<>();
     Path copies = folder.resolve(CERTS).resolve(REVOKED);
     if (Files.isDirectory(copies)) {
       try (var files = Files.newDirectoryStream(copies, "*.pem")) {
         for (Path file : files) {
-          keys.add(Identity.read(file).serial());
+          identities.add(Identity.read(file));
         }
       }
     }
-    return keys;
+    return identities;
   }
 
   /** What {@link #listRevokedFor} wrote, if anything. */

@@ -3,7 +3,6 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.ClusterFolder;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.identity.Identity;
 import java.io.IOException;
@@ -78,8 +77,8 @@ class MainTest {
     assertThat(run("init", "--dir", next, "--from", dir, "b=c.invalid,d.invalid")).isZero();
   }
 
+  /** A name that 0.1.0 may have revoked is neither renewed nor restored until the folder knows. */
   @Test
-  @KnownIssue("A folder knows no name that 0.1.0 revoked until status or backup has run from it")
   void norDoesOneThatTheFirstReleaseRevoked(@TempDir Path folder) throws IOException {
     String dir = folder.toString();
     assertThat(run("init", "--dir", dir, "a=a.invalid")).isZero();
@@ -90,6 +89,14 @@ class MainTest {
     Files.copy(cert, revoked.resolve(Identity.read(cert).serial() + ".pem"));
 
     assertThat(run("cert", "rotate", "--dir", dir, "north")).isEqualTo(2);
+    String next = folder.resolve("next").toString();
+    assertThat(run("init", "--dir", next, "--from", dir)).isEqualTo(2);
+    assertThat(run("init", "--dir", next, "--from", dir, "--new-authority")).isEqualTo(2);
+    assertThat(run("cert", "issue", "--dir", dir, "south")).isZero();
+
+    ClusterFolder.noteRevoked(folder, List.of(Identity.read(cert).serial())); // As status does.
+    assertThat(run("cert", "rotate", "--dir", dir, "north")).isZero();
+    assertThat(run("init", "--dir", next, "--from", dir)).isZero();
   }
 
   private int run(String... words) {

@@ -32,7 +32,7 @@ public final class Declines {
 
   public static final Decline NO_SUCH_CYCLE = new Decline("no_such_cycle");
 
-  /** A hold of that name is open, or has been. */
+  /** A hold of that name is open or has been, or may have been under release 0.1.0. */
   public static final Decline HOLD_EXISTS = new Decline("hold_exists");
 
   /** The hold is closed, never existed, or is none of the caller's business. */

@@ -29,7 +29,8 @@ final class Holds {
     // A name stays taken, or a late capture of the old hold would be paid from the new one.
     if (tx.get(Tables.HOLDS, key) != null
         || tx.get(Tables.LAPSED_HOLDS, key) != null
-        || tx.remembers(Tables.HOLDS, key)) {
+        || tx.remembers(Tables.HOLDS, key)
+        || tx.mayLackRememberedKeys()) {
       throw Declines.HOLD_EXISTS;
     }
     if (hold.hasExpired(tx)) {

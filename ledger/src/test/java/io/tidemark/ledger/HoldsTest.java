@@ -9,7 +9,6 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Sweep;
-import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -88,14 +87,16 @@ class HoldsTest extends LedgerFixture {
     assertThat(hold("a/paid", 10, null)).isEqualTo("hold_exists");
   }
 
+  /** A late capture cannot be paid from a new hold whose name was last used under 0.1.0. */
   @Test
-  @KnownIssue("The name of a hold that ended under 0.1.0 is free at once")
   void norOfTheNameOfOneThatEndedUnderTheFirstRelease() {
     hold("a/h", 10, null);
     store.call(A, Ledger.RELEASE, new Release("a/h"));
     store.forgetKeys();
 
     assertThat(hold("a/h", 90, null)).isEqualTo("hold_exists");
+    store.finishUpgrade();
+    assertThat(hold("a/h", 90, null)).isEqualTo("ok");
   }
 
   @Test

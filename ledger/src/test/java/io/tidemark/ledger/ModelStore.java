@@ -42,6 +42,7 @@ final class ModelStore {
   private Map<String, TreeMap<Bytes, Bytes>> tables = new HashMap<>();
   private final Map<List<Object>, TxId> versions = new HashMap<>();
   private int requests;
+  private boolean isUpgradeUnfinished;
   Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
 
   /** False to date transactions as release 0.2.0 did, by {@link #now} alone. */
@@ -129,6 +130,12 @@ final class ModelStore {
   /** Leaves the state as release 0.1.0 would have, which remembered no keys. */
   void forgetKeys() {
     rows(REMEMBERED).clear();
+    isUpgradeUnfinished = true;
+  }
+
+  /** As an admin's call of {@code sys.finish_upgrade}. */
+  void finishUpgrade() {
+    isUpgradeUnfinished = false;
   }
 
   /** Makes all later writes count as Pending, where rights are looked up. */
@@ -239,6 +246,11 @@ final class ModelStore {
     @Override
     public boolean remembers(Table table, Bytes key) {
       return get(REMEMBERED, Bytes.utf8(table.name() + ':').concat(key)) != null;
+    }
+
+    @Override
+    public boolean mayLackRememberedKeys() {
+      return isUpgradeUnfinished;
     }
 
     @Override

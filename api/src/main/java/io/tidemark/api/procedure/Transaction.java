@@ -80,6 +80,15 @@ public interface Transaction extends Reader {
   boolean remembers(Table table, Bytes key);
 
   /**
+   * Whether any name may have been in use lately, though {@link #remembers} does not know it. That
+   * is so just after an upgrade from release 0.1.0, which remembered no keys. It ends when the
+   * request retention has passed, or an admin declares that nothing of that time is outstanding.
+   */
+  default boolean mayLackRememberedKeys() {
+    return false;
+  }
+
+  /**
    * Adds to a counter (see {@link Bytes#ofLong}) without reading it, so that transactions which add
    * to one key never conflict. The sum is formed and checked when the transaction gets its ID.
    * Several adds to one key are summed first, and each one's bound is checked on the result.

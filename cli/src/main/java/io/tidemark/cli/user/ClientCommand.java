@@ -156,7 +156,7 @@ public abstract class ClientCommand implements Callable<Integer> {
               .map(row -> row.key().asUtf8())
               .toList();
       // A later incarnation has revoked this folder's own nodes.
-      if (!ClusterFolder.revokedIn(folder).containsAll(keys)
+      if (!ClusterFolder.notedIn(folder).containsAll(keys)
           && client().admin().status().getIncarnation()
               == connection.folder.cluster().incarnation()) {
         ClusterFolder.noteRevoked(folder, keys);

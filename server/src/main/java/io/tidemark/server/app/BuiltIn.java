@@ -1,5 +1,6 @@
 package io.tidemark.server.app;
 
+import io.tidemark.store.txn.FinishUpgrade;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -33,7 +34,7 @@ public record BuiltIn(List<Application> applications, long code) {
             .map(ServiceLoader.Provider::get)
             .toList();
     return new BuiltIn(
-        Stream.concat(found.stream(), Stream.of(new Forgetting())).toList(), fingerprint(found));
+        Stream.concat(found.stream(), Stream.of(new Forgetting(), new FinishUpgrade())).toList(), fingerprint(found));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tidemark.store.embedded;
 
+import io.tidemark.store.txn.FinishUpgrade;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -260,6 +261,15 @@ public final class EmbeddedStore implements AutoCloseable {
   @CanIgnoreReturnValue
   public Outcome.Applied call(Principal caller, String procedure, Object arguments) {
     return execute(Request.of(caller, new Operation.Call(procedure, Json.write(arguments))));
+  }
+
+  /**
+   * Declares that no request which was sent to release 0.1.0 will be sent again. Until then, a store
+   * of that release refuses the request IDs that it cannot tell from such resends. The declaration
+   * is a transaction, and is pending like any other.
+   */
+  public void finishUpgrade() {
+    var _ = compute(FinishUpgrade::declare);
   }
 
   /** Runs any request, such as one with a request ID. A refusal is thrown. */

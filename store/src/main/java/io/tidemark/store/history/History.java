@@ -119,7 +119,7 @@ public final class History {
         .toList();
   }
 
-  /** Reads the whole state at a version, so it takes as long as a full scan. */
+  /** The {@linkplain StateDigest#of hash of a backup} at a version. It takes a full scan. */
   public StateDigest digest(TxId version) {
     try (View view = engine.viewAt(version)) {
       return StateDigest.of(view);

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A SHA-256 hash, in hexadecimal, of every key with its value and version. Replicas that agree at a
  * version have equal digests, however much each has reclaimed: what is past the horizon is left out
  * whether or not it is still on disk. So are the request IDs of release 0.1.0, which each replica
- * swept at its own pace. Only a whole digest of a state that never swept has them, and so equals
- * the one that release gave.
+ * swept at its own pace.
  */
 public record StateDigest(TxId version, long keys, String hash) {
   private static final int ROWS_BETWEEN_PULSES = 1024;
@@ -25,19 +24,26 @@ public record StateDigest(TxId version, long keys, String hash) {
    */
   public record Part(StateDigest digest, @Nullable Bytes last) {}
 
+  /**
+   * The hash that a backup of the view ends with, and that release 0.1.0 gave as its digest. It has
+   * that release's request IDs too, so use it to check a copy and never to compare replicas.
+   */
   public static StateDigest of(View view) {
-    return partOf(view, Bytes.EMPTY, Long.MAX_VALUE, () -> {}).digest();
+    return hash(view, Bytes.EMPTY, Long.MAX_VALUE, () -> {}, /* withFrozen= */ true).digest();
   }
 
   /** Ends with the row that reaches {@code mostBytes}, so replicas that agree end alike. */
   static Part partOf(View view, Bytes after, long mostBytes, Runnable pulse) {
+    return hash(view, after, mostBytes, pulse, /* withFrozen= */ false);
+  }
+
+  private static Part hash(View view, Bytes after, long mostBytes, Runnable pulse, boolean withFrozen) {
     Hasher hasher = Hashing.sha256().newHasher();
     ByteWriter row = new ByteWriter(4096);
     long keys = 0;
     long bytes = 0;
     Bytes last = null;
-    boolean isWhole = after.isEmpty() && mostBytes == Long.MAX_VALUE;
-    try (Rows rows = new Rows(view, after, isWhole && view.requestFloorMillis() == 0)) {
+    try (Rows rows = new Rows(view, after, withFrozen)) {
       while (last == null && rows.appendNext(row)) {
         hasher.putBytes(row.array(), 0, row.size());
         bytes += row.size();

@@ -343,6 +343,16 @@ final class Draft implements StoredTransaction {
   }
 
   @Override
+  public boolean mayLackRememberedKeys() {
+    try {
+      // Once the first generation has ended, all that 0.1.0 did is older than the retention.
+      return attempt.preparer.upgrade().holdsAt(snapshot, nowMillis) && generation() == 0;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
   public void add(Table table, Bytes key, long delta, Bound bound) {
     try {
       StoredTable stored = requireWritable(enter(table));

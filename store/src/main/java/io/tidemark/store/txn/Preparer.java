@@ -67,7 +67,7 @@ public final class Preparer {
     this.catalogs = catalogs;
     this.options = options;
     this.busyReruns = new BusyReruns(options.nanoClock());
-    this.age = new RequestAge(options.requestRetention());
+    this.age = new RequestAge(options.requestRetention(), new UnfinishedUpgrade());
     this.failures = new RunFailures();
     this.reach = Reach.BY_DATE;
   }
@@ -216,6 +216,10 @@ public final class Preparer {
 
   @Nullable CallMonitor monitor() {
     return monitor;
+  }
+
+  UnfinishedUpgrade upgrade() {
+    return age.upgrade();
   }
 
   public long wallMillis() {

@@ -17,7 +17,7 @@ import java.time.Instant;
  * retention refuses a little sooner than the horizon does, so that callers see a limit which they
  * can predict.
  */
-record RequestAge(Duration retention) {
+record RequestAge(Duration retention, UnfinishedUpgrade upgrade) {
   /** How far ahead of the cluster's a client's clock may be when it states its first attempt. */
   private static final long CLOCK_SKEW_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -32,8 +32,7 @@ record RequestAge(Duration retention) {
     }
     ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
     long dateMillis = RequestId.dateMillis(id);
-    // The stated time proves nothing, as a resend may state another. But it is all that speaks for
-    // an ID which release 0.1.0 forgot.
+    // The stated time proves nothing, as a resend may state another. So it can only add refusals.
     long firstMillis = request.firstAttemptMillis();
     long oldestMillis = frozenFloor(snapshot);
     if (dateMillis != RequestId.UNDATED) {
@@ -52,6 +51,15 @@ record RequestAge(Duration retention) {
     } else if (firstMillis != 0 && firstMillis <= oldestMillis) {
       throw tooOld(ErrorCode.REQUEST_EXPIRED, "the first attempt", firstMillis, oldestMillis);
     }
+    if (upgrade.holdsAt(snapshot, nowMillis)) {
+      RequestSpelling.requireNoPaddedTwin(request.caller(), id, snapshot, code);
+      if (!cancels && frozenFloor(snapshot) > 0 && !isUuid7(id)) {
+        throw new TidemarkException(
+            code,
+            "release 0.1.0 may have run this request and forgotten its ID. If this is a resend, do not send it again. A new request needs a UUIDv7 until an admin has called "
+                + FinishUpgrade.PROCEDURE);
+      }
+    }
   }
 
   /** Throws unless the store would still have this ID if it had run. */
@@ -63,6 +71,9 @@ record RequestAge(Duration retention) {
       requireKept(dateMillis, nowMillis, snapshot, ErrorCode.TOO_OLD);
     } else {
       requireNotForgotten(caller, snapshot, ErrorCode.TOO_OLD);
+    }
+    if (upgrade.holdsAt(snapshot, nowMillis)) {
+      RequestSpelling.requireNoPaddedTwin(caller, id, snapshot, ErrorCode.TOO_OLD);
     }
     requireAfterFrozenFloor(id, 0, snapshot);
   }

@@ -1,5 +1,12 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.store.window.Span;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.api.Order;
+import io.tidemark.api.KeyRange;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import com.google.common.base.Utf8;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -17,6 +24,7 @@ import io.tidemark.store.window.StoredKey;
  */
 final class RequestSpelling {
   private static final Bytes QUOTE = Bytes.utf8("\"");
+  private static final List<Bytes> BLANKS = List.of(Bytes.utf8(" "), Bytes.utf8("\t"));
 
   private RequestSpelling() {}
 
@@ -48,6 +56,47 @@ final class RequestSpelling {
           twin.id(),
           "a request with this ID in double quotes ran as %s; look it up with its quotes, which are %%22 in a URL"
               .formatted(twin.id()));
+    }
+  }
+
+  /**
+   * Refuses {@code INV-1} if release 0.1.0 ran it with blanks around it. The request may be a
+   * trimmed resend or a new one, so it is refused as ambiguous and not answered as a duplicate.
+   */
+  static void requireNoPaddedTwin(Principal caller, Bytes id, Snapshot snapshot, ErrorCode code) {
+    Versioned twin = findPadded(Bytes.utf8(caller.name() + '/'), id, snapshot);
+    if (twin != null) {
+      throw TidemarkException.about(
+          code,
+          twin.version(),
+          "a request with this ID and blanks around it ran as %s, under release 0.1.0. If this is that request, send its ID with the blanks. A new request needs another ID until an admin has called %s"
+              .formatted(twin.version(), FinishUpgrade.PROCEDURE));
+    }
+  }
+
+  /**
+   * Finds a key of release 0.1.0 that is {@code start}, any blanks, {@code rest} and any blanks. It
+   * tries one more blank only while some key begins that way, so an ID with no twin costs few seeks.
+   */
+  private static @Nullable Versioned findPadded(Bytes start, Bytes rest, Snapshot snapshot) {
+    if (!anyFrozenKey(start, snapshot)) {
+      return null;
+    }
+    Versioned found =
+        rest.isEmpty()
+            ? snapshot.read(new StoredKey(RequestKeys.FROZEN.key(start)))
+            : findPadded(start.concat(rest), Bytes.EMPTY, snapshot);
+    for (Bytes blank : BLANKS) {
+      found = found != null ? found : findPadded(start.concat(blank), rest, snapshot);
+    }
+    return found;
+  }
+
+  /** Whether some key of {@link RequestKeys#FROZEN} has this prefix. */
+  static boolean anyFrozenKey(Bytes prefix, Snapshot snapshot) {
+    Span span = Span.of(RequestKeys.FROZEN, KeyRange.prefix(prefix));
+    try (Cursor keys = snapshot.cursor(span, Order.FORWARD)) {
+      return keys.next();
     }
   }
 

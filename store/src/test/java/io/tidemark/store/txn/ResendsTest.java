@@ -17,7 +17,6 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Horizon;
@@ -198,6 +197,7 @@ class ResendsTest {
                 catchThrowableOfType(TidemarkException.class, () -> store.execute(resend)).code())
             .isEqualTo(ErrorCode.REQUEST_EXPIRED);
       }
+      store.finishUpgrade();
       assertThat(store.execute(new Request(ANN, KEY, floor + DAY, nothing)).duplicate()).isFalse();
     }
   }
@@ -252,12 +252,12 @@ class ResendsTest {
               ErrorCode.TOO_OLD,
               ErrorCode.TOO_OLD,
               ErrorCode.NOT_FOUND);
+      store.finishUpgrade();
       assertThat(store.execute(new Request(ANN, id, now, nothing)).duplicate()).isFalse();
     }
   }
 
   @Test
-  @KnownIssue("A resend that 0.1.0 forgot runs again, unless it paid or states its first attempt")
   void whatTheFirstReleaseForgotIsRefusedWithoutAStatedTimeToo(@TempDir Path folder) {
     try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
       engine.raiseRequestFloor(System.currentTimeMillis() - 2 * DAY);
@@ -269,7 +269,7 @@ class ResendsTest {
     }
   }
 
-  /** The store and the request are those of the test above, so no rule can pass both. */
+  /** The store and the request are those of the test above. Only the declaration parts them. */
   @Test
   void aNewUndatedIdRunsWhereTheFirstReleaseHasForgottenOthers(@TempDir Path folder) {
     try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
@@ -277,6 +277,7 @@ class ResendsTest {
     }
     var request = new Request(ANN, KEY, 0, new Operation.Inline(_ -> {}));
     try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
+      store.finishUpgrade();
       assertThat(store.execute(request).duplicate()).isFalse();
       assertThat(store.execute(request).duplicate()).isTrue();
     }
@@ -337,23 +338,46 @@ class ResendsTest {
     assertIsFound("INV-1   ", "INV-1   ", folder);
   }
 
+  /** A request that ran under 0.1.0 with a padded ID does not run again when it is resent trimmed. */
   @Test
-  @KnownIssue("A request that ran under 0.1.0 with a padded ID runs again if it is resent trimmed")
   void andWithoutThem(@TempDir Path folder) {
     assertIsFound("INV-1   ", "INV-1", folder);
   }
 
   /**
-   * To 0.1.0 these were two IDs. The store and the request are those of the test above, so no rule
-   * can pass both.
+   * To 0.1.0 these were two IDs. The store and the request are those of the test above. Only the
+   * declaration parts them.
    */
   @Test
   void aNewIdRunsThoughTheFirstReleaseRanOneThatDiffersByBlanks(@TempDir Path folder) {
     var _ = paidUnderTheFirstRelease("INV-1   ", folder);
     Request request = request("INV-1", new Operation.Inline(_ -> {}));
     try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
+      store.finishUpgrade();
       assertThat(store.execute(request).duplicate()).isFalse();
       assertThat(store.execute(request).duplicate()).isTrue();
+    }
+  }
+
+  @Test
+  void aTrimmedResendIsRefusedWhereverTheBlanksWere(@TempDir Path folder) {
+    assertIsFound("  INV-1", "INV-1", folder.resolve("before"));
+    assertIsFound("\t INV-1 \t", "INV-1", folder.resolve("around"));
+  }
+
+  @Test
+  void aTrimmedIdIsNeitherCalledAbsentNorCancelledAndSimilarIdsRun(@TempDir Path folder) {
+    var _ = paidUnderTheFirstRelease(" INV 1 ", folder);
+    try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT);
+        Snapshot head = store.snapshot()) {
+      assertThat(
+              List.<ThrowingCallable>of(
+                  () -> leader.preparer.lookUp(head, ANN, Bytes.utf8("INV 1")),
+                  () -> store.execute(request("INV 1", new Operation.Cancel()))))
+          .map(call -> catchThrowableOfType(TidemarkException.class, call).code())
+          .containsOnly(ErrorCode.TOO_OLD);
+      assertThat(List.of("INV", "INV 10", "1"))
+          .noneMatch(id -> store.execute(request(id, new Operation.Inline(_ -> {}))).duplicate());
     }
   }
 

@@ -11,7 +11,6 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
 import io.tidemark.store.data.Space;
@@ -120,8 +119,8 @@ class ForgottenPaymentsTest {
     assertReplicasAgree(1 << 20);
   }
 
+  /** A whole digest, as {@code GET /v1/digest} gives, leaves out the request IDs of 0.1.0 too. */
   @Test
-  @KnownIssue("Whole digests of sound replicas differ if only some had swept IDs under 0.1.0")
   void andItsWholeDigestIsTheSameToo() {
     assertReplicasAgree(Long.MAX_VALUE);
   }

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidemark.store.history.Restore;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
@@ -83,7 +86,10 @@ class FrozenFormatsIT {
         TidemarkClient revoked = Freezer.connect(cluster, new Principal("mallory", Role.AUDITOR))) {
       assertHoldsTheFrozenState(admin);
       assertThat(admin.get("notes", Freezer.UNFLUSHED, View.LINEARIZABLE).value()).isPresent();
-      assertThat(admin.admin().digest(NODE, last).hash()).isEqualTo(facts.digest());
+      assertThat(hashOfBackup(admin, last)).isEqualTo(facts.digest());
+      if (!frozen.endsWith("0.1.0")) { // Its digest had its request IDs, as only a backup does now.
+        assertThat(admin.admin().digest(NODE, last).hash()).isEqualTo(facts.digest());
+      }
       assertThat(admin.status(first)).isEqualTo(TxStatus.COMMITTED);
       assertThat(admin.status(new TxId(first.term(), last.seqno()))).isEqualTo(TxStatus.INVALID);
       assertThat(value(admin, "notes", GREETING, View.at(first))).isEqualTo(Bytes.utf8("hello"));
@@ -110,6 +116,13 @@ class FrozenFormatsIT {
       assertThatThrownBy(() -> revoked.get("notes", GREETING, View.COMMITTED))
           .hasMessageContaining("revoked");
       assertThat(cluster.process(NODE).log()).content().doesNotContain("damaged");
+      if (frozen.endsWith("0.1.0")) {
+        assertThat(north.write(Freezer.hold()).declined()).isTrue();
+        new Shell(folder).ok("tidemark call --dir . sys.finish_upgrade");
+        assertThat(north.write(Freezer.hold().withRequestId("again")).declined()).isFalse();
+        assertThat(new Shell(folder).ok("tidemark scan --dir . sys.upgrades")).contains("admin");
+        assertThat(cluster.process(NODE).log()).content().contains("sys.finish_upgrade");
+      }
     }
   }
 
@@ -147,6 +160,12 @@ class FrozenFormatsIT {
           .into(engine, folder.resolve("scratch"), new AtOnce(Runnable::run, 1), _ -> {});
       assertThat(new History(engine).digest(last).hash()).isEqualTo(facts().digest());
     }
+  }
+
+  private static String hashOfBackup(TidemarkClient admin, TxId at) throws Exception {
+    var backup = new ByteArrayOutputStream();
+    admin.admin().backup(at, backup);
+    return new Restore(new ByteArrayInputStream(backup.toByteArray())).verify().hash();
   }
 
   private Facts facts() throws IOException {

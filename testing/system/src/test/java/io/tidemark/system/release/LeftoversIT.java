@@ -6,6 +6,7 @@ import static io.tidemark.system.release.Freezer.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.server.identity.Identity;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
@@ -76,6 +77,21 @@ class LeftoversIT {
         assertThat(shell.run("tidemark cert issue --dir . east").output())
             .contains("revoked by name");
       }
+    }
+  }
+
+  @Test
+  void aStatusTellsTheFolderThatOnlyACertificateWasRevoked() throws IOException {
+    var shell = new Shell(folder);
+    try (var _ = Freezer.options(folder).start()) {
+      shell.ok("tidemark cert issue --dir . west");
+      String serial = Identity.read(folder.resolve("certs/west.pem")).serial();
+      shell.ok("tidemark cert revoke --dir . --serial " + serial);
+      Files.delete(folder.resolve("certs/revoked/keys")); // Release 0.1.0 kept no such list.
+
+      assertThat(shell.run("tidemark cert rotate --dir . west").output()).contains("does not know");
+      shell.ok("tidemark status --dir .");
+      shell.ok("tidemark cert rotate --dir . west");
     }
   }
 
