@@ -1,6 +1,5 @@
 package io.tidemark.admin;
 
-import java.util.function.Predicate;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -224,8 +224,9 @@ public final class ClusterFolder {
   }
 
   /**
-   * Release 0.1.0 left only a copy of a revoked certificate, whether it revoked the serial number or
-   * the name. Throws if the list of revocations does not say which it was, for one of these clients.
+   * Release 0.1.0 left only a copy of a revoked certificate, whether it revoked the serial number
+   * or the name. Throws if the list of revocations does not say which it was, for one of these
+   * clients.
    */
   private void requireRevocationsKnown(Predicate<String> clients) throws IOException {
     Set<String> known = notedIn(root);

@@ -1,6 +1,5 @@
 package io.tidemark.server.app;
 
-import io.tidemark.store.txn.FinishUpgrade;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -9,6 +8,7 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.period.Forgetting;
+import io.tidemark.store.txn.FinishUpgrade;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -34,7 +34,8 @@ public record BuiltIn(List<Application> applications, long code) {
             .map(ServiceLoader.Provider::get)
             .toList();
     return new BuiltIn(
-        Stream.concat(found.stream(), Stream.of(new Forgetting(), new FinishUpgrade())).toList(), fingerprint(found));
+        Stream.concat(found.stream(), Stream.of(new Forgetting(), new FinishUpgrade())).toList(),
+        fingerprint(found));
   }
 
   /**

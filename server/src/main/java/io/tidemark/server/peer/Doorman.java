@@ -1,8 +1,6 @@
 package io.tidemark.server.peer;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.buffer.ByteBuf;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.wire.v1.Peer.Greeting;
@@ -57,15 +55,6 @@ final class Doorman {
         .setLane(lane)
         .setStream(stream)
         .build();
-  }
-
-  static Greeting parse(ByteBuf frame) throws IOException {
-    if (frame.toString(US_ASCII).startsWith("tidemark-peer ")) {
-      throw new ProtocolException(
-          "it runs release 0.1.0, which cannot talk to later ones. To upgrade: stop all, then"
-              + " start all");
-    }
-    return Greeting.parseFrom(frame.nioBuffer());
   }
 
   /** The version to speak with the sender of this greeting, unless the two must not talk. */

@@ -145,7 +145,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     Channel channel = context.channel();
     String peer = identity.principal().name();
     try {
-      Greeting theirs = Doorman.parse(frame);
+      Greeting theirs = Greeting.parseFrom(frame.nioBuffer());
       int version = doorman.agreeWith(theirs);
       check.require(new NodeId(peer, identity.generation()), theirs.getProcess());
       OpenLane open = doorman.lane(request == null ? theirs : request);

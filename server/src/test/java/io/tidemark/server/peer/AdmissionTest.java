@@ -149,11 +149,10 @@ class AdmissionTest {
   }
 
   @Test
-  void theFirstReleaseIsToldFromItsGreeting() throws IOException {
+  void theGreetingOfTheFirstReleaseIsRefused() throws IOException {
     byte[] greeting = "tidemark-peer 3 1ecc1 CONTROL 0".getBytes(US_ASCII);
 
-    assertThat(refusal(issueNode(network.authority, "b"), greeting))
-        .contains("0.1.0", "stop all, then start all");
+    assertThat(refusal(issueNode(network.authority, "b"), greeting)).isNotIn(WELCOME, HUNG_UP);
   }
 
   @Test

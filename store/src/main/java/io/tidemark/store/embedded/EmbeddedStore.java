@@ -1,6 +1,5 @@
 package io.tidemark.store.embedded;
 
-import io.tidemark.store.txn.FinishUpgrade;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -25,6 +24,7 @@ import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.period.PeriodKeeper;
+import io.tidemark.store.txn.FinishUpgrade;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Prepared;
@@ -264,9 +264,9 @@ public final class EmbeddedStore implements AutoCloseable {
   }
 
   /**
-   * Declares that no request which was sent to release 0.1.0 will be sent again. Until then, a store
-   * of that release refuses the request IDs that it cannot tell from such resends. The declaration
-   * is a transaction, and is pending like any other.
+   * Declares that no request which was sent to release 0.1.0 will be sent again. Until then, a
+   * store of that release refuses the request IDs that it cannot tell from such resends. The
+   * declaration is a transaction, and is pending like any other.
    */
   public void finishUpgrade() {
     var _ = compute(FinishUpgrade::declare);

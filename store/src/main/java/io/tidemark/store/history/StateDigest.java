@@ -37,7 +37,8 @@ public record StateDigest(TxId version, long keys, String hash) {
     return hash(view, after, mostBytes, pulse, /* withFrozen= */ false);
   }
 
-  private static Part hash(View view, Bytes after, long mostBytes, Runnable pulse, boolean withFrozen) {
+  private static Part hash(
+      View view, Bytes after, long mostBytes, Runnable pulse, boolean withFrozen) {
     Hasher hasher = Hashing.sha256().newHasher();
     ByteWriter row = new ByteWriter(4096);
     long keys = 0;

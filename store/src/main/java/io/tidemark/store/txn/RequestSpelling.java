@@ -1,21 +1,21 @@
 package io.tidemark.store.txn;
 
-import io.tidemark.store.window.Span;
-import io.tidemark.store.engine.Cursor;
-import io.tidemark.store.data.Versioned;
-import io.tidemark.api.Order;
-import io.tidemark.api.KeyRange;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import com.google.common.base.Utf8;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses request IDs that mean one thing in an HTTP header and another elsewhere. Ask it only
@@ -76,7 +76,8 @@ final class RequestSpelling {
 
   /**
    * Finds a key of release 0.1.0 that is {@code start}, any blanks, {@code rest} and any blanks. It
-   * tries one more blank only while some key begins that way, so an ID with no twin costs few seeks.
+   * tries one more blank only while some key begins that way, so an ID with no twin costs few
+   * seeks.
    */
   private static @Nullable Versioned findPadded(Bytes start, Bytes rest, Snapshot snapshot) {
     if (!anyFrozenKey(start, snapshot)) {

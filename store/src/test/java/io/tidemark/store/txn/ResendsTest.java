@@ -338,7 +338,9 @@ class ResendsTest {
     assertIsFound("INV-1   ", "INV-1   ", folder);
   }
 
-  /** A request that ran under 0.1.0 with a padded ID does not run again when it is resent trimmed. */
+  /**
+   * A request that ran under 0.1.0 with a padded ID does not run again when it is resent trimmed.
+   */
   @Test
   void andWithoutThem(@TempDir Path folder) {
     assertIsFound("INV-1   ", "INV-1", folder);

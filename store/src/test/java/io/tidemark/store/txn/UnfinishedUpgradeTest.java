@@ -45,7 +45,10 @@ class UnfinishedUpgradeTest {
   @Test
   void aStoreThatHasServedUnderTheSecondReleaseWaitsForNothing() {
     leaveOldState(
-        row(Table.PERIODS, Bytes.utf8("0000000000"), Json.write(new Period(0, LOADED, now - 2 * DAY))),
+        row(
+            Table.PERIODS,
+            Bytes.utf8("0000000000"),
+            Json.write(new Period(0, LOADED, now - 2 * DAY))),
         row(RememberedKeys.GENERATION, RememberedKeys.KEY, Bytes.ofLong(1)));
     try (var store = open()) {
       assertIsFinished(store);

@@ -70,7 +70,6 @@ public final class Sessions {
     return Leadership.newBuilder()
         .setTerm(standing.term())
         .setLeader(Objects.requireNonNullElse(leader, ""))
-        .setBusy(true)
         .build();
   }
 

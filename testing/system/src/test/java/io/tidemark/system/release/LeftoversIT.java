@@ -6,7 +6,6 @@ import static io.tidemark.system.release.Freezer.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.server.identity.Identity;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
@@ -14,6 +13,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.founding.HistoryPin;
+import io.tidemark.server.identity.Identity;
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
