@@ -1,6 +1,5 @@
 package io.tidemark.server.peer;
 
-
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.wire.v1.Peer.Greeting;

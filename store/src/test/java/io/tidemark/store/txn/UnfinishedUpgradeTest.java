@@ -81,6 +81,7 @@ class UnfinishedUpgradeTest {
         now += DAY;
         store.put(Table.of("notes", Table.Layout.LARGE), Bytes.utf8("day"), Bytes.ofLong(day));
         store.commit();
+        store.commit(); // A commit seals only what was committed before it.
       }
       assertThat(mayLackKeys(store)).isFalse();
       assertRefusesUndatedIds(store);

@@ -70,6 +70,7 @@ class ForgottenPaymentsTest {
           assertThat(refusal.code()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
           assertThat(refusal.version()).contains(paid);
         }
+        store.finishUpgrade();
         for (Request fresh :
             List.of(
                 request("north", "rent/2", NOTHING),

@@ -14,10 +14,13 @@ import io.tidemark.client.View;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.founding.HistoryPin;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +84,17 @@ class LeftoversIT {
   }
 
   @Test
+  void anUndatedIdIsRefusedUntilAnAdminFinishesTheUpgrade() throws IOException {
+    var shell = new Shell(folder);
+    try (var _ = restored(System.currentTimeMillis() - Duration.ofDays(2).toMillis())) {
+      String put = "tidemark put --dir . --request-id ref-1 notes k v";
+      assertThat(shell.run(put).output()).contains("REQUEST_EXPIRED", "sys.finish_upgrade");
+      shell.ok("tidemark call --dir . sys.finish_upgrade");
+      shell.ok(put);
+    }
+  }
+
+  @Test
   void aStatusTellsTheFolderThatOnlyACertificateWasRevoked() throws IOException {
     var shell = new Shell(folder);
     try (var _ = Freezer.options(folder).start()) {
@@ -96,6 +110,11 @@ class LeftoversIT {
   }
 
   private LocalCluster restored() throws IOException {
+    return restored(0);
+  }
+
+  /** The backup's cluster was too young to forget any request ID. This says that it had. */
+  private LocalCluster restored(long forgottenBeforeMillis) throws IOException {
     LocalCluster cluster = Freezer.options(folder).start();
     try {
       cluster.powerOff(NODE);
@@ -103,6 +122,10 @@ class LeftoversIT {
       Files.delete(folder.resolve(HistoryPin.FILE_NAME)); // As if init had just run.
       LocalCluster.delete(cluster.process(NODE).logbooks());
       new Shell(folder).ok("tidemark restore '%s' %s/node.toml".formatted(BACKUP, NODE));
+      Path state = Path.of(cluster.file().node(NODE).data(), "engine");
+      try (var engine = RocksEngine.open(state, EngineOptions.DEFAULT.withMemoryBytes(64 << 20))) {
+        engine.raiseRequestFloor(forgottenBeforeMillis);
+      }
       cluster.start(List.of(NODE));
       cluster.nodes().awaitHealthy(List.of(NODE));
       return cluster;
