@@ -458,6 +458,15 @@ paths:
                   writable: {type: boolean}
                   failures_survivable: {type: integer}
                   limited_by: {type: string}
+                  unmet:
+                    type: array
+                    description: The checks of /readyz that the node fails now.
+                    items:
+                      type: object
+                      properties:
+                        check: {type: string}
+                        blocks: {type: string, enum: [voting, reads, writes]}
+                        reason: {type: string}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/digest:

@@ -1,5 +1,6 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.wire.v1.UnmetCheck;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.api.TxId;
@@ -124,7 +125,19 @@ record ClusterStatus(
       List<String> unreached,
       boolean voter,
       boolean stalled,
-      @Nullable String limitedBy) {}
+      @Nullable String limitedBy,
+      List<Unmet> unmet) {}
+
+  /**
+   * A check of {@code /readyz} that a node fails.
+   *
+   * @param blocks {@code voting}, {@code reads} or {@code writes}
+   */
+  record Unmet(String check, String blocks, String reason) {
+    static Unmet of(UnmetCheck said) {
+      return new Unmet(said.getCheck(), said.getBlocks(), said.getReason());
+    }
+  }
 
   /** Believes the leader of the highest term, or failing one, the node with the highest term. */
   static ClusterStatus of(Map<String, NodeStatus> answers, FolderKey key) {
@@ -194,7 +207,24 @@ record ClusterStatus(
       lines.addAll(stop.lines());
     }
     applications.forEach(version -> lines.add(List.of("Application", version.brief())));
-    return Text.table(lines) + System.lineSeparator().repeat(2) + Text.table(rows);
+    return Text.table(lines) + System.lineSeparator().repeat(2) + Text.table(rows) + unmetChecks();
+  }
+
+  /** A table of what keeps nodes from voting or reading. Their notes say what stops writes. */
+  private String unmetChecks() {
+    List<List<String>> rows = new ArrayList<>();
+    for (Node node : nodes) {
+      for (Unmet unmet : node.unmet()) {
+        if (!unmet.blocks().equals("writes")) {
+          rows.add(List.of(node.name(), unmet.check(), unmet.blocks(), unmet.reason()));
+        }
+      }
+    }
+    if (rows.isEmpty()) {
+      return "";
+    }
+    rows.addFirst(List.of("NODE", "FAILS", "BLOCKS", "REASON"));
+    return System.lineSeparator().repeat(2) + Text.table(rows);
   }
 
   static String note(Node node) {
@@ -235,7 +265,8 @@ record ClusterStatus(
             : List.of(),
         !replica.getNonVoter(),
         replica.getStalled(),
-        own == null ? null : orNull(own.getLimitedBy()));
+        own == null ? null : orNull(own.getLimitedBy()),
+ own == null ? List.of() : own.getUnmetList().stream().map(Unmet::of).toList());
   }
 
   /**

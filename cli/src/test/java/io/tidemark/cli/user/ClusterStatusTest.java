@@ -57,6 +57,21 @@ class ClusterStatusTest {
   }
 
   @Test
+  void statusListsEachCheckThatKeepsANodeFromVotingOrReading() {
+    NodeStatus.Builder leader = node("a", NEW, OLD, "right").toBuilder().setRole("leader");
+    leader.addReplicasBuilder().setName("b");
+    NodeStatus.Builder other = node("b", NEW, OLD, "right").toBuilder();
+    other.addUnmetBuilder().setCheck("lease").setBlocks("writes").setReason("cut off");
+    assertThat(text(leader.build(), other.build())).doesNotContain("FAILS");
+
+    other.addUnmetBuilder().setCheck("rejoined").setBlocks("voting").setReason("it is a copy");
+    other.addUnmetBuilder().setCheck("applications").setBlocks("reads").setReason("no jar");
+    assertThat(text(leader.build(), other.build()))
+        .containsPattern("b +rejoined +voting +it is a copy")
+        .containsPattern("b +applications +reads +no jar");
+  }
+
+  @Test
   void itNamesTheNodeWhoseKeyIsNotTheFolders() {
     assertThat(text(node("a", NEW, OLD, "right"), node("b", NEW, OLD, "wrong")))
         .contains("the key of b is not certs/archive.key");

@@ -1,5 +1,9 @@
 package io.tidemark.server.metrics;
 
+import io.tidemark.server.replica.start.ReadyCheck;
+import io.tidemark.server.replica.start.ReadyCheck.Duty;
+import io.tidemark.wire.v1.UnmetCheck;
+import java.util.ArrayList;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -80,8 +84,8 @@ public final class Probes {
         .meterRegistry(new CompositeMeterRegistry())
         .disableServerHeader()
         .service("/livez", withStatus(status -> verdict(List.of(core(status)))))
-        .service("/readyz", withStatus(this::readiness))
-        .service("/readyz/reads", withStatus(status -> verdict(forReads(status))))
+        .service("/readyz", withStatus(status -> readiness(status, Duty.WRITES)))
+        .service("/readyz/reads", withStatus(status -> readiness(status, Duty.READS)))
         .service("/metrics", withStatus(this::metrics))
         .build();
   }
@@ -96,29 +100,32 @@ public final class Probes {
     return new Check("core", status.isPresent(), "the core thread does not answer");
   }
 
-  private HttpResponse readiness(Optional<NodeStatus> known) {
-    NodeStatus status = known.orElse(NodeStatus.getDefaultInstance());
-    List<Check> forWrites =
-        List.of(
-            new Check("leader", !status.getLeader().isEmpty(), "no leader is known"),
-            new Check("lease", status.getHasLease(), "out of touch with a majority"),
-            new Check("writable", status.getWritable(), status.getLimitedBy()));
-    return verdict(Stream.concat(forReads(known).stream(), forWrites.stream()).toList());
+  /**
+   * Prints the checks that the duty needs. Those of the core and the certificate are made here,
+   * since a node that fails either cannot give a status.
+   */
+  private HttpResponse readiness(Optional<NodeStatus> status, Duty duty) {
+    List<Check> checks = new ArrayList<>(List.of(core(status)));
+    for (ReadyCheck check : ReadyCheck.values()) {
+      if (check.blocks().compareTo(duty) <= 0) {
+        checks.add(
+            status
+                .map(known -> outcome(check, known))
+                .orElseGet(() -> new Check(check.label(), false, "unknown without the core")));
+      }
+    }
+    Instant expiry = certificateExpiry.get();
+    checks.add(new Check("certificate", Instant.now().isBefore(expiry), "expired at " + expiry));
+    return verdict(checks);
   }
 
-  /** Committed reads and queries need no leader, though without one they fall behind. */
-  private List<Check> forReads(Optional<NodeStatus> known) {
-    NodeStatus status = known.orElse(NodeStatus.getDefaultInstance());
-    Instant expiry = certificateExpiry.get();
-    return List.of(
-        core(known),
-        new Check("history", !status.hasStop(), status.getStop().getReason()),
-        new Check("confirmed", status.getConfirmed(), "not caught up since the start"),
-        new Check(
-            "applications",
-            status.getApplicationsList().stream().noneMatch(ApplicationStatus::getStarting),
-            "an application's first version is being activated"),
-        new Check("certificate", Instant.now().isBefore(expiry), "expired at " + expiry));
+  private static Check outcome(ReadyCheck check, NodeStatus status) {
+    Optional<String> failure =
+        status.getUnmetList().stream()
+            .filter(unmet -> unmet.getCheck().equals(check.label()))
+            .map(UnmetCheck::getReason)
+            .findFirst();
+    return new Check(check.label(), failure.isEmpty(), failure.orElse(""));
   }
 
   private static HttpResponse verdict(List<Check> checks) {

@@ -1,5 +1,8 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.server.replica.start.Readiness;
+import io.tidemark.server.replica.start.ReadyCheck;
+import io.tidemark.log.Vote;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.Consensus;
@@ -56,6 +59,7 @@ public final class Replica {
   private long catchUpSeqno = Long.MAX_VALUE;
   private long appliedSeqno = -1;
   private long keptUpNanos;
+  private Readiness readiness = Readiness.READY;
   private volatile Standing standing;
   private volatile boolean farBehind;
 
@@ -217,7 +221,7 @@ public final class Replica {
   }
 
   public Report report() {
-    return reporter.report(standing, farBehind, clock.getAsLong());
+    return reporter.report(standing, readiness, farBehind, clock.getAsLong());
   }
 
   /** Any thread may ask. */
@@ -272,17 +276,13 @@ public final class Replica {
     // A leader's window speaks for the cluster only if it holds the whole log.
     boolean partial = consensus.isLeader() && !applied.equals(log.last());
     Stop stop = consensus.stop();
-    boolean mayServe = stop == null;
-    boolean knowsTime = environment.knowsTime();
+    readiness = currentReadiness(stop);
     return new Standing(
         consensus.term(),
         consensus.leader(),
-        mayServe && knowsTime && consensus.isLeader(),
-        mayServe
-            && knowsTime
-            && consensus.confirmed()
-            && applier.committed().seqno() >= catchUpSeqno,
-        mayServe && consensus.confirmed() && !applier.suspended(),
+        readiness.mayLead() && consensus.isLeader(),
+        readiness.isMet(),
+        readiness.isTrusted(),
         applied,
         applier.committed(),
         log.terms(),
@@ -293,6 +293,26 @@ public final class Replica {
         consensus.head(),
         consensus.headAt(applier.committed()),
         stop);
+  }
+
+  private Readiness currentReadiness(@Nullable Stop stop) {
+    Vote vote = log.vote();
+    return Readiness.READY
+        .require(ReadyCheck.HISTORY, stop == null, stop == null ? "" : stop.reason())
+        .require(
+            ReadyCheck.REJOINED,
+            consensus.confirmed(),
+            vote.intact() ? "its peers have yet to vouch for its disk" : vote.whyNotIntact())
+        .require(
+            ReadyCheck.STATE,
+            !applier.suspended(),
+            environment.hasState() ? "installing a checkpoint" : Reporter.AWAITS_STATE)
+        .require(
+            ReadyCheck.CLOCK, environment.knowsTime(), Reporter.AWAITS_CLOCKS)
+        .require(
+            ReadyCheck.CONFIRMED,
+            applier.committed().seqno() >= catchUpSeqno,
+            "not caught up since the start");
   }
 
   private void sendLater(String to, ReadIndex message) {

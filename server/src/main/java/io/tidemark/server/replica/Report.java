@@ -1,5 +1,6 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.server.replica.start.Readiness;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
 import java.util.List;
@@ -20,6 +21,7 @@ public record Report(
     boolean writable,
     int failuresSurvivable,
     String limitedBy,
+    Readiness readiness,
     List<Overview.Member> members,
     Counters counters) {
 

@@ -1,5 +1,7 @@
 package io.tidemark.server.replica;
 
+import io.tidemark.server.replica.start.Readiness;
+import io.tidemark.server.replica.start.ReadyCheck;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.Overview;
 import io.tidemark.store.Store;
@@ -7,6 +9,9 @@ import java.time.Duration;
 
 /** Puts a replica's health into words and figures. Nothing is decided from them. */
 final class Reporter {
+  static final String AWAITS_STATE = "its state is damaged or lost, and awaits a sound copy";
+  static final String AWAITS_CLOCKS = "waiting to hear a majority's wall clocks";
+
   private final Consensus consensus;
   private final Store store;
   private final Applier applier;
@@ -35,21 +40,25 @@ final class Reporter {
     }
   }
 
-  Report report(Standing standing, boolean farBehind, long nowNanos) {
+  Report report(Standing standing, Readiness readiness, boolean farBehind, long nowNanos) {
     Overview overview = consensus.overview();
     Applier.Rollbacks rollbacks = applier.rollbacks();
     boolean hasLease = standing.hasLease(nowNanos);
+    boolean writable =
+        hasLease && !farBehind && !store.isFull() && (!standing.leading() || consensus.canPropose());
+    String limit = limit(standing, readiness, overview, hasLease);
     return new Report(
         standing,
         overview.confirmed() ? overview.role() : "unconfirmed",
         overview.durable(),
         hasLease,
-        hasLease
-            && !farBehind
-            && !store.isFull()
-            && (!standing.leading() || consensus.canPropose()),
+        writable,
         Math.max(0, overview.spareMembers()),
-        limit(standing, overview, hasLease),
+        limit,
+        readiness
+            .require(ReadyCheck.LEADER, standing.leader() != null, "no leader is known")
+            .require(ReadyCheck.LEASE, hasLease, "out of touch with a majority")
+            .require(ReadyCheck.WRITABLE, writable, limit.isEmpty() ? "it is far behind, or handing over the lead" : limit),
         overview.members(),
         new Report.Counters(
             applier.appliedBytes() + writes.proposedBytes(),
@@ -59,15 +68,15 @@ final class Reporter {
             rollbacks.lastNanos()));
   }
 
-  private String limit(Standing standing, Overview overview, boolean hasLease) {
+  private String limit(Standing standing, Readiness readiness, Overview overview, boolean hasLease) {
     if (overview.waitingFor() != null) {
       return "waiting for " + overview.waitingFor();
     }
     if (environment.needsRepair()) {
-      return "its state is damaged or lost, and awaits a sound copy";
+      return AWAITS_STATE;
     }
-    if (!environment.knowsTime()) {
-      return "waiting to hear a majority's wall clocks";
+    if (!readiness.passes(ReadyCheck.CLOCK)) {
+      return AWAITS_CLOCKS;
     }
     if (!standing.serving()) {
       return applier.suspended() ? "installing a checkpoint" : "catching up after a start";

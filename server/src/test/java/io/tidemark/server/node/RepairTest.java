@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import io.tidemark.server.replica.start.Readiness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
@@ -54,6 +55,7 @@ class RepairTest {
         true,
         0,
         "",
+        Readiness.READY,
         NAMES.stream().map(name -> voter(name, !unconfirmed.contains(name), stalled)).toList(),
         new Report.Counters(0, 0, 0, 0, 0));
   }

@@ -1,5 +1,8 @@
 package io.tidemark.server.front.operation;
 
+import io.tidemark.server.replica.start.Readiness;
+import io.tidemark.server.replica.start.ReadyCheck;
+import io.tidemark.wire.v1.ApplicationStatus;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
@@ -142,6 +145,15 @@ public final class NodeStatuses {
     samplePending();
     NodeConfig node = config.get();
     Standing standing = report.standing();
+    List<ApplicationStatus> applications = sources.applications().get();
+    Readiness readiness =
+        report
+            .readiness()
+            .require(
+                ReadyCheck.REVOCATIONS,
+                sources.revocations().isComplete(),
+                "its list of revocations was damaged, and is being rebuilt")
+            .requireRunnable(applications);
     List<TxId> pins = sources.history().pinned();
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
@@ -164,7 +176,8 @@ public final class NodeStatuses {
             .setHasLease(report.hasLease())
             .setOldestAvailable(Wire.version(sources.history().oldest()))
             .setPins(pins.size())
-            .addAllApplications(sources.applications().get())
+            .addAllApplications(applications)
+.addAllUnmet(readiness.describe())
             .setCounters(counters(report.counters()));
 
     sources.archive().status().ifPresent(status::setArchive);

@@ -145,8 +145,12 @@ class LostMajorityIT {
       Await.until(
           "a stop that names " + lost,
           Duration.ofMinutes(1),
-          () -> cluster.nodes().awaitStatus("east-1").getLimitedBy().contains(lost));
-      assertThat(cluster.nodes().awaitStatus("east-1").getConfirmed()).isFalse();
+          () -> cluster.nodes().awaitStatus("east-1").getUnmetList().stream()
+ .anyMatch(unmet -> unmet.getCheck().equals("history") && unmet.getReason().contains(lost)));
+      var status = cluster.nodes().awaitStatus("east-1");
+      assertThat(status.getConfirmed()).isFalse();
+      assertThat(shell.run("tidemark status --dir c").output())
+          .containsPattern("east-1 +rejoined +voting +.*has seen it hold " + lost);
     }
   }
 
