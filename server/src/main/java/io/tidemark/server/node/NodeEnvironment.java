@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import java.time.temporal.ChronoUnit;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.consensus.Host;
@@ -198,6 +199,16 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   public boolean canReadLog() {
     return !storage.log().isOutOfReach();
   }
+
+    @Override
+    public Duration reconnectTime() {
+      return Host.RECONNECT_TIME;
+    }
+
+    @Override
+    public boolean knowsTime() {
+      return !clockDoubt().equals(ChronoUnit.FOREVER.getDuration());
+    }
 
   @Override
   public boolean takesClients() {

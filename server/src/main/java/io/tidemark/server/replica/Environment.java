@@ -47,30 +47,20 @@ public interface Environment {
   void offload(Runnable work, Runnable then);
 
   /** False if the store only stands in for a state that is lost. The log still counts. */
-  default boolean hasState() {
-    return true;
-  }
+  boolean hasState();
 
   /**
    * Whether the state is lost, or some of it cannot be read. Such a node leaves the lead to others.
    */
-  default boolean needsRepair() {
-    return false;
-  }
+  boolean needsRepair();
 
   /** If not, it cannot bring a follower up to date, and so leaves the lead to others too. */
-  default boolean canReadLog() {
-    return true;
-  }
+  boolean canReadLog();
 
-  default Set<NodeId> knownMachines() {
-    return Set.of();
-  }
+  Set<NodeId> knownMachines();
 
   /** How far the node's time may be off: for ever until it has heard a majority's wall clocks. */
-  default Duration clockDoubt() {
-    return Duration.ZERO;
-  }
+  Duration clockDoubt();
 
   /** This machine's own wall clock, which only ever shortens a lease. */
   InstantSource wallClock();
@@ -78,24 +68,14 @@ public interface Environment {
   /** The date for the next entry, given the latest so far or zero. See {@code LedgerClock}. */
   long dateAfter(long latestMillis);
 
-  /** Until it does, only its own clock would date what it runs. */
-  default boolean knowsTime() {
-    return !clockDoubt().equals(ChronoUnit.FOREVER.getDuration());
-  }
+  /** Whether it has heard a majority's wall clocks. Until then only its own would date a run. */
+  boolean knowsTime();
 
-  default ArchiveEvidence archive() {
-    return ArchiveEvidence.NONE;
-  }
+  ArchiveEvidence archive();
 
-  default boolean isRevoked(String node, String serial) {
-    return false;
-  }
+  boolean isRevoked(String node, String serial);
 
-  default boolean takesClients() {
-    return true;
-  }
+  boolean takesClients();
 
-  default Duration reconnectTime() {
-    return Host.RECONNECT_TIME;
-  }
+  Duration reconnectTime();
 }

@@ -63,6 +63,8 @@ final class Machine {
   private boolean diskStalled;
   private boolean engineStalled;
   private boolean forgetful;
+  private boolean lacksState;
+  private boolean folderIsCopy;
   private int disksMade;
   private ArchiveEvidence archive = ArchiveEvidence.NONE;
   private int protocol = Membership.HEADS_PROTOCOL;
@@ -113,11 +115,49 @@ final class Machine {
 
   /** Installs the machine afresh on blank disks. Running the result puts the old ones back. */
   Runnable reinstall() {
+    return swapDisks(this::wipe);
+  }
+
+  /** Reboots it onto an old data folder, of which only this sign tells. The result undoes that. */
+  Runnable setBack(Folder image, OldFolders.Sign sign) {
+    Logbook found =
+        switch (sign) {
+          case LOGBOOK -> logbook;
+          case DAMAGED_LOGBOOK -> damagedLogbook();
+          case BIRTH_MARK -> blankLogbook();
+        };
+    return swapDisks(
+        () -> {
+          loseData("gets an old data folder, as its " + sign + " shows");
+          folder = image;
+          logbook = found;
+          folderIsCopy = sign == OldFolders.Sign.BIRTH_MARK;
+        });
+  }
+
+  /** What a birth mark would say. */
+  boolean folderIsCopy() {
+    return folderIsCopy;
+  }
+
+  /** A start renews the birth mark. */
+  void opened(boolean withState) {
+    folderIsCopy = false;
+    lacksState = !withState;
+  }
+
+  /** Deletes the engine, and leaves the log. */
+  void loseState() {
+    toTheDataOnly(_ -> loseData("loses its state"));
+    replaceEngine(new MemoryEngine(), folder.checkpoint());
+  }
+
+  private Runnable swapDisks(Runnable swap) {
     powerOff();
     Folder oldFolder = folder;
     Logbook oldLogbook = logbook;
     boolean wasForgetful = forgetful;
-    wipe();
+    swap.run();
     return () -> {
       powerOff();
       world.trace(this, "gets its disks back");
@@ -231,9 +271,9 @@ final class Machine {
     witness = null;
   }
 
-  /** Whether it has lost synced data and not been confirmed since. */
+  /** Whether it has lost synced data and not been confirmed since, or still lacks its state. */
   boolean forgetful() {
-    return forgetful;
+    return forgetful || lacksState;
   }
 
   boolean diskStalled() {
@@ -397,6 +437,12 @@ final class Machine {
     folder.disk().syncFolder();
     forgetful = true;
     logbook = blankLogbook();
+  }
+
+  private static Logbook damagedLogbook() {
+    var disk = new SimulatedDisk(new SplittableRandom(0));
+    disk.create("logbook").close();
+    return new Logbook(() -> disk, "logbook");
   }
 
   private static Logbook blankLogbook() {

@@ -42,6 +42,8 @@ final class Nemesis {
     BOTCHED_HANDOVER,
     MOVE,
     REINSTALL_ALL,
+    OLD_FOLDERS,
+    LOST_STATE,
     // From here on, they change the members.
     REPLACE,
     RETURN,
@@ -69,7 +71,7 @@ final class Nemesis {
   private final World world;
   private final Network network;
   private final Plots plots;
-  private final Reinstallation reinstallation;
+  private final WrongDisks wrongDisks;
   private final MemberPlots members;
   private final boolean changesMembers;
   private final List<Fault> faults = new ArrayList<>();
@@ -84,7 +86,7 @@ final class Nemesis {
     world = cluster.world();
     network = cluster.network();
     plots = new Plots(cluster, this);
-    reinstallation = new Reinstallation(cluster);
+    wrongDisks = new WrongDisks(cluster);
     members = new MemberPlots(cluster, this, plots);
     // Two runs in three keep their members, so that several disks can be lost at once.
     changesMembers = world.chance(1.0 / 3);
@@ -103,10 +105,10 @@ final class Nemesis {
     world.after(world.millis(100, 1200), this::strike);
   }
 
-  /** Starts no more faults, and ends only a reinstallation. */
+  /** Starts no more faults. Of those that have begun, it ends only {@link WrongDisks}. */
   void stop() {
     running = false;
-    reinstallation.end();
+    wrongDisks.end();
     cluster.setTap((_, _, _) -> true);
   }
 
@@ -166,7 +168,9 @@ final class Nemesis {
       case TURNCOAT -> plots.turncoat(victim);
       case CHURN -> plots.churn(victim, world.random().nextInt(1, 4));
       case BOTCHED_HANDOVER -> cluster.leaders().forEach(plots::botchedHandover);
-      case REINSTALL_ALL -> reinstallation.begin(world.millis(1500, 5000));
+      case REINSTALL_ALL -> wrongDisks.begin(Machine::reinstall);
+      case OLD_FOLDERS -> new OldFolders(cluster, this, wrongDisks).begin();
+      case LOST_STATE -> loseData(victim, Machine::loseState);
       case MOVE -> plots.moveAndReturn(victim);
       case REPLACE -> members.replace(victim);
       case RETURN -> members.returnOfTheReplaced(victim);

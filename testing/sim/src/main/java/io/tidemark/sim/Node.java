@@ -1,5 +1,8 @@
 package io.tidemark.sim;
 
+import java.time.temporal.ChronoUnit;
+import io.tidemark.api.TxId;
+import io.tidemark.log.TermHistory;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.Settings;
 import io.tidemark.consensus.history.ArchiveEvidence;
@@ -291,6 +294,31 @@ final class Node implements Core {
   }
 
   private final class NodeEnvironment implements Environment {
+    @Override
+    public boolean hasState() {
+      return storage.hasState();
+    }
+
+    @Override
+    public boolean needsRepair() {
+      return !storage.hasState();
+    }
+
+    @Override
+    public boolean canReadLog() {
+      return storage.canReadLog();
+    }
+
+    @Override
+    public boolean takesClients() {
+      return true;
+    }
+
+    @Override
+    public boolean knowsTime() {
+      return !clockDoubt().equals(ChronoUnit.FOREVER.getDuration());
+    }
+
     @Override
     public Duration reconnectTime() {
       return cluster.reconnectTime();

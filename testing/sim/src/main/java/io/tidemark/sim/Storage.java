@@ -39,6 +39,7 @@ final class Storage {
   private final Node node;
   private final SegmentedLog files;
   private final StartDecision decision;
+  private final boolean hasState;
   private final Store store;
   private LongSupplier archivedSeqno = () -> Long.MAX_VALUE;
   private boolean writing;
@@ -53,6 +54,8 @@ final class Storage {
     Opened opened = open();
     files = opened.files();
     decision = opened.decision();
+    hasState = opened.hasState();
+    machine.opened(hasState);
     if (decision instanceof StartDecision.Found) {
       machine.relabel(machine.folder().label().asUsed());
     }
@@ -63,7 +66,12 @@ final class Storage {
   /** A real node waits for space if it must write, and sets data aside that it cannot use. */
   private Opened open() {
     try {
-      Opened opened = decide();
+      Opened opened = decide(true);
+      if (opened.decision() instanceof Refuse refusal && refusal.fault() == StartDecision.Fault.STATE) {
+        // An empty engine is refused only if the log is trimmed, so a peer's copy is the remedy.
+        opened = decide(false);
+        world.tally().count("start without a state");
+      }
       cluster.note(machine, opened.decision().describe());
       if (!(opened.decision() instanceof Refuse refusal)) {
         return opened;
@@ -77,11 +85,11 @@ final class Storage {
     return open();
   }
 
-  private record Opened(SegmentedLog files, StartDecision decision) {}
+  private record Opened(SegmentedLog files, StartDecision decision, boolean hasState) {}
 
-  private Opened decide() {
+  private Opened decide(boolean withState) {
     Machine.Folder folder = machine.folder();
-    TxId position = engine().position();
+    TxId position = withState ? engine().position() : TxId.ZERO;
     var log =
         SegmentedLog.open(folder.disk(), cluster.profile().log(), world.random(), position.seqno());
     var founder =
@@ -95,10 +103,10 @@ final class Storage {
         log,
         Start.on(
             log,
-            new StateFacts(position, Optional.empty(), Optional.of(folder.checkpoint())),
-            new FolderFacts(true, false, new Stored.Present<>(List.of()), founder),
+            withState ? new StateFacts(position, Optional.empty(), Optional.of(folder.checkpoint())) : null,
+            new FolderFacts(true, machine.folderIsCopy(), new Stored.Present<>(List.of()), founder),
             new MachineFacts(List.of(), 0, machine.witness(), machine.logbook().held()),
-            _ -> {}));
+            _ -> {}), withState);
   }
 
   private void setAside(Object why) {
@@ -109,6 +117,14 @@ final class Storage {
 
   StartDecision decision() {
     return decision;
+  }
+
+  boolean hasState() {
+    return hasState;
+  }
+
+  boolean canReadLog() {
+    return !files.isOutOfReach();
   }
 
   Log log() {
@@ -175,7 +191,9 @@ final class Storage {
 
   private void drain() {
     Logbook.heldIn(log(), node.standing().head()).ifPresent(machine.logbook()::note);
-    if (!machine.engineStalled() && !replacing) {
+    if (!hasState) {
+      fetchCheckpoint(files.reader().base().seqno());
+    } else if (!machine.engineStalled() && !replacing) {
       store.drain();
       if (world.chance(0.5)) {
         engine().flush();
@@ -216,7 +234,22 @@ final class Storage {
     node.later(world.millis(10, 600), () -> install(state, position));
   }
 
+  /** As a real node does, it starts again on the copy, and replays its log from there. */
+  private void takeInPlaceOfLostState(List<Batch> state, LogPosition position) {
+    fetching = false;
+    if (!machine.engineStalled() && position.seqno() >= files.reader().base().seqno() && node.replica().mayTake(position, true)) {
+      machine.kill();
+      engine().replaceWith(state);
+      machine.replaceEngine(engine(), position);
+      machine.start();
+    }
+  }
+
   private void install(List<Batch> state, LogPosition position) {
+    if (!hasState) {
+      takeInPlaceOfLostState(state, position);
+      return;
+    }
     Executor core = task -> node.later(world.millis(1, 300), () -> node.execute(task));
     Executor drain = task -> node.later(world.millis(1, 300), task);
     Runnable replaceEngine =

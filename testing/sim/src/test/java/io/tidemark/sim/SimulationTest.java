@@ -39,6 +39,10 @@ class SimulationTest {
             "is confirmed by its boot entry",
             "steps down: it has handed over",
             "checkpoint installed",
+            "start without a state",
+            "old folders, shown by LOGBOOK",
+            "old folders, shown by DAMAGED_LOGBOOK",
+            "old folders, shown by BIRTH_MARK",
             "log read from disk",
             "write cut short",
             "progress of a bare majority");

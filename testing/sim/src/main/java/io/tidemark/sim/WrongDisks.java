@@ -1,24 +1,26 @@
 package io.tidemark.sim;
 
+import java.util.function.Function;
 import java.util.List;
 
 /**
- * Every machine is installed afresh, and is given the founding order again. The cluster must wait
- * until the old disks are put back, and then go on with all of its commits.
+ * Every machine is rebooted onto blank or old disks, and blank ones get the founding order again.
+ * The cluster must wait until the right disks are put back, and then go on with all of its commits.
  */
-final class Reinstallation {
+final class WrongDisks {
   private final Cluster cluster;
   private List<Runnable> oldDisks = List.of();
 
-  Reinstallation(Cluster cluster) {
+  WrongDisks(Cluster cluster) {
     this.cluster = cluster;
   }
 
-  void begin(long nanos) {
+  /** {@code swap} changes the disks of one machine, and returns what puts them back. */
+  void begin(Function<Machine, Runnable> swap) {
     if (oldDisks.isEmpty() && !isMidStep()) {
-      oldDisks = cluster.machines().stream().map(Machine::reinstall).toList();
+      oldDisks = cluster.machines().stream().map(swap).toList();
       cluster.machines().forEach(Machine::start);
-      cluster.world().after(nanos, this::end);
+      cluster.world().after(cluster.world().millis(1500, 5000), this::end);
     }
   }
 
