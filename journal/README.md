@@ -16,6 +16,7 @@ independent testers are given.
 | [Lost disks](lost-disks.md) | A cluster whose disks are mostly lost waits, and is founded only once |
 | [The logbook](logbook.md) | A machine remembers what its data folder held, and so notices an old one after a reboot |
 | [Floors](floors.md) | No log that lacks a proved commit leads, and one that contradicts it stops the cluster |
+| [The start decision](start-decision.md) | One pure function judges the disk, and one list says what keeps a node from voting or serving |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
 | [Waiting clients](waiting-clients.md) | Each event loop keeps its own, so a rollback wakes a few threads rather than 70,000 clients |

@@ -2,7 +2,7 @@
 
 **Decided:** each node notes its last commit in a file outside its data folder, ten times a second. The note can only make a disk count as lost.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [the start decision](start-decision.md#the-logbook-holds-a-head), in two points: the note is now a head, and has left the cache folder.
 
 ## The problem
 
