@@ -35,6 +35,7 @@ final class HardState {
 
   private long promisedUntil = NEVER;
   private long closedToClientsAt;
+  private boolean takesClients;
   private boolean confirmed;
   private Origin origin;
   private @Nullable Recovery recovery;
@@ -243,9 +244,11 @@ final class HardState {
         && now - closedToClientsAt < host.reconnectTime().toNanos();
   }
 
+  /** The port counts as open from the first step that sees it so, however late that step comes. */
   void observeClients(long now) {
-    if (!host.takesClients()) {
+    if (!takesClients) {
       closedToClientsAt = now;
+      takesClients = host.takesClients();
     }
   }
 

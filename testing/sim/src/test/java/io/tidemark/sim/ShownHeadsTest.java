@@ -38,6 +38,21 @@ class ShownHeadsTest {
     assertThat(all).allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.MISSING);
   }
 
+  /** A real node makes its replica, takes a while to open its client port, and only then steps. */
+  @Test
+  void aSlowStartDoesNotUseUpTheTimeThatClientsGetToShowTheirHeads() {
+    var lone = new Scenario(1);
+    Machine machine = lone.leader();
+    machine.powerOff();
+    machine.start();
+    machine.running().pause();
+    lone.run(ofSeconds(3));
+
+    machine.running().resume();
+
+    assertThat(lone.await("a leader", () -> Scenario.inOffice(machine))).isGreaterThan(ofMillis(1950));
+  }
+
   @Test
   void aLaggingFollowerKeepsTheHeadOnDiskOnlyUntilItHasCaughtUp() {
     s.cluster.setTap((_, to, message) -> !(to.equals(follower) && message instanceof Message.Bulk));
