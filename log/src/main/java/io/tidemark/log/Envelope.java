@@ -61,16 +61,6 @@ public record Envelope(String magic, int oldestVersion, int version, String what
     return Optional.of(bytes.slice(PREFIX_BYTES, length));
   }
 
-  /** Like {@link #unwrap}, for a file that may be missing. */
-  public Optional<ByteBuffer> readIfPresent(Disk disk, String name) {
-    if (!disk.list().contains(name)) {
-      return Optional.empty();
-    }
-    try (Disk.File file = disk.openToRead(name)) {
-      return read(file);
-    }
-  }
-
   /** Like {@link #unwrap}, for the envelope that starts a file. */
   public Optional<ByteBuffer> read(Disk.File file) {
     return read(file, 0);

@@ -9,34 +9,31 @@ import io.tidemark.log.disk.DiskFullException;
 import java.net.URI;
 import java.util.Optional;
 
-/** A place in one archive, which outlasts a restart. */
-record Bookmark(Disk disk, URI archive, String name) {
+/** How far this node has checked one archive, so that a restart need not read it all again. */
+record Bookmark(Disk disk, URI archive) {
   private static final Envelope FORMAT = new Envelope("TMAB", 1, "archive bookmark");
 
-  /** How far this node has checked it, so that a restart need not read it all again. */
-  Bookmark(Disk disk, URI archive) {
-    this(disk, archive, "bookmark");
-  }
-
-  /** Empty if the node has not used this archive before. */
+  /** Empty if the node has not used this archive, or the file is damaged: it then checks afresh. */
   Optional<TxId> read() {
-    return FORMAT
-        .readIfPresent(disk, name)
-        .map(body -> UTF_8.decode(body).toString().split(" ", 2))
+    return file()
+        .read()
+        .ifSound()
+        .map(text -> text.split(" ", 2))
         .filter(words -> words[1].equals(archive.toString()))
         .map(words -> TxId.parse(words[0]));
   }
 
-  /** Whether this disk has used any archive, under whatever URL. */
+  /** Whether this disk has used any archive, under whatever URL. A damaged file shows that too. */
   boolean exists() {
-    return !disk.lacks(name);
+    return !file().read().isAbsent();
   }
 
+  /** A full disk keeps the older place, which costs only some reading. Going on frees the disk. */
   void write(TxId through) {
-    try {
-      disk.replace(name, FORMAT.wrap(UTF_8.encode(through + " " + archive)));
-    } catch (DiskFullException _) {
-      // An older one costs only some reading, and going on is what frees the disk.
-    }
+    file().tryUpdate(through + " " + archive);
+  }
+
+  private MetaFile<String> file() {
+    return MetaFile.ofText(disk, "bookmark", FORMAT, text -> text, text -> text);
   }
 }
