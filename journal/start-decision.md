@@ -41,7 +41,18 @@ A lone node whose newest segment was shortened looks as if a write was torn. Its
 Random faults kept old disks to a minority, which is harmless whether or not a node notices. So the logbook and the birth mark could not matter to any seed.
 One new fault sets every folder back, leaves just one of those signs, and later returns the right disks. Another deletes a node's state.
 
-PLANTED
+Each patch below breaks one fact. The seeds are those of the day on which the faults were added; any change to the protocol deals them anew.
+
+| Patch | First seed | Caught by |
+| --- | --- | --- |
+| `start-ignores-birth-mark` | 8 | `COMMITTED_FOR_GOOD` |
+| `start-forgets-loss` | 8 | `COMMITTED_FOR_GOOD` |
+| `start-takes-lost-state` | 11 | `PROGRESS` |
+| `trust-witness` | 19 | `PROGRESS` |
+| `start-takes-short-log` | 92 | `NODE_STOPPED` |
+| `start-ignores-installed` | 131 | `NODE_STOPPED` |
+| `start-ignores-damaged-logbook` | 171 | `UNIQUE_IDS`, `PROGRESS` |
+| `start-ignores-logbook` | 251 | `FALSE_STOP` |
 
 No seed has a damaged identity, a changed list of members or a `flushed` file. `StartTest` covers those facts.
 

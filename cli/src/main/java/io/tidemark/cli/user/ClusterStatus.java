@@ -1,6 +1,5 @@
 package io.tidemark.cli.user;
 
-import io.tidemark.wire.v1.UnmetCheck;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.api.TxId;
@@ -8,6 +7,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
+import io.tidemark.wire.v1.UnmetCheck;
 import io.tidemark.wire.v1.Version;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -266,7 +266,7 @@ record ClusterStatus(
         !replica.getNonVoter(),
         replica.getStalled(),
         own == null ? null : orNull(own.getLimitedBy()),
- own == null ? List.of() : own.getUnmetList().stream().map(Unmet::of).toList());
+        own == null ? List.of() : own.getUnmetList().stream().map(Unmet::of).toList());
   }
 
   /**

@@ -1,11 +1,8 @@
 package io.tidemark.server.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidemark.api.TxId;
 import io.tidemark.log.Envelope;
 import io.tidemark.log.disk.Disk;
-import io.tidemark.log.disk.DiskFullException;
 import java.net.URI;
 import java.util.Optional;
 

@@ -1,9 +1,5 @@
 package io.tidemark.server.metrics;
 
-import io.tidemark.server.replica.start.ReadyCheck;
-import io.tidemark.server.replica.start.ReadyCheck.Duty;
-import io.tidemark.wire.v1.UnmetCheck;
-import java.util.ArrayList;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -19,16 +15,18 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.server.config.Address;
-import io.tidemark.wire.v1.ApplicationStatus;
+import io.tidemark.server.replica.start.ReadyCheck;
+import io.tidemark.server.replica.start.ReadyCheck.Duty;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.UnmetCheck;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Answers {@code /livez}, {@code /readyz}, {@code /readyz/reads} and {@code /metrics}. */
 public final class Probes {

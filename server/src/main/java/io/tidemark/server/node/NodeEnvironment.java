@@ -1,6 +1,5 @@
 package io.tidemark.server.node;
 
-import java.time.temporal.ChronoUnit;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.consensus.Host;
@@ -25,6 +24,7 @@ import io.tidemark.server.replica.Sequenced;
 import io.tidemark.wire.v1.Peer;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -200,15 +200,15 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     return !storage.log().isOutOfReach();
   }
 
-    @Override
-    public Duration reconnectTime() {
-      return Host.RECONNECT_TIME;
-    }
+  @Override
+  public Duration reconnectTime() {
+    return Host.RECONNECT_TIME;
+  }
 
-    @Override
-    public boolean knowsTime() {
-      return !clockDoubt().equals(ChronoUnit.FOREVER.getDuration());
-    }
+  @Override
+  public boolean knowsTime() {
+    return !clockDoubt().equals(ChronoUnit.FOREVER.getDuration());
+  }
 
   @Override
   public boolean takesClients() {

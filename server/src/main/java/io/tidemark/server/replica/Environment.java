@@ -9,7 +9,6 @@ import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 

@@ -1,8 +1,5 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.server.replica.start.Readiness;
-import io.tidemark.server.replica.start.ReadyCheck;
-import io.tidemark.log.Vote;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.Consensus;
@@ -18,7 +15,10 @@ import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
+import io.tidemark.server.replica.start.Readiness;
+import io.tidemark.server.replica.start.ReadyCheck;
 import io.tidemark.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -307,8 +307,7 @@ public final class Replica {
             ReadyCheck.STATE,
             !applier.suspended(),
             environment.hasState() ? "installing a checkpoint" : Reporter.AWAITS_STATE)
-        .require(
-            ReadyCheck.CLOCK, environment.knowsTime(), Reporter.AWAITS_CLOCKS)
+        .require(ReadyCheck.CLOCK, environment.knowsTime(), Reporter.AWAITS_CLOCKS)
         .require(
             ReadyCheck.CONFIRMED,
             applier.committed().seqno() >= catchUpSeqno,

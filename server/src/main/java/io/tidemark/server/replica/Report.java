@@ -1,8 +1,8 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.server.replica.start.Readiness;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
+import io.tidemark.server.replica.start.Readiness;
 import java.util.List;
 
 /**

@@ -1,9 +1,9 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.server.replica.start.Readiness;
-import io.tidemark.server.replica.start.ReadyCheck;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.Overview;
+import io.tidemark.server.replica.start.Readiness;
+import io.tidemark.server.replica.start.ReadyCheck;
 import io.tidemark.store.Store;
 import java.time.Duration;
 
@@ -45,7 +45,10 @@ final class Reporter {
     Applier.Rollbacks rollbacks = applier.rollbacks();
     boolean hasLease = standing.hasLease(nowNanos);
     boolean writable =
-        hasLease && !farBehind && !store.isFull() && (!standing.leading() || consensus.canPropose());
+        hasLease
+            && !farBehind
+            && !store.isFull()
+            && (!standing.leading() || consensus.canPropose());
     String limit = limit(standing, readiness, overview, hasLease);
     return new Report(
         standing,
@@ -58,7 +61,10 @@ final class Reporter {
         readiness
             .require(ReadyCheck.LEADER, standing.leader() != null, "no leader is known")
             .require(ReadyCheck.LEASE, hasLease, "out of touch with a majority")
-            .require(ReadyCheck.WRITABLE, writable, limit.isEmpty() ? "it is far behind, or handing over the lead" : limit),
+            .require(
+                ReadyCheck.WRITABLE,
+                writable,
+                limit.isEmpty() ? "it is far behind, or handing over the lead" : limit),
         overview.members(),
         new Report.Counters(
             applier.appliedBytes() + writes.proposedBytes(),
@@ -68,7 +74,8 @@ final class Reporter {
             rollbacks.lastNanos()));
   }
 
-  private String limit(Standing standing, Readiness readiness, Overview overview, boolean hasLease) {
+  private String limit(
+      Standing standing, Readiness readiness, Overview overview, boolean hasLease) {
     if (overview.waitingFor() != null) {
       return "waiting for " + overview.waitingFor();
     }

@@ -1,6 +1,5 @@
 package io.tidemark.server.node;
 
-import io.tidemark.server.replica.start.Readiness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
@@ -10,6 +9,7 @@ import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.replica.Report;
 import io.tidemark.server.replica.Standing;
+import io.tidemark.server.replica.start.Readiness;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,5 @@
 package io.tidemark.sim;
 
-import java.time.temporal.ChronoUnit;
-import io.tidemark.api.TxId;
-import io.tidemark.log.TermHistory;
 import io.tidemark.consensus.Host;
 import io.tidemark.consensus.Settings;
 import io.tidemark.consensus.history.ArchiveEvidence;
@@ -32,6 +29,7 @@ import io.tidemark.store.txn.TransactionOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -29,7 +29,8 @@ record OldFolders(Cluster cluster, Nemesis nemesis, WrongDisks wrongDisks) {
         return;
       }
       Log log = node.storage().log();
-      copies.add(new Copy(machine.folder().copy(), Collections.max(List.of(log.last(), log.durable()))));
+      copies.add(
+          new Copy(machine.folder().copy(), Collections.max(List.of(log.last(), log.durable()))));
     }
     nemesis.after(cluster.world().millis(300, 1500), () -> setBackTo(copies));
   }
@@ -40,7 +41,8 @@ record OldFolders(Cluster cluster, Nemesis nemesis, WrongDisks wrongDisks) {
       return;
     }
     var signs = new ArrayList<>(List.of(Sign.values()));
-    if (!machines.stream().allMatch(machine -> hasNotedMore(machine, copies.get(machine.index())))) {
+    if (!machines.stream()
+        .allMatch(machine -> hasNotedMore(machine, copies.get(machine.index())))) {
       signs.remove(Sign.LOGBOOK);
     }
     Sign sign = cluster.world().pick(signs);

@@ -67,7 +67,8 @@ final class Storage {
   private Opened open() {
     try {
       Opened opened = decide(true);
-      if (opened.decision() instanceof Refuse refusal && refusal.fault() == StartDecision.Fault.STATE) {
+      if (opened.decision() instanceof Refuse refusal
+          && refusal.fault() == StartDecision.Fault.STATE) {
         // An empty engine is refused only if the log is trimmed, so a peer's copy is the remedy.
         opened = decide(false);
         world.tally().count("start without a state");
@@ -103,10 +104,13 @@ final class Storage {
         log,
         Start.on(
             log,
-            withState ? new StateFacts(position, Optional.empty(), Optional.of(folder.checkpoint())) : null,
+            withState
+                ? new StateFacts(position, Optional.empty(), Optional.of(folder.checkpoint()))
+                : null,
             new FolderFacts(true, machine.folderIsCopy(), new Stored.Present<>(List.of()), founder),
             new MachineFacts(List.of(), 0, machine.witness(), machine.logbook().held()),
-            _ -> {}), withState);
+            _ -> {}),
+        withState);
   }
 
   private void setAside(Object why) {
@@ -237,7 +241,9 @@ final class Storage {
   /** As a real node does, it starts again on the copy, and replays its log from there. */
   private void takeInPlaceOfLostState(List<Batch> state, LogPosition position) {
     fetching = false;
-    if (!machine.engineStalled() && position.seqno() >= files.reader().base().seqno() && node.replica().mayTake(position, true)) {
+    if (!machine.engineStalled()
+        && position.seqno() >= files.reader().base().seqno()
+        && node.replica().mayTake(position, true)) {
       machine.kill();
       engine().replaceWith(state);
       machine.replaceEngine(engine(), position);

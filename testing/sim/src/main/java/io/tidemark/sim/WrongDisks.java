@@ -1,7 +1,7 @@
 package io.tidemark.sim;
 
-import java.util.function.Function;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Every machine is rebooted onto blank or old disks, and blank ones get the founding order again.

@@ -50,7 +50,8 @@ class ShownHeadsTest {
 
     machine.running().resume();
 
-    assertThat(lone.await("a leader", () -> Scenario.inOffice(machine))).isGreaterThan(ofMillis(1950));
+    assertThat(lone.await("a leader", () -> Scenario.inOffice(machine)))
+        .isGreaterThan(ofMillis(1950));
   }
 
   @Test

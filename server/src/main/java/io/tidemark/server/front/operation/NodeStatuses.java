@@ -1,8 +1,5 @@
 package io.tidemark.server.front.operation;
 
-import io.tidemark.server.replica.start.Readiness;
-import io.tidemark.server.replica.start.ReadyCheck;
-import io.tidemark.wire.v1.ApplicationStatus;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
@@ -18,11 +15,14 @@ import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.metrics.Waits;
 import io.tidemark.server.replica.Report;
 import io.tidemark.server.replica.Standing;
+import io.tidemark.server.replica.start.Readiness;
+import io.tidemark.server.replica.start.ReadyCheck;
 import io.tidemark.server.time.MajorityClock;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ApplicationStatus;
 import io.tidemark.wire.v1.Counters;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.NodeStop;
@@ -177,7 +177,7 @@ public final class NodeStatuses {
             .setOldestAvailable(Wire.version(sources.history().oldest()))
             .setPins(pins.size())
             .addAllApplications(applications)
-.addAllUnmet(readiness.describe())
+            .addAllUnmet(readiness.describe())
             .setCounters(counters(report.counters()));
 
     sources.archive().status().ifPresent(status::setArchive);

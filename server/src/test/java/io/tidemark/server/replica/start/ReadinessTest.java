@@ -17,7 +17,9 @@ class ReadinessTest {
             List.of(application("tickets", VERSION, "older"), application("fees", VERSION)));
 
     assertThat(readiness.isMet()).isFalse();
-    assertThat(readiness.describe()).extracting(UnmetCheck::getCheck).containsExactly("applications");
+    assertThat(readiness.describe())
+        .extracting(UnmetCheck::getCheck)
+        .containsExactly("applications");
     assertThat(readiness.describe().getFirst().getReason())
         .contains("version 0123456789ab of tickets", "version 0123456789ab of fees");
   }

@@ -145,8 +145,11 @@ class LostMajorityIT {
       Await.until(
           "a stop that names " + lost,
           Duration.ofMinutes(1),
-          () -> cluster.nodes().awaitStatus("east-1").getUnmetList().stream()
- .anyMatch(unmet -> unmet.getCheck().equals("history") && unmet.getReason().contains(lost)));
+          () ->
+              cluster.nodes().awaitStatus("east-1").getUnmetList().stream()
+                  .anyMatch(
+                      unmet ->
+                          unmet.getCheck().equals("history") && unmet.getReason().contains(lost)));
       var status = cluster.nodes().awaitStatus("east-1");
       assertThat(status.getConfirmed()).isFalse();
       assertThat(shell.run("tidemark status --dir c").output())

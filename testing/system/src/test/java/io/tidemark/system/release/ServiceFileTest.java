@@ -27,7 +27,9 @@ class ServiceFileTest {
 
   @Test
   void credentialsInTheHomeFolderCanBeRead() throws IOException {
-    assertThat(section("Service")).contains("ProtectHome=read-only").doesNotContain("ProtectHome=yes");
+    assertThat(section("Service"))
+        .contains("ProtectHome=read-only")
+        .doesNotContain("ProtectHome=yes");
   }
 
   private static List<String> section(String name) throws IOException {
