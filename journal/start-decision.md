@@ -60,3 +60,9 @@ No seed has a damaged identity, a changed list of members or a `flushed` file. `
 
 The first test of the shortened segment on a real node cut segment 1, while the write was in segment 3. The node had lost nothing, and rightly served on.
 The second looked for the missing ID in `limited_by`, which gives only the first obstacle of a roll call. It now reads the list of failed checks.
+
+Starting consensus after the port had opened defeated the hold. The core never saw the port closed, and so counted its 2 s from the making of the replica.
+A real lone node led 1.5 s after it began to listen. The hold now counts from the first step that sees the port open.
+
+A patch that ignores the vote in the witness seemed to be caught at seed 4566. That seed also failed without it, on [a real bug](bugs/lost-oldest-segment-passes-for-committed.md).
+No earlier seed catches the patch, so it was left out, and `StartTest` covers that fact too.

@@ -15,6 +15,7 @@ public final class SegmentedLog implements AutoCloseable {
   private final SegmentReader reader;
   private final LogTail tail;
   private final List<String> damage;
+  private final long recordedCommit;
   private final ProvisionalCut cut;
   private final HeadlessFiles headless;
 
@@ -24,6 +25,7 @@ public final class SegmentedLog implements AutoCloseable {
     cut = recovered.cut;
     headless = recovered.headless;
     damage = List.copyOf(recovered.damage);
+    recordedCommit = recovered.released;
     writer = new SegmentWriter(disk, options, random, recovered);
     reader = new SegmentReader(disk, chain);
     long committed = Math.max(Math.max(recovered.released, neededAfter), reader.base().seqno());
@@ -136,6 +138,11 @@ public final class SegmentedLog implements AutoCloseable {
     if (writer.step() != LogWriter.Step.SYNCED) {
       throw new DiskFullException("the log");
     }
+  }
+
+  /** The highest sequence number that a record which was read at the opening calls committed. */
+  public long recordedCommit() {
+    return recordedCommit;
   }
 
   public Log log() {

@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import io.tidemark.api.TxId;
 import io.tidemark.log.Envelope;
 import io.tidemark.log.disk.Disk;
+import io.tidemark.log.meta.MetaFile;
 import java.net.URI;
 import java.util.Optional;
 

@@ -26,6 +26,7 @@ import io.tidemark.store.data.Batch;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -196,7 +197,8 @@ final class Storage {
   private void drain() {
     Logbook.heldIn(log(), node.standing().head()).ifPresent(machine.logbook()::note);
     if (!hasState) {
-      fetchCheckpoint(files.reader().base().seqno());
+      String leader = Objects.requireNonNullElse(node.standing().leader(), machine.name());
+      fetchCheckpoint(leader, files.reader().base().seqno());
     } else if (!machine.engineStalled() && !replacing) {
       store.drain();
       if (world.chance(0.5)) {

@@ -3,6 +3,7 @@ package io.tidemark.server.replica.start;
 import io.tidemark.api.TxId;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
@@ -26,20 +27,24 @@ public record DiskEvidence(
    * segment, the vote is no longer intact and gives the reason.
    *
    * @param committedSeqno entries through this one are known to be committed
+   * @param recordedCommit the same by the records alone, without going by the base or the state
    * @param namesMembers whether any entry lists the cluster's members
    */
   public record LogFacts(
       TxId base,
       TxId last,
       long committedSeqno,
+      long recordedCommit,
       TermHistory terms,
       Vote vote,
       boolean namesMembers) {
-    static LogFacts of(Log log, @Nullable StateFacts state) {
+    static LogFacts of(SegmentedLog files, @Nullable StateFacts state) {
+      Log log = files.log();
       return new LogFacts(
           log.base(),
           log.last(),
           Math.max(log.released(), state == null ? 0 : state.position().seqno()),
+          files.recordedCommit(),
           log.terms(),
           log.vote(),
           log.members().latest().isPresent());

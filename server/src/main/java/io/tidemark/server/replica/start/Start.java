@@ -34,7 +34,7 @@ public final class Start {
       state.flushed().filter(isOfTheState).ifPresent(log::skipLostThrough);
       state.installed().filter(isOfTheState).ifPresent(log::finishInstall);
     }
-    var evidence = new DiskEvidence(LogFacts.of(log.log(), state), state, folder, machine);
+    var evidence = new DiskEvidence(LogFacts.of(log, state), state, folder, machine);
     StartDecision decision = StartRules.decide(evidence);
     if (decision instanceof Refuse) {
       return decision;

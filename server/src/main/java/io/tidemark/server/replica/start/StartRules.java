@@ -54,6 +54,7 @@ public final class StartRules {
       return refuse(Fault.LOG, "the record of its identity is damaged");
     }
     return mismatch(evidence.log(), evidence.state())
+        .or(() -> unprovedBase(evidence))
         .or(() -> otherMembers(evidence))
         .or(() -> neverRestored(evidence));
   }
@@ -86,6 +87,22 @@ public final class StartRules {
               .formatted(log.base(), log.last(), position));
     }
     return Optional.empty();
+  }
+
+  /**
+   * A node without its state takes all before its log as committed, which is true if that was
+   * trimmed. But the oldest segment may have been lost instead. If that held 1.2 to 1.6, and only
+   * 1.5 was committed, the node would vouch for 1.6, which may be on no other disk.
+   */
+  private static Optional<Refuse> unprovedBase(DiskEvidence evidence) {
+    LogFacts log = evidence.log();
+    TxId noted = evidence.machine().logbook().ifSound().filter(log::contains).orElse(TxId.ZERO);
+    return evidence.state() == null
+            && log.base().seqno() > Math.max(log.recordedCommit(), noted.seqno())
+        ? refuse(
+            Fault.LOG,
+            "the log begins after %s, and nothing shows that to be committed".formatted(log.base()))
+        : Optional.empty();
   }
 
   /**

@@ -46,6 +46,7 @@ class StartTest {
   private StateFacts state = stateAt(TxId.ZERO);
   private boolean identityIsSound = true;
   private boolean isCopy;
+  private boolean hasState = true;
   private DiskLabel label = new DiskLabel("d1");
   private @Nullable HistoryId pinned;
   private List<String> configured = List.of("n1", "n2", "n3");
@@ -213,6 +214,37 @@ class StartTest {
   }
 
   @Test
+  void aLogThatLostItsOldestSegmentIsUsedWithoutAStateOnlyIfThatSegmentWasCommitted() {
+    hasState = false;
+    logbook = new Stored.Absent<>();
+    writeLogWithoutEntryOne(1);
+    assertRejoinsIntact();
+
+    writeLogWithoutEntryOne(0);
+    assertRefused(Fault.LOG, "begins after 2.1, and nothing shows that to be committed");
+
+    logbook = new Stored.Present<>(new TxId(2, 1));
+    assertRejoinsIntact();
+  }
+
+  /** Each entry fills a segment, and the later ones record this commit. */
+  private void writeLogWithoutEntryOne(long committedSeqno) {
+    disk = new SimulatedDisk(random);
+    try (var log = SegmentedLog.open(disk, new LogOptions(300, 0, 1 << 20), random, 0)) {
+      log.log().saveVote(VOTE);
+      for (int seqno = 1; seqno <= LAST.seqno(); seqno++) {
+        byte[] payload = new byte[400];
+        random.nextBytes(payload);
+        log.log().append(new Entry(LAST.term(), seqno, 1, Entry.Kind.DATA, payload));
+        log.writer().step();
+        log.log().release(committedSeqno);
+      }
+    }
+    disk.delete("000000000001.seg");
+    disk.syncFolder();
+  }
+
+  @Test
   void aSuccessorThatWasFoundedWithoutItsRestoreDoesNotStart() {
     incarnation = LAST.term();
     assertThat(start()).isNotInstanceOf(Refuse.class);
@@ -266,7 +298,7 @@ class StartTest {
     try (SegmentedLog log = open()) {
       return Start.on(
           log,
-          state,
+          hasState ? state : null,
           new FolderFacts(
               identityIsSound,
               isCopy,
