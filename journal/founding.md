@@ -42,7 +42,7 @@ Only the last was built. The others were rejected by reasoning.
 ## What it does not prevent
 
 An early copy of the folder, fresh machines, no archive in reach and a script that runs `found` make another history.
-No evidence of the first is then left on that side. `status` from the real folder fails, and the first history's heads are foreign to the second.
+No evidence of the first is then left on that side. `status` from the real folder fails, and so does every client that has kept a head of the first.
 
 ## Tests
 

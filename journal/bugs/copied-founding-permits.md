@@ -13,7 +13,7 @@ That left machines that were all installed afresh, with no archive: no byte that
 **Fix.** Permits are gone. An administrator's [order](../founding.md) names each disk's random ID, so it is void on any other disk.
 
 **Tests.** `LostDisksTest.aReplayedOrderFoundsNothingOnMachinesThatAreAllInstalledAfresh`, which was the known issue `norOnMachinesThatAreAllInstalledAfresh`.
-On real nodes, `FoundIT.reinstalledMachinesWaitAndNothingFoundsThemAgain`. The planted bug is `order-fits-any-disk`.
+On real nodes, `FoundIT.reinstalledMachinesWaitAndNeverPassForTheOldCluster`. The planted bug is `order-fits-any-disk`.
 
 **Cost.** One more command in setting up a cluster on several machines.
 

@@ -8,6 +8,7 @@ import io.tidemark.admin.RemoteFounding;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.server.replica.founding.FoundingOrder;
+import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,6 +38,13 @@ public final class FoundCommand implements Callable<Integer> {
       description = "How long to wait for every node to answer (${DEFAULT-VALUE}).")
   double timeoutSeconds = 30;
 
+  @Option(
+      names = "--take-over",
+      description =
+          "This is the real restore, and no rehearsal. The new cluster then writes to the archive,"
+              + " later restores follow it, and the old cluster stops.")
+  boolean takesOver;
+
   @Override
   public Integer call() throws IOException {
     if (!(timeoutSeconds > 0 && timeoutSeconds <= 1e6)) {
@@ -45,8 +53,15 @@ public final class FoundCommand implements Callable<Integer> {
     }
     Inventory inventory = folder.cluster();
     ClusterFolder cluster = ClusterFolder.open(folder.path());
+    if (takesOver
+        && (inventory.incarnation() == 0 || cluster.configs().getFirst().archive() == null)) {
+      throw new IllegalArgumentException(
+          "--take-over needs a cluster with an archive, made by 'tidemark init --from'");
+    }
     try (Nodes nodes = admin.connect(inventory)) {
       switch (new RemoteFounding(cluster, nodes, timeout()).run()) {
+        case RemoteFounding.AwaitsStart() when takesOver ->
+            throw new IllegalStateException("no node answers. Start them, and repeat the command");
         case RemoteFounding.AwaitsStart() ->
             System.out.println(
                 "No node answers. Their data folders on this machine hold the order already, so start"
@@ -61,8 +76,17 @@ public final class FoundCommand implements Callable<Integer> {
           System.out.printf("Founded history %s, %s.%n", order.history(), beginning(order));
         }
       }
+      if (takesOver) {
+        Unfinished.after("The cluster is founded", () -> takeOver(nodes));
+      }
     }
     return 0;
+  }
+
+  private void takeOver(Nodes nodes) {
+    var request = ArchiveTakeOverRequest.getDefaultInstance();
+    System.out.println(
+        nodes.stub(nodes.awaitLeader(), timeout()).archiveTakeOver(request).getMessage());
   }
 
   private Duration timeout() {

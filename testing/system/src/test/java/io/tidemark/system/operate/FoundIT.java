@@ -8,6 +8,13 @@ import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.client.ClientBuilder;
+import io.tidemark.client.HistoryBreak;
+import io.tidemark.client.KeptHeads;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.log.Membership;
@@ -25,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +68,7 @@ class FoundIT {
   }
 
   @Test
-  void reinstalledMachinesWaitAndNothingFoundsThemAgain() throws IOException {
+  void reinstalledMachinesWaitAndNeverPassForTheOldCluster() throws IOException {
     shell.ok("cp -r prod stale");
     install("prod", "first");
     shell.eventually("tidemark status --dir prod", "tidemark found");
@@ -80,6 +88,14 @@ class FoundIT {
         .hasMessageContaining("another disk");
     shell.eventually("tidemark status --dir prod", "restore a backup");
     assertThat(statusOf("prod").getHistory()).isEmpty();
+
+    // With the archive gone too, the stale folder knows no better. The real one refuses the result.
+    shell.ok("find archive -mindepth 1 -delete");
+    assertThat(shell.ok("tidemark found --dir stale")).doesNotContain(order.history().hex());
+    assertThat(shell.run("tidemark get --dir prod notes k").output()).contains("founded again");
+    Shell.Result status = shell.run("tidemark status --dir prod");
+    assertThat(status.output()).contains("founded again");
+    assertThat(status.exitCode()).isNotZero();
   }
 
   @Test
@@ -118,8 +134,16 @@ class FoundIT {
     String parent = statusOf("prod").getHistory();
     assertThat(shell.ok("tidemark found --dir prod")).contains("founded already", parent);
     shell.ok("tidemark backup --dir prod saved");
+    TxId pastTheCut;
+    KeptHeads heads;
+    try (TidemarkClient bank = client("prod").build()) {
+      pastTheCut = bank.write(Write.put("notes", Bytes.utf8("k"), Bytes.utf8("lost"))).id();
+      bank.signedHeadAsync(Duration.ofMinutes(1)).join();
+      heads = bank.heads();
+    }
+    shell.ok("tidemark archive sync --dir prod");
     powerOff();
-    shell.ok("tidemark init --dir next --from prod --no-archive");
+    shell.ok("tidemark init --dir next --from prod");
     install("next", "machines");
     assertRefused("next", "no node has been restored");
     shell.ok("tidemark restore saved next/a-1/node.toml"); // On the administrator's machine.
@@ -131,7 +155,18 @@ class FoundIT {
     start("machines/a-1", "machines/a-2");
     shell.eventually("tidemark status --dir next", "a-2 holds a restore");
 
-    assertThat(shell.ok("tidemark found --dir next")).contains("as restored on a-2");
+    assertThat(shell.ok("tidemark found --dir next --take-over"))
+        .contains("as restored on a-2", "taken the archive over");
+    shell.ok("tidemark archive sync --dir next");
+    List<HistoryBreak> breaks = new CopyOnWriteArrayList<>();
+    try (TidemarkClient bank = client("next").heads(heads).onBreak(breaks::add).build()) {
+      // The bank's head is past the cut. It is told so, and the cluster does not stop.
+      bank.write(Write.put("notes", Bytes.utf8("other"), Bytes.utf8("v")));
+      assertThat(breaks)
+          .singleElement()
+          .matches(news -> news.lost().orElseThrow().compareTo(pastTheCut) >= 0);
+    }
+    assertThat(shell.run("tidemark tx --dir next " + pastTheCut).output()).contains("LOST");
     assertThat(shell.ok("tidemark get --dir next --node a-1 notes k")).contains("kept");
     NodeStatus restored = statusOf("next");
     assertThat(restored.getHistory()).isNotEmpty().isNotEqualTo(parent);
@@ -186,6 +221,18 @@ class FoundIT {
     try (Nodes nodes = connect(cluster)) {
       return nodes.awaitStatus("a-1");
     }
+  }
+
+  private ClientBuilder client(String cluster) throws IOException {
+    Path certs = folder.resolve(cluster).resolve("certs");
+    ClientBuilder builder =
+        TidemarkClient.builder()
+            .identity(
+                certs.resolve("ca.pem"), certs.resolve("admin.pem"), certs.resolve("admin.key"));
+    Inventory.read(folder.resolve(cluster))
+        .nodes()
+        .forEach(node -> builder.node(node.name(), node.url().toString()));
+    return builder;
   }
 
   private Nodes connect(String cluster) throws IOException {

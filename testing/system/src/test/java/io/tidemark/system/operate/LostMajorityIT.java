@@ -91,7 +91,7 @@ class LostMajorityIT {
   }
 
   @Test
-  void norDoesOneWhoseMachineHasSeenItHoldMoreOrFoundTheCluster() throws IOException {
+  void aNodeWhoseLogbookShowsMoreNeitherServesOnNorFoundsAgain() throws IOException {
     var shell = new Shell(folder);
     List<String> only = List.of("east-1");
     try (LocalCluster cluster =
