@@ -23,7 +23,8 @@ class InitCommandTest {
   void removeAMemberAndTheInventory() throws IOException {
     old = folder.resolve("old");
     successor = folder.resolve("new");
-    assertThat(init("--dir", old.toString(), "a=a.invalid,b.invalid,c.invalid")).isZero();
+    assertThat(init("--dir", old.toString(), "--no-archive", "a=a.invalid,b.invalid,c.invalid"))
+        .isZero();
     Files.copy(old.resolve("a-1/node.toml"), folder.resolve("before.toml"));
     var files = new MemberFiles(Inventory.read(old), old);
     files.drop("a-3");

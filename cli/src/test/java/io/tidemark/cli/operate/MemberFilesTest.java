@@ -26,7 +26,9 @@ class MemberFilesTest {
   @ValueSource(strings = {"../data", "data", "link/../data", "/srv/NODE", "FOLDER/NODE/data"})
   void aChangeOfMembersLeavesEachPathAsItWasWritten(String data) throws IOException {
     String hosts = "a=a.invalid,b.invalid";
-    assertThat(new CommandLine(new InitCommand()).execute("--dir", folder.toString(), hosts))
+    assertThat(
+            new CommandLine(new InitCommand())
+                .execute("--dir", folder.toString(), "--no-archive", hosts))
         .isZero();
     for (String node : List.of("a-1", "a-2")) {
       Files.writeString(
@@ -55,7 +57,9 @@ class MemberFilesTest {
   @Test
   void aNodeIsNotTakenForAClientOfTheSameName() throws IOException {
     String dir = folder.toString();
-    assertThat(new CommandLine(new InitCommand()).execute("--dir", dir, "a=a.invalid,b.invalid"))
+    assertThat(
+            new CommandLine(new InitCommand())
+                .execute("--dir", dir, "--no-archive", "a=a.invalid,b.invalid"))
         .isZero();
     Inventory cluster = Inventory.read(folder);
     ClusterFolder own = ClusterFolder.open(folder);
@@ -82,7 +86,9 @@ class MemberFilesTest {
   @Test
   void aGenerationThatARecoveryGivesOutAgainGetsNoRevokedCertificate() throws IOException {
     String dir = folder.toString();
-    assertThat(new CommandLine(new InitCommand()).execute("--dir", dir, "a=a.invalid,b.invalid"))
+    assertThat(
+            new CommandLine(new InitCommand())
+                .execute("--dir", dir, "--no-archive", "a=a.invalid,b.invalid"))
         .isZero();
     Inventory cluster = Inventory.read(folder);
     ClusterFolder own = ClusterFolder.open(folder);
