@@ -44,13 +44,14 @@ A roll call could truncate before clients had shown their heads. And all members
 The usual seeds never lose a commit, and their model knows one history. So `bin/simulate --disasters` has a model of its own, a tree of entries by ID and hash.
 Mixing both kinds of fault in one run was not tried: it would have dealt every old seed anew, and the old checks would have ended at the first loss.
 
-All stories passed when these seeds were first run. The seeds found four bugs, and reading their traces a fifth. All were in how a recovery ends a fork, where every story had kept the majority's side or emptied it first.
+All stories passed when these seeds were first run. The seeds found four bugs, and reading their traces two more. All were in how a recovery ends a fork, where every story had kept the majority's side or emptied it first.
 
 | Bug | Seen in | Page |
 | --- | --- | --- |
 | Both sides served again between `recover` and its break | 3 of 300 seeds | [The end of a fork](bugs/recovery-frees-both-sides-of-a-fork.md) |
 | A given-up majority waited for ever for a log that it could not copy, and gave no advice | 1 of 700 | The same |
-| A given-up majority could elect one of its own | The trace of that seed | The same |
+| It got no answer at all, if its last ID fell inside an entry of the other side | 1 of 2,000 | The same |
+| A given-up majority could elect one of its own | A trace | The same |
 | A lost ID was called Invalid, if its term had been elected twice | 1 of 300 | [Lost IDs and holders](bugs/fork-misreports-what-is-lost.md) |
 | A node denied holding a commit whose hash had left memory | The traces of three seeds | The same |
 

@@ -9,6 +9,7 @@ Kind: loss. State: fixed. No release had it.
 - Until the break was Committed, nodes of both sides answered reads again, and called the other side's IDs Invalid.
 - If the given-up side was a confirmed majority, it could elect one of its own. The commits that the operator had chosen to keep were then lost instead.
 - If that majority called the roll, it waited for ever for a log that it could not copy, and `status` gave no advice.
+  The source of that log compared IDs alone, and did not even answer if the asker's last ID fell inside one of its own entries.
 
 **Cause.** The floors were all that kept those nodes from acting, and the recovery put nothing in their place.
 

@@ -29,7 +29,11 @@ final class CopySource {
 
   void onRequest(CopyRequest request, long now) {
     long after = request.last().seqno();
-    if (!log.contains(request.last()) || after < log.base()) {
+    // After a fork, the asker's last ID may name another transaction, in the middle of an entry
+    // here.
+    boolean isOfOtherElection =
+        log.terms().isOtherElection(request.last().term(), request.from().termHash());
+    if (isOfOtherElection || !log.contains(request.last()) || after < log.base()) {
       reply(request, List.of());
     } else if (log.inMemoryAfter(after)) {
       reply(request, log.messageAfter(after));

@@ -150,6 +150,7 @@ final class Disasters {
     if (world.chance(0.4)) {
       run(2500, 3000);
       present.forEach(Machine::kill);
+      run(300, 1000); // Until no hello with the floor is on its way.
       cluster.heal(present);
     }
   }

@@ -23,7 +23,7 @@ final class HeadContract implements HeadKeepers.Judge {
   private final Map<Node, Set<Head>> shown = new HashMap<>();
   private final Map<Node, Point> watermarks = new HashMap<>();
   private final Set<Head> knownToAll = new LinkedHashSet<>();
-  private final Set<Node> serving = new HashSet<>();
+  private final Set<Node> answering = new HashSet<>();
   private boolean isSound = true;
 
   HeadContract(Branches branches) {
@@ -61,7 +61,7 @@ final class HeadContract implements HeadKeepers.Judge {
               branches.includes(watermark, proved)
                   && standing.finalStatus(head.id()) == TxStatus.COMMITTED;
           case AHEAD -> standing.finalStatus(head.id()) != TxStatus.INVALID;
-          case CONTRADICTED -> branches.conflict(watermark, proved) && !standing.serving();
+          case CONTRADICTED -> branches.conflict(watermark, proved) && !standing.trusted();
           case GIVEN_UP -> !branches.includes(watermark, proved) && precedesBreak(head, node);
           case FOREIGN -> false;
         };
@@ -85,9 +85,9 @@ final class HeadContract implements HeadKeepers.Judge {
       boolean isLatest = own.stream().allMatch(head -> head.id().term() <= standing.term());
       Violation.unless(isLatest, Rule.LEASE_OUTLIVES_TERM, node, "has seen a later term's head");
     }
-    if (!standing.serving()) {
-      serving.remove(node);
-    } else if (serving.add(node)) {
+    if (!standing.trusted()) {
+      answering.remove(node);
+    } else if (answering.add(node)) {
       own.forEach(head -> checkService(node, watermark, head));
     }
     Stop stop = standing.stop();

@@ -102,6 +102,14 @@ class SimulationTest {
     assertThat(Simulation.run(seed, null).violation()).isNull();
   }
 
+  /**
+   * The last ID of the side that is given up is in the middle of an entry of the side that stays.
+   */
+  @Test
+  void theDisasterThatOnceHungARecoveryPasses() {
+    assertThat(Simulation.run(1741, true, null).violation()).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSeedReplaysExactlyWhetherOrNotItIsTraced(boolean disasters) {
