@@ -405,7 +405,8 @@ final class Link implements Environment.Listener {
     }
     for (TxReply status : message.getFinalsList()) {
       for (Watch watch : outstanding.removeWatches(Wire.txId(status.getTxid()))) {
-        owner.replied(this, watch, Outstanding.PUSHED, Reply.newBuilder().setTx(status).build());
+        Reply reply = keeper.vet(Reply.newBuilder().setTx(status).build());
+        owner.replied(this, watch, Outstanding.PUSHED, reply);
       }
     }
   }

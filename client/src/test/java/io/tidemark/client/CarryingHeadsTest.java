@@ -5,8 +5,10 @@ import static io.tidemark.client.KeptHeadsTest.PRODUCTION;
 import static io.tidemark.client.KeptHeadsTest.epoch;
 import static io.tidemark.client.KeptHeadsTest.head;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.CarriedHead;
@@ -19,6 +21,7 @@ import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.ShownHeads;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.WriteReply;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -58,6 +61,21 @@ class CarryingHeadsTest extends ClientFixture {
     var status = client.statusAsync(PAID, false);
     n1.reply(n1.take(), Reply.newBuilder().setTx(FakeNode.status("3.24", TxStatus.INVALID)));
     assertThat(failure(status)).isEqualTo(ErrorCode.LOST);
+  }
+
+  @Test
+  void aPendingWriteThatALaterCommitCoversIsLostAndNeverInvalid() throws Exception {
+    visit(n1, KeptHeads.NONE, PRODUCTION);
+    pass(n1, PRODUCTION);
+    var submitted = client.submitAsync(put());
+    n1.answer(n1.take(), "3.22", TxStatus.PENDING);
+    TxHandle handle = submitted.join();
+    commit(n1, "3.24", head(PRODUCTION, "3.24"));
+
+    n1.push(ServerMessage.newBuilder().addFinals(FakeNode.status("3.22", TxStatus.INVALID)));
+    assertThatThrownBy(() -> handle.await(Duration.ofMinutes(1)))
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST));
   }
 
   @Test

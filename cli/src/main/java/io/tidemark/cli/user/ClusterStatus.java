@@ -148,9 +148,10 @@ record ClusterStatus(
     Optional<String> behindArchive =
         answers.values().stream()
             .filter(node -> node.getArchive().getAhead() && !isOverruled(node, best))
-            .map(node -> node.getArchive().getProblem())
+            .map(NodeStatus::getNode)
             .sorted()
-            .findFirst();
+            .findFirst()
+            .map("the archive is ahead of this cluster, says %s. Keep every data folder"::formatted);
     StopStatus stop = StopStatus.of(answers, best);
     return new ClusterStatus(
         best.getClusterId(),
