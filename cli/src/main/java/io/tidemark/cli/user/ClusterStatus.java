@@ -151,7 +151,8 @@ record ClusterStatus(
             .map(NodeStatus::getNode)
             .sorted()
             .findFirst()
-            .map("the archive is ahead of this cluster, says %s. Keep every data folder"::formatted);
+            .map(
+                "the archive is ahead of this cluster, says %s. Keep every data folder"::formatted);
     StopStatus stop = StopStatus.of(answers, best);
     return new ClusterStatus(
         best.getClusterId(),

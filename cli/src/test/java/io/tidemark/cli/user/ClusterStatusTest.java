@@ -32,7 +32,10 @@ class ClusterStatusTest {
     aware.setCommitted(Wire.version(NEW)).getArchiveBuilder().setAhead(true);
 
     assertThat(text(leader.build(), aware.build()))
-        .contains("NOT POSSIBLE", "the archive is ahead of this cluster, says b", "Keep every data folder");
+        .contains(
+            "NOT POSSIBLE",
+            "the archive is ahead of this cluster, says b",
+            "Keep every data folder");
 
     aware.setCommitted(Wire.version(new TxId(1, 3)));
     assertThat(text(leader.build(), aware.build()))

@@ -87,7 +87,13 @@ class RestoredHeadsIT {
     Inventory file = inventory(cluster);
     String command =
         "curl -sS --cacert '%s' --cert '%s' --key '%s' %s %s%s"
-            .formatted(file.ca(), file.admin().cert(), file.admin().key(), options, file.nodes().getFirst().url(), target);
+            .formatted(
+                file.ca(),
+                file.admin().cert(),
+                file.admin().key(),
+                options,
+                file.nodes().getFirst().url(),
+                target);
     return new Https.Answer(200, shell.ok(command));
   }
 

@@ -1,0 +1,59 @@
+# Signed heads
+
+## The problem
+
+Nodes that come back on old images look, to each other, like nodes after a power cut. Under 0.2.0 they served on. On real nodes, one client
+[was told that its Committed write was Invalid](bugs/snapshot-turns-commit-invalid.md), and another [had its ID issued again](bugs/old-images-issue-an-id-again.md).
+The earlier proofs that this cannot be noticed assumed that only nodes hold evidence. A client holds some too.
+
+So nodes sign what is Committed, and clients carry that and show it. This page is about the signing and the carrying.
+[Consensus](../docs/consensus.md#floors) says what nodes do with a head that they lack.
+
+## Decisions
+
+The rejected options were reasoned about and not built, unless a figure is given.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What may stop the cluster? | Only a node's signature. A client's bare word fails its own requests | A bare ID, with which any bank could stop all the others |
+| When is a head signed? | After the commit, once it is on the signer's disk, every 100 ms | Before the commit. A signed entry can still be overwritten, and in a prototype heads from a leader's tail stopped 21 of 200 sound seeds |
+| What covers the last 100 ms? | An unsigned head on each reply | Holding replies for a signature, which adds 50 ms on average |
+| What is compared? | The ID and the log's running hash | The ID alone, which a cluster that went back issues again |
+| Which key signs? | An Ed25519 key that each process makes, endorsed by its certificate. Every head carries both | Keys that are registered in the log. A cluster that was set back may never have seen the registration |
+| Does a head expire? | No, but it ends with a revocation | With its certificate. A commit stays Committed, and a set-back cluster may have an old clock |
+| Which heads does a client keep? | Each one, until a node that has found it gives a later one; up to 8 for each history | The highest. A new branch's 4.6 would hide the lost 3.24 |
+| Who waits for the check? | The node holds the session's requests, in order | The client, which costs a round trip at each failover |
+| Which heads are verified? | Only those that the log lacks | All. A head that the log contains is true whoever signed it |
+| Which HTTPS replies have a signed head? | Those to a client that asks, or shows an older one | All, at 1,500 bytes each |
+
+## What it costs
+
+Six rounds of 1,000 heads on one thread, in processor time, on a shared and busy machine. The first two rounds warmed up and are left out.
+
+| Step | Cost |
+| --- | --- |
+| Signing a head | 38 to 49 µs, ten times a second on each node |
+| Verifying one, which takes three signatures | 555 to 670 µs |
+| A signed note | 1,114 bytes, of which over 800 are the key's line. A session is sent that line only when it changes |
+
+An identity may have 50 heads verified a second, which is about 3% of a core. Its true heads still pass beyond that rate, because they need no verifying.
+The cost to a cluster's throughput was not measured.
+
+## Why a sound cluster does not stop
+
+| A client shows | Why nothing stops | Test |
+| --- | --- | --- |
+| A true head, to a follower that lags | A majority has it, and the request waits for the follower | `ShownHeadsTest` |
+| An old head | The log contains it. If that part is trimmed, its term's hash is compared | `SetBackClusterIT`, `TimelineTest` |
+| A head that a bank or another authority signed | It counts as unsigned | `HeadsIT` |
+| A revoked node's head | It is ignored | `HeadsIT` |
+| A rehearsal's head, to production | It is of another history | `RestoredHeadsIT` |
+| Production's later head, to a restored cluster | It is past the cut, and gets `LOST` | `RestoredHeadsIT` |
+| A head that `recover` gave up | It is from before the break, and gets `LOST` | `SetBackClusterIT` |
+
+## What is left
+
+- Copies of the nodes' machines have real keys and the real history. If they commit, their heads stop the original, which cannot tell that from having been set back itself.
+- A write of the last 100 ms may have only an unsigned head. Its client is refused, but the cluster serves the others.
+- The holder's write comes back by itself only if a head arrives before the first election. A running Java client dials again within a second, which is in time. A command that is run later finds a fork.
+- A node compares one old head at a time with its log on disk, for all identities together. One that finds no turn within 2 s is judged by its term alone.
