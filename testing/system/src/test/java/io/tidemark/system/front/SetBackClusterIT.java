@@ -12,6 +12,8 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.CarriedHead;
+import io.tidemark.api.history.Head;
 import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.HistoryBreak;
 import io.tidemark.client.KeptHeads;
@@ -30,8 +32,11 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +168,34 @@ class SetBackClusterIT {
     assertThat(get(READ, SIGNED, header(refused, SIGNED)).statusCode()).isEqualTo(404);
     assertThat(shell.ok("tidemark put notes payment again --dir c")).contains("recovered", "LOST");
     assertThat(shell.ok("tidemark status --dir c")).doesNotContain("LOST");
+  }
+
+  /** After a restart, old heads are compared with the log on disk, and not that in memory. */
+  @Test
+  void aClusterThatOnlyRestartedAcceptsEveryHeadThatItEverSigned() throws IOException {
+    List<String> old = new ArrayList<>();
+    try (TidemarkClient client = client().build()) {
+      for (int burst = 1; burst <= 20; burst++) {
+        Stream.generate(() -> client.writeAsync(Write.put("notes", KEY, KEY)))
+            .limit(10L * burst)
+            .toList()
+            .forEach(CompletableFuture::join);
+        old.add(header(get("/v1/head"), SIGNED));
+      }
+      for (String node : all) {
+        cluster.process(node).stop();
+        cluster.powerOff(node);
+      }
+      restart();
+
+      for (String head : old) {
+        assertThat(get(READ, SIGNED, head).statusCode()).isEqualTo(200);
+      }
+      Head first = CarriedHead.parse(old.getFirst()).head();
+      var altered = CarriedHead.unsigned(new Head(first.epoch(), first.id(), ~first.logHash()));
+      assertThat(get(READ, UNSIGNED, altered.token()).statusCode()).isEqualTo(410);
+      client.write(Write.put("notes", KEY, KEY));
+    }
   }
 
   private void awaitStopped(List<String> nodes) {
