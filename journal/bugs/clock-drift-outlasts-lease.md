@@ -1,8 +1,6 @@
 # A leader whose monotonic clock runs over 1% slow may say Pending of a write that is already Invalid
 
-Kind: wrong answer. State: fixed, but for an assumption.
-
-**Since 0.3.0.** A lease also ends by the wall clock, and when a client shows a head of a later term. That one of the two clocks runs is an [assumption](../../docs/guarantees.md#assumptions). See `ClockDriftTest.aLeaderWhoseMonotonicClockHasStoppedNeverSaysPendingOfAnInvalidWrite` and `ShownHeadsTest.aHeadOfALaterTermEndsTheLeaseOfALeaderWhoseClockHasStopped`. The rest of this page describes 0.2.0.
+Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../../docs/guarantees.md#assumptions).
 
 ## Found by
 
@@ -24,18 +22,23 @@ For a steady drift, as when a time service slews the clock: a follower stamps ea
 Two of them so bound the ratio of the two clocks from both sides, whatever the delays. Once that is proved to be beyond the margin, the leader counts a fast
 follower's promise as shorter, and grants a slow one less. The proof takes from half a second to 8 s, and [outlasts a term](new-term-forgets-the-drift.md).
 
+For a monotonic clock that stands still, a lease also ends by the wall clock, and when a client shows a head of a later term.
+
 ## What remains
 
-For a drift that begins with the cut, no fix is possible while a node answers from its own copy. Take two runs in which a leader is cut
+If both of the leader's clocks go wrong with the cut, and no client shows it a later head, no fix is possible while a node answers from its own copy. Take two runs in which a leader is cut
 off. In one, a millisecond has passed. In the other its clock has stood still, while the rest have elected a leader and
 called its last write Invalid. It has received the same messages and reads the same time in both, so it must answer
 alike. Either it never answers without first hearing from a majority, or it is wrong in the second run. The first makes
 every current read and every Pending ID wait for a round trip between regions, which is what a linearizable read already
 offers. Nor can the others wait for its consent, or a dead leader could never be replaced.
 
+The wall clock counts only where the monotonic one runs at under a quarter of its rate. A smaller drift that begins with the cut still goes unseen.
+
 ## Test
 
-`ClockDriftTest`. The cases of a steadily slow leader and follower were seen to fail without the fix. That of a clock that stops is a known issue.
+`ClockDriftTest`. The cases of a steadily slow leader and follower were seen to fail without the fix. `aLeaderWhoseMonotonicClockHasStoppedNeverSaysPendingOfAnInvalidWrite` was expected to fail until the wall clock counted.
+`ShownHeadsTest.aHeadOfALaterTermEndsTheLeaseOfALeaderWhoseClockHasStopped` covers the head.
 
 ## Cost
 

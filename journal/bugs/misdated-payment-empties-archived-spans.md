@@ -8,10 +8,10 @@ Kind: wrong answer. State: fixed.
 
 **Cause.** The archive is read from its start, and a span ended at the first entry that is not older than its end.
 
-**Fix.** A first pass finds, for each time, the place that leaves the fewest entries on the wrong side. A misdated payment is listed among its neighbours in commit order.
+**Fix.** [Dates never fall](../ledger-time.md) now. Among older ones, an archived statement asks the nodes from which period each time counts, so it has the same edges as theirs.
 
-**Test.** `StatementsTest.misdatedPaymentsDoNotEmptyTheSpansThatAreReadFromTheArchive`, seen to fail without the first pass.
+**Test.** `StatementsTest.misdatedPaymentsDoNotEmptyTheSpansThatAreReadFromTheArchive`.
 
-**Cost.** A statement with a time reads the archive twice. One for a cycle does not.
+**The first fix,** in 0.2.0, read the archive twice, to find the place that leaves the fewest entries on the wrong side. Later payments could move that place.
 
 **Not chosen.** The last crossing fails in the same way for a payment that is dated far back. Sorting entries by their own dates would differ from the statement that the nodes gave before the rows retired.

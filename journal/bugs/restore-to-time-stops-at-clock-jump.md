@@ -26,9 +26,10 @@ refused with both IDs, and the operator gives one. It cannot choose: clocks that
 
 ## What it cost
 
-A restore to a time reads up to a few hundred more chunks, and the refusal comes after the replay.
+A restore to a time reads all the later log that releases up to 0.2.0 wrote, and the refusal comes after the replay.
+Since then [dates never fall](../ledger-time.md), so the first later date is the exact place.
 
-## What is left
+## A failed try
 
-The rest may be years of log, so the search samples it. It can miss a stretch of earlier dates that is under a sixteenth
+The rest may be years of log, so 0.2.0 sampled it. That could miss a stretch of earlier dates that was under a sixteenth
 as long as its distance from the restored point.

@@ -1,6 +1,6 @@
 # Two nodes that started beside one slow clock refused clients' request IDs, and dated payments an hour early
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../../docs/guarantees.md#assumptions).
 
 **Found by** a model testing the clients on three real nodes, one of them down and one with a clock an hour slow.
 
@@ -15,8 +15,9 @@ Kind: wrong answer. State: partly fixed.
 **Cost.** A start reads up to 256 entries more.
 
 **What is left.** A clock that is slow by less than the time since the last write passes. Dates then stay in order, but are early until a third clock is heard.
-`MajorityClockTest.norDoesASlowClockWinAfterALongerStop` is the known issue. No rule can pick the right clock: the nodes see the same two clocks and the same log if the other one is fast. They could refuse every
+`status` warns of it (`TimeStatusTest`), and [no final statement changes](../ledger-time.md). No rule can pick the right clock: the nodes see the same two clocks and the same log if the other one is fast. They could refuse every
 payment instead, but then one wrong clock would stop a connected majority.
 
-**It also shortens the history.** A model that tried to break the fixes started two of three nodes, one with a clock 70 s slow, under a `history_retention` of 60 s. Once the third was heard, both said `TOO_OLD` of a version that was 17 s old, in two runs of two.
-By reading, history is dated by the same time. The known issue's test shows the wrong time, and nothing tests this effect of it.
+**It also shortened the history.** A model that tried to break the fixes started two of three nodes, one with a clock 70 s slow, under a `history_retention` of 60 s. Once the third was heard, both said `TOO_OLD` of a version that was 17 s old, in two runs of two.
+After a step forward, a node now lets no history go until the retention has really elapsed.
+`MajorityClockTest.aSlowClockThatWinsAStartLeavesDatesInOrderIsReportedAndShortensNoHistory` covers that.

@@ -1,6 +1,6 @@
 # After the clocks were stepped back, adjacent statements missed entries that were in neither
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed.
 
 ## Who found it
 
@@ -18,31 +18,21 @@ order within 5 s, and so could land on a later crossing of T.
 
 ## The fix
 
-`until` counts from the place that the same search finds. Two spans that are asked at one version now meet.
+[Dates never fall](../ledger-time.md), so the records cross each time once. Among the dates of earlier releases, a time counts from the start of
+the sealed period that was open then, which never changes.
 
 ## The test
 
-`StatementsTest.adjacentSpansShareOutEveryEntryThoughTheClocksWentBack`. It failed without the fix.
-
-## What it cost
-
-A second search on a statement's first page.
+`StatementsTest.adjacentSpansShareOutEveryEntryThoughTheClocksWentBack` and `theEdgeOfASpanStaysWhereItWasThoughTheClocksGoBack`, which both failed before.
+`FinalSpansTest` steps the clocks at random.
 
 ## Failed tries and wrong guesses
 
-Times that never go back would cure all of it. One jump forward would then date every later payment wrongly until the
-clocks caught up, so that was not built.
+The first fix made `until` count from the place that the search for `since` finds. Two spans at one version then met, but later payments could change
+which crossing the search found.
 
-## What is left, and why no fix exists
+Always taking the first crossing was tried, and undone. `paymentsAfterAJumpOfTheClocksAndItsRepairAreInTheSpanOfTheirTime` failed, because one payment dated a year
+ahead ends every span of that year.
 
-While the records cross T twice, the search may find either crossing, and more payments can change which. A span that is
-read from the archive [takes the best fit](misdated-payment-empties-archived-spans.md). Cycles are exact.
-`StatementsTest.theEdgeOfASpanStaysWhereItWasThoughTheClocksGoBack` shows it, as a known issue.
-
-An edge that never moves is the first crossing: that is the answer while the clocks are ahead, and no node knows then
-that they will go back. This was tried, by reading from the first record with no search. The known issue's test passed, and
-`paymentsAfterAJumpOfTheClocksAndItsRepairAreInTheSpanOfTheirTime` failed. One payment dated a year ahead would
-end every span of that year, so each day's statement would be empty.
-
-So once a payment is dated before an edge that has been reported, either the edge moves or the payment is in the wrong
-span. An index of the latest time so far would only make the first crossing quick to find. The attempt was undone.
+This page then argued that no fix exists. That held only for dates that can fall. Dates that never fall had been dismissed, because one jump forward would
+misdate every later payment. The answer to that was a clock that does not take such a jump by itself.

@@ -1,6 +1,6 @@
 # Adjacent statements missed payments that were in flight at `until`
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed.
 
 ## Who found it
 
@@ -17,27 +17,21 @@ ran out, though the version might be older than `until`. The next span left the 
 
 ## The fix
 
-A span is final if a later entry of the bank has ended it, or the version has a seal from 5 s after `until`, or
-`Transaction.reaches` says that it has all that got its ID by then. The 5 s cover the 2 s within which a first run gets
-its ID, and 2 s between clocks. For a query in any view the node waits for that time, makes a linearizable read, waits
-for what it holds as Pending, and runs the query again. A call is validated at its ID, so it needs only the time.
-`tidemark ledger statement` waits before it picks its version. Any other page says `provisional`.
-
-Still open: a second run has no limit on the age of its date, and the answering node may not have heard of a write
-that has been Pending for seconds. Such a payment can join a span that was given as final.
+A payment is [dated when it gets its ID](../ledger-time.md), and dates never fall. A span is final once a date at or after its end is Committed.
+Any other page says `provisional`.
 
 ## The test
 
-`AdjacentStatementsIT`, `LedgerOnTheStoreTest.aCallForASpanThatHasJustEndedIsToldHowLongToWait`, and
-`StatementsTest.aSpanIsProvisionalUntilNoPaymentInFlightCanJoinIt`. `aFinalSpanStaysAsItWasThoughAPaymentWasHeldUp` there
-shows what is open.
+`AdjacentStatementsIT`, `FinalSpansTest`, and `StatementsTest.aFinalSpanStaysAsItWasThoughAPaymentWasHeldUp`, which failed before.
 
 ## What it cost
 
-Such a query waits for the bank's next entry, or up to 6 s, and 2 s more on a node that is cut off. It runs up to eight
-times. A call gets `UNAVAILABLE` meanwhile.
+On an idle cluster, such a query commits a transaction that changes nothing, and runs twice.
 
 ## Failed tries and wrong guesses
+
+Release 0.2.0 called a span final 5 s after its end: 2 s for a first run to get its ID, and the rest for the clocks. A query waited up to 6 s, and ran up to eight
+times. But a second run had no limit on the age of its date, so a payment could still join a final span.
 
 These were dropped unbuilt. Refusing until the version has a later date never answers on an idle ledger or at a pinned
 version. `tx.now()` says nothing of the version that a query reads. A limit on a second run's date would keep a
