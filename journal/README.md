@@ -52,11 +52,13 @@ independent testers are given.
 | [The operator's day](operators-day.md) | Credit, freezes and cycles add no read to a transfer |
 | [Lapsing holds, statements and `top`](holds-statements-top.md) | A sweep, balances counted back from the present, and counts in the status |
 | [A whole day](whole-day.md) | A trial from the release alone: a default needed the admin, and statements could lack entries |
+| [The ledger's time](ledger-time.md) | A transaction is dated with its ID, by a clock that never goes back and is slow to believe a jump |
 | [The log and its syncs](log-and-sync.md) | Records are never overwritten, and segments bypass the page cache |
 | [Fan-out](fan-out.md) | Two packed copies to the region that completes the majority, which relays to those beyond |
 | [Checkpoint transfer](checkpoint-transfer.md) | A lagging replica pulls the engine's files, while every member keeps the log after them |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
 | [Founding](founding.md) | Only an administrator's order founds a cluster, and it names the disks |
+| [Repair from the archive](repair-from-the-archive.md) | A state that no peer can replace is rebuilt from the archive, under the node's own log |
 | [Whose an archive is](archive-identity.md) | An archive names its history, and a restored cluster only reads it until it takes over |
 | [What a restore keeps](restore.md) | Old IDs keep their status, later ones are lost, and whole-state work takes no long pin |
 | [The client transport](front-transport.md) | gRPC and HTTPS on one port, with many requests to a message |

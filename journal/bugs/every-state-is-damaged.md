@@ -1,6 +1,6 @@
 # If every node's state was damaged and the logs were trimmed, only a backup or the archive helped
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed where there is an archive, and otherwise an [assumption](../../docs/guarantees.md#assumptions).
 
 **Found by** the model that mended [shared damage](shared-damage-empties-every-node.md).
 
@@ -24,7 +24,9 @@ then blocked it for good. A peer whose checkpoint was refused no longer counts (
 a state that cannot run now falls back on `SoundTables`. That merges the tables itself, and fails only as it enters the keys of a bad one. It passes over none, so it stays exact.
 Its first check that a file is the listed table compared the first key, and refused sound ones: each table of the record starts with a delete. It now compares the size and the last key.
 
-**What remains.** A row may be sound somewhere and still not be read:
+**The archive.** Where that fails too, or the node is alone, it [repairs its state from the archive](../repair-from-the-archive.md), and loses nothing (`ArchiveRepairIT`).
+
+**What remains without an archive.** The nodes keep their files, and `status` says that they cannot be repaired. A row may be sound somewhere and still not be read:
 
 - A missing or cut table hides every key between its ends, and another node must have those. For undated request IDs, which are hashed, that is nearly the whole column.
 - In the columns with deletes, such as balances, one in level 0 still hides all.
@@ -43,7 +45,7 @@ reader of single tables hides deletes, so a row from one state's older tables wo
 **Test.** `DamagedStateIT.statesThatAreAllDamagedInDifferentFilesArePutTogether`, which failed before. `MosaicTest` compares the result with a model for each column,
 and under random damage to any files, or to one column of both states. 300 seeds of each were run with `SoundTables`: 202 and 135 gave the true state, and the rest were refused.
 Of the latter's first 40, 20 were put together, and 2 without it. Made to pass over bad tables, it failed 10 of 12.
-`aTableOfLevelZeroHidesOnlyItsOwnKeys` fails without it. That case was run only in process, not on real nodes. `twoStatesThatLackDifferentTablesOfOneColumn` is expected to fail.
+`aTableOfLevelZeroHidesOnlyItsOwnKeys` fails without it. That case was run only in process, not on real nodes. `twoStatesThatLackDifferentTablesOfOneColumnAreRefused` shows the limit.
 
 **Cost.** Two small synced writes for each flush, which for the embedded store is each commit. Two more transfer requests, and a round trip before each repair.
 The new state has no history. It was run only on states of tens of megabytes.

@@ -36,6 +36,12 @@ public final class ArchiveRestore {
     this.lastMillis = lastMillis;
   }
 
+  /** To a sequence number of a history that the caller knows from a log of its own. */
+  static ArchiveRestore along(Archive archive, TermHistory terms, long seqno) {
+    var log = new ArchivedLog(archive, _ -> {});
+    return new ArchiveRestore(archive, log, terms, seqno, Long.MAX_VALUE);
+  }
+
   /** To a Committed ID of any incarnation. */
   public static ArchiveRestore to(Archive archive, TxId id) throws IOException {
     var log = new ArchivedLog(archive, _ -> {});
@@ -191,6 +197,11 @@ public final class ArchiveRestore {
   public TermHistory into(Engine engine, Path scratch, AtOnce atOnce, Consumer<String> progress)
       throws IOException {
     loadCopy(engine, scratch, atOnce, progress);
+    return replay(engine, atOnce, progress);
+  }
+
+  /** Applies the log that the engine lacks, and returns the term history through its position. */
+  TermHistory replay(Engine engine, AtOnce atOnce, Consumer<String> progress) throws IOException {
     var cut = new TimeCut(lastMillis, engine);
     for (boolean inTime = true; inTime && engine.position().seqno() < lastSeqno; ) {
       log.prefetch(terms, engine.position().seqno(), atOnce);
@@ -231,7 +242,7 @@ public final class ArchiveRestore {
   }
 
   /** A copy that is damaged or incomplete is passed over for an earlier one. */
-  private void loadCopy(Engine engine, Path scratch, AtOnce atOnce, Consumer<String> progress)
+  void loadCopy(Engine engine, Path scratch, AtOnce atOnce, Consumer<String> progress)
       throws IOException {
     for (long incarnation : archive.incarnations().reversed()) {
       Archive part = archive.in(incarnation);

@@ -150,7 +150,7 @@ final class Assembly implements AutoCloseable {
       var disks =
           own(new DiskThreads(storage, store, core, wanted, archive::logNeededAfter, onFailure));
       var installation = new Installation(storage, store, core, disks.betweenDrains());
-      repair = new Repair(config.name(), storage, transfers, installation);
+      repair = new Repair(config, storage, transfers, installation);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
       var signing = new HeadSigning(signer, () -> replica.standing().head());
       own(new DutyLoop("signer", signing::step, onFailure)).start();
@@ -291,6 +291,7 @@ final class Assembly implements AutoCloseable {
                 core,
                 proposing,
                 (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
+                repair::obstacle,
                 archive::evidence,
                 onFailure));
     var replica =

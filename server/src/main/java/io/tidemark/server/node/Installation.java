@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.replica.CheckpointInstall;
 import io.tidemark.store.Store;
@@ -17,6 +18,11 @@ record Installation(Storage storage, Store store, CoreThread core, Executor drai
   boolean mayTake(LogPosition position, boolean isVouchedFor)
       throws ExecutionException, InterruptedException {
     return core.ask(replica -> replica.mayTake(position, isVouchedFor)).get();
+  }
+
+  /** The last entry that this node's log has synced. */
+  TxId durable() throws ExecutionException, InterruptedException {
+    return core.ask(replica -> replica.report().durable()).get();
   }
 
   void install(Path folder, LogPosition position)

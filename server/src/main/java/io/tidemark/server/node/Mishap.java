@@ -9,7 +9,7 @@ import io.tidemark.store.engine.EngineException;
 enum Mishap {
   /** Room does. Nothing is lost. */
   DISK_FULL,
-  /** A peer's checkpoint does, or a log that reaches back to the start. */
+  /** A peer's checkpoint does, or the archive, or a log that reaches back to the start. */
   STATE_DAMAGED,
   /** The peers' logs do. */
   LOG_DAMAGED,

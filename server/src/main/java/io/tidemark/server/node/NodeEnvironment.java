@@ -20,12 +20,14 @@ import io.tidemark.server.peer.Topic;
 import io.tidemark.server.replica.Delegated;
 import io.tidemark.server.replica.Environment;
 import io.tidemark.server.replica.ReadIndex;
+import io.tidemark.server.replica.RepairObstacle;
 import io.tidemark.server.replica.Sequenced;
 import io.tidemark.wire.v1.Peer;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -61,6 +63,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final CoreThread core;
   private final Proposing proposing;
   private final ObjLongConsumer<String> onCheckpointNeeded;
+  private final Supplier<Optional<RepairObstacle>> repairObstacle;
   private final Supplier<ArchiveEvidence> archive;
 
   private final ConsensusLanes lanes;
@@ -76,6 +79,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       CoreThread core,
       Proposing proposing,
       ObjLongConsumer<String> onCheckpointNeeded,
+      Supplier<Optional<RepairObstacle>> repairObstacle,
       Supplier<ArchiveEvidence> archive,
       Consumer<Throwable> onFailure) {
     this.self = self;
@@ -87,6 +91,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     this.archive = archive;
 
     this.onCheckpointNeeded = onCheckpointNeeded;
+    this.repairObstacle = repairObstacle;
     logReads = Executors.newFixedThreadPool(LOG_READ_THREADS, threads("log-reader-", onFailure));
     reruns = newRerunPool(threads("rerun-", onFailure));
     readIndexes =
@@ -193,6 +198,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   @Override
   public boolean needsRepair() {
     return storage.needsRepair();
+  }
+
+  @Override
+  public Optional<RepairObstacle> repairObstacle() {
+    return repairObstacle.get();
   }
 
   @Override

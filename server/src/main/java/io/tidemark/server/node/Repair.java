@@ -5,6 +5,8 @@ import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.RepairObstacle;
 import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.server.replica.Report;
 import io.tidemark.server.transfer.Transfers;
@@ -25,8 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a state that is damaged, lost or too far behind with a peer's. The node keeps its log
- * and its vote throughout, and gives nothing up until a peer's state has matched its checksums.
+ * Replaces a state that is damaged, lost or too far behind with a peer's, or with the archive's if
+ * no peer can help. The node keeps its log and its vote throughout, and gives nothing up until the
+ * other state has matched its checksums.
  */
 final class Repair implements Transfers.Installer {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
@@ -38,6 +41,14 @@ final class Repair implements Transfers.Installer {
   /** Each try makes a peer flush, and may show it damage of its own. So the pause grows to this. */
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** Peers that start at the same time get this long to answer, before the archive is asked. */
+  private static final long WAIT_FOR_PEERS_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * A failed try may have read a whole state from the archive, so it rests this many times as long.
+   */
+  private static final int ARCHIVE_REST_FACTOR = 4;
+
   private static final long RESERVE_BYTES = 32 << 20;
   private static final int READ_BYTES = 4 << 20;
 
@@ -45,6 +56,7 @@ final class Repair implements Transfers.Installer {
   private final Storage storage;
   private final Transfers transfers;
   private final Installation installation;
+  private final ArchiveRepair fromArchive;
   private final long openedNanos = System.nanoTime();
   private long nextTryNanos = openedNanos;
   private long pauseNanos = Duration.ofSeconds(1).toNanos();
@@ -52,12 +64,19 @@ final class Repair implements Transfers.Installer {
   private volatile long fetchedThrough = Long.MAX_VALUE;
   private volatile boolean staged;
   private volatile boolean wantsRoom;
+  private volatile long archiveDueNanos;
+  private volatile Optional<RepairObstacle> obstacle = Optional.empty();
 
-  Repair(String self, Storage storage, Transfers transfers, Installation installation) {
-    this.self = self;
+  Repair(NodeConfig config, Storage storage, Transfers transfers, Installation installation)
+      throws IOException {
+    this.self = config.name();
     this.storage = storage;
     this.transfers = transfers;
     this.installation = installation;
+    fromArchive = new ArchiveRepair(config, storage.log().reader());
+    if (!storage.needsRepair()) {
+      fromArchive.discard();
+    }
   }
 
   /** The supervisor calls it every few seconds. It says when to open the storage again, and how. */
@@ -77,11 +96,18 @@ final class Repair implements Transfers.Installer {
     if (!storage.needsRepair() || transfers.isFetching() || now - nextTryNanos < 0) {
       return Optional.empty();
     }
-    announce(hasPeers);
+    announce(hasPeers, now);
     nextTryNanos = now + pauseNanos;
     pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
-    if (!hasPeers) {
-      return repairAlone();
+    // A lone node looks again and again, since an error in reading the log or the state may pass.
+    if (!hasPeers && isWholeAfter(0)) {
+      return Optional.of(Opening.WITHOUT_STATE);
+    }
+    if (!hasPeers && storage.engine().forgetPassedError()) {
+      LOG.warn("The state can be read again, and needs no repair");
+      announced = false;
+      obstacle = Optional.empty();
+      return Optional.empty();
     }
     // Nobody has supplied a copy, and an error of the disk may have passed.
     if (!storage.hasState()
@@ -96,16 +122,36 @@ final class Repair implements Transfers.Installer {
     return Optional.empty();
   }
 
-  /** It is tried again and again, since an error in reading the log or the state may pass. */
-  private Optional<Opening> repairAlone() {
-    if (isWhole(storage.log().reader())) {
-      return Optional.of(Opening.WITHOUT_STATE);
+  /** Why the last try found nothing to repair the state from. Any thread. */
+  Optional<RepairObstacle> obstacle() {
+    return obstacle;
+  }
+
+  @Override
+  public void noPeerCanHelp() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    if (staged || startNanos - archiveDueNanos < 0) {
+      return;
     }
-    if (storage.engine().forgetPassedError()) {
-      LOG.warn("The state can be read again, and needs no repair");
-      announced = false;
+    try {
+      repairFromArchive();
+    } catch (IOException | ExecutionException | RuntimeException e) {
+      String reason =
+          e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
+      var found = new RepairObstacle(reason, !fromArchive.isConfigured());
+      LOG.error("This node needs help: {}", found.describe());
+      obstacle = Optional.of(found);
+      archiveDueNanos = System.nanoTime() + ARCHIVE_REST_FACTOR * (System.nanoTime() - startNanos);
     }
-    return Optional.empty();
+  }
+
+  private void repairFromArchive() throws IOException, ExecutionException, InterruptedException {
+    // The damaged state may hold the only copy of commits that such a log has lost.
+    if (fromArchive.isConfigured() && !storage.log().isIntact()) {
+      throw new IOException("this node's log may lack commits, and must be confirmed first");
+    }
+    fetchedThrough = storage.log().reader().base().seqno();
+    fromArchive.run(installation.durable().seqno(), this);
   }
 
   /** The copy that is on its way needs this node's log after this sequence number. */
@@ -119,6 +165,7 @@ final class Repair implements Transfers.Installer {
     if (!installation.mayTake(position, isVouchedFor)) {
       throw new IOException(position.id() + " is not known to be of this node's history");
     }
+    obstacle = Optional.empty();
   }
 
   @Override
@@ -132,7 +179,7 @@ final class Repair implements Transfers.Installer {
     wantsRoom = false;
     if (!storage.needsRepair()) {
       installation.install(folder, position);
-    } else if (position.seqno() < storage.log().reader().base().seqno()) {
+    } else if (!canReplayAfter(position.seqno())) {
       throw new IOException("this node's log no longer reaches back to " + position.id());
     } else {
       // It may be older than what the node has applied, so the log is replayed on it as at a start.
@@ -141,6 +188,14 @@ final class Repair implements Transfers.Installer {
       LOG.info("The checkpoint at {} is sound, and takes the place of the state", position.id());
       storage.dropSetAside();
     }
+  }
+
+  /**
+   * Entries that the old state holds may have rotted unseen, and a start would cut the log there.
+   */
+  private boolean canReplayAfter(long seqno) {
+    return seqno >= storage.log().reader().base().seqno()
+        && (seqno >= storage.engine().flushed().seqno() || isWholeAfter(seqno));
   }
 
   @Override
@@ -155,18 +210,23 @@ final class Repair implements Transfers.Installer {
 
   @Override
   public long spareBytes() {
-    return wantsRoom ? 0 : Trees.bytesOf(storage.setAsidePath()) + stateBytes();
+    return wantsRoom ? 0 : leftoverBytes() + stateBytes();
   }
 
   @Override
   public void makeRoom(long bytes) throws IOException {
-    boolean isEnough = Trees.bytesOf(storage.setAsidePath()) >= bytes;
+    boolean isEnough = leftoverBytes() >= bytes;
+    fromArchive.discard();
     storage.dropSetAside();
     if (!isEnough && storage.hasState()) {
       wantsRoom = true;
     } else if (!isEnough) {
       Salvage.deleteState(storage.folder());
     }
+  }
+
+  private long leftoverBytes() {
+    return Trees.bytesOf(storage.setAsidePath()) + fromArchive.downloadedBytes();
   }
 
   /** Nodes take turns, so that two never give up their states for each other's. */
@@ -190,13 +250,14 @@ final class Repair implements Transfers.Installer {
         .join();
   }
 
-  private void announce(boolean hasPeers) {
+  private void announce(boolean hasPeers, long nowNanos) {
     if (!announced) {
       announced = true;
+      archiveDueNanos = nowNanos + WAIT_FOR_PEERS_NANOS;
       String plan =
           hasPeers
               ? "The state will be copied from a peer"
-              : "There is no peer, so unless the log reaches back to the start, restore a backup";
+              : "The state will be rebuilt from the log or the archive";
       storage
           .engine()
           .damage()
@@ -204,9 +265,11 @@ final class Repair implements Transfers.Installer {
     }
   }
 
-  private static boolean isWhole(LogReader log) {
+  /** Reads all of the log after a sequence number. */
+  private boolean isWholeAfter(long seqno) {
+    LogReader log = storage.log().reader();
     try {
-      for (var read = log.read(0, READ_BYTES); !read.isEmpty(); ) {
+      for (var read = log.read(seqno, READ_BYTES); !read.isEmpty(); ) {
         read = log.read(read.getLast().lastSeqno(), READ_BYTES);
       }
       return true;

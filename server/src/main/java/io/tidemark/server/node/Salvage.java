@@ -92,7 +92,7 @@ record Salvage(DataFolder folder, Witness witness, boolean hasPeers, Parts parts
       storage.close();
       return startEmpty(cause);
     }
-    LOG.warn("The state will be copied from a peer. Meanwhile this node votes, and keeps its log");
+    LOG.warn("The state awaits a sound copy. Meanwhile this node votes, and keeps its log");
     return parts.startOn(storage);
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.log.WitnessState;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -52,6 +53,11 @@ public interface Environment {
    * Whether the state is lost, or some of it cannot be read. Such a node leaves the lead to others.
    */
   boolean needsRepair();
+
+  /** Why nothing can repair the state for now. */
+  default Optional<RepairObstacle> repairObstacle() {
+    return Optional.empty();
+  }
 
   /** If not, it cannot bring a follower up to date, and so leaves the lead to others too. */
   boolean canReadLog();

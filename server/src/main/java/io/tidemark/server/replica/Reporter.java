@@ -48,7 +48,7 @@ final class Reporter {
         hasLease
             && !farBehind
             && !store.isFull()
-            && (!standing.leading() || consensus.canPropose());
+            && (!standing.leading() || (consensus.canPropose() && !writes.isStoppedByDamage()));
     String limit = limit(standing, readiness, overview, hasLease);
     return new Report(
         standing,
@@ -80,7 +80,7 @@ final class Reporter {
       return "waiting for " + overview.waitingFor();
     }
     if (environment.needsRepair()) {
-      return AWAITS_STATE;
+      return environment.repairObstacle().map(RepairObstacle::describe).orElse(AWAITS_STATE);
     }
     if (!readiness.passes(ReadyCheck.CLOCK)) {
       return AWAITS_CLOCKS;

@@ -113,7 +113,7 @@ final class WritePath {
     followRole();
     TxId last = log.last();
     able = consensus.canPropose() && environment.knowsTime() && store.head().equals(last);
-    able = able && store.knowsLatestDate();
+    able = able && store.knowsLatestDate() && !isStoppedByDamage();
     boolean hasRoom = able && !store.isFull();
     if (hasRoom || !consensus.isLeader()) {
       lastAbleNanos = nowNanos;
@@ -127,6 +127,11 @@ final class WritePath {
       }
     }
     return log.last().seqno() > last.seqno();
+  }
+
+  /** Whether rows are lost for good, as far as this node can tell, so that it takes no writes. */
+  boolean isStoppedByDamage() {
+    return environment.repairObstacle().filter(RepairObstacle::stopsWrites).isPresent();
   }
 
   /** Ends the term, and returns to their proposers the writes that have no ID yet. */

@@ -40,6 +40,16 @@ final class Piecing {
    */
   private static final int REST_FACTOR = 4;
 
+  /** What the peers' states were good for. */
+  enum Finding {
+    /** A state has been put together from them, and installed. */
+    PUT_TOGETHER,
+    /** One of them is sound, and can be copied instead. */
+    SOUND_PEER,
+    /** Those that answer cannot help. */
+    NO_HELP
+  }
+
   private final Folders folders;
   private final Neighbours neighbours;
   private final Remains own;
@@ -61,14 +71,11 @@ final class Piecing {
   }
 
   /**
-   * Says whether it has installed a state. It does nothing if a peer's can be copied instead.
+   * Installs a state if it can put one together, unless a peer's can be copied instead.
    *
    * @param foreign the peers whose checkpoints have been refused, however sound
    */
-  boolean attempt(Transfers.Installer installer, Set<String> foreign) throws InterruptedException {
-    if (System.nanoTime() - restUntilNanos < 0) {
-      return false;
-    }
+  Finding attempt(Transfers.Installer installer, Set<String> foreign) throws InterruptedException {
     logNeededAfter = log.base().seqno();
     try {
       Predicate<PeerRemains> canBeCopied =
@@ -77,9 +84,13 @@ final class Piecing {
                   && !foreign.contains(peer.peer())
                   && peer.reach().most().seqno() >= logNeededAfter;
       List<PeerRemains> peers = neighbours.survey(canBeCopied);
-      return peers.stream().noneMatch(canBeCopied)
-          && peers.stream().anyMatch(peer -> !peer.isSound())
-          && assemble(peers, installer);
+      if (peers.stream().anyMatch(canBeCopied)) {
+        return Finding.SOUND_PEER;
+      }
+      boolean isWorthATry =
+          System.nanoTime() - restUntilNanos >= 0
+              && peers.stream().anyMatch(peer -> !peer.isSound());
+      return isWorthATry && assemble(peers, installer) ? Finding.PUT_TOGETHER : Finding.NO_HELP;
     } finally {
       logNeededAfter = Long.MAX_VALUE;
     }

@@ -63,6 +63,12 @@ public final class Transfers implements AutoCloseable {
      * A peer's state has matched its checksums, and lacks this much room. Frees it, now or soon.
      */
     default void makeRoom(long bytes) throws IOException {}
+
+    /**
+     * Ends an attempt at a repair in which no peer that answered had a sound state, and none could
+     * be put together. It may take long, and no other attempt begins meanwhile.
+     */
+    default void noPeerCanHelp() throws InterruptedException {}
   }
 
   private static final long BYTES_PER_SECOND = 320L << 20;
@@ -153,9 +159,8 @@ public final class Transfers implements AutoCloseable {
         () -> {
           try {
             if (isRepair) {
-              fetcher.forgetInstall();
-            }
-            if (!isRepair || !piecing.attempt(installer, fetcher.foreign())) {
+              repair(leader, throughSeqno, installer);
+            } else {
               fetcher.attempt(leader, throughSeqno, installer);
             }
           } catch (InterruptedException stopping) {
@@ -164,6 +169,19 @@ public final class Transfers implements AutoCloseable {
             fetching.set(false);
           }
         });
+  }
+
+  private void repair(String leader, long throughSeqno, Installer installer)
+      throws InterruptedException {
+    fetcher.forgetInstall();
+    Piecing.Finding finding = piecing.attempt(installer, fetcher.foreign());
+    if (finding != Piecing.Finding.PUT_TOGETHER) {
+      // A peer that was too slow for the survey may still give a checkpoint.
+      fetcher.attempt(leader, throughSeqno, installer);
+    }
+    if (finding == Piecing.Finding.NO_HELP) {
+      installer.noPeerCanHelp();
+    }
   }
 
   /**

@@ -6,8 +6,10 @@ import io.tidemark.log.Log;
 public enum StateRepair {
   /** It replays its own log, which reaches back to the first entry. */
   REBUILD_FROM_LOG,
-  /** It copies a peer's. Meanwhile it votes and keeps its log, but serves nothing. */
-  COPY_FROM_PEER,
+  /**
+   * It copies a peer's or the archive's. Meanwhile it votes and keeps its log, but serves nothing.
+   */
+  AWAIT_COPY,
   /** Its log is of no use either. It starts empty if it has peers, and otherwise not at all. */
   GIVE_UP_DATA;
 
@@ -19,6 +21,6 @@ public enum StateRepair {
     if (log.base().seqno() == 0 && log.vote().intact()) {
       return REBUILD_FROM_LOG;
     }
-    return hasPeers ? COPY_FROM_PEER : GIVE_UP_DATA;
+    return hasPeers || log.vote().intact() ? AWAIT_COPY : GIVE_UP_DATA;
   }
 }

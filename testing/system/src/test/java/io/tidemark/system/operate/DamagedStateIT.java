@@ -3,7 +3,6 @@ package io.tidemark.system.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.io.MoreFiles;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
@@ -18,7 +17,6 @@ import io.tidemark.lab.cluster.NodeProcess;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.PinRequest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -269,14 +267,7 @@ class DamagedStateIT {
   }
 
   private static List<Path> files(Notes notes, String node, String ending) {
-    try {
-      return MoreFiles.listFiles(notes.data(node, "engine/db")).stream()
-          .filter(file -> file.toString().endsWith(ending))
-          .sorted()
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return notes.files(node, "engine/db", ending);
   }
 
   private static void flipAValue(Notes notes, String node) throws IOException {

@@ -2,6 +2,7 @@ package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
@@ -11,10 +12,13 @@ import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Random;
 
 /** Rows of a megabyte of noise, for tests of disks. */
@@ -71,6 +75,18 @@ record Notes(LocalCluster cluster, TidemarkClient client) implements AutoCloseab
 
   Path data(String node, String path) {
     return Path.of(cluster.file().node(node).data(), path);
+  }
+
+  /** The files with this ending in one of a node's data folders, sorted by name. */
+  List<Path> files(String node, String folder, String ending) {
+    try {
+      return MoreFiles.listFiles(data(node, folder)).stream()
+          .filter(file -> file.toString().endsWith(ending))
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

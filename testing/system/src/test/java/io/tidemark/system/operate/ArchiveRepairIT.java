@@ -1,0 +1,158 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.tidemark.admin.Await;
+import io.tidemark.api.Bytes;
+import io.tidemark.client.Write;
+import io.tidemark.lab.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every node has lost the same rows of its state, and the logs no longer hold them. */
+class ArchiveRepairIT {
+  private static final int ROWS = 24;
+  private static final String STATUS = "tidemark status --dir c";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theArchiveRepairsTheStatesAndTheLogsAddWhatItNeverGot(int voters) throws IOException {
+    try (var cluster = startArchived(voters);
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      List<String> names = cluster.file().names();
+      notes.outgrowTheLogOf(names, ROWS);
+      Files.move(folder.resolve("c/archive"), folder.resolve("unmounted"));
+      notes.write(ROWS, ROWS + 1);
+      killAndDeleteTheTables(notes);
+      cluster.start(names);
+      shell.eventually(STATUS, "CANNOT BE REPAIRED");
+
+      Files.move(folder.resolve("unmounted"), folder.resolve("c/archive"));
+
+      Await.until("service", Notes.PATIENCE, () -> cluster.nodes().isHealthy(names));
+      for (int number = 0; number <= ROWS; number++) {
+        notes.assertHas(number);
+      }
+      notes.write(1);
+      shell.eventually("tidemark compare --dir c", voters + " of " + voters);
+      shell.ok("tidemark archive sync --dir c");
+    }
+  }
+
+  @Test
+  void aLoneNodeRepairsDamageThatAReadFindsWhileItServes() throws IOException {
+    try (var cluster = startArchived(1);
+        var notes = Notes.in(cluster)) {
+      List<String> names = cluster.file().names();
+      String node = names.getFirst();
+      notes.outgrowTheLogOf(names, ROWS);
+      cluster.process(node).stop();
+      Path oldest = valueFiles(notes, node).getFirst();
+      byte[] bytes = Files.readAllBytes(oldest);
+      bytes[1000] ^= 1;
+      Files.write(oldest, bytes);
+      cluster.start(names);
+
+      for (int number = 0; number < ROWS; number++) {
+        notes.assertHas(number);
+      }
+
+      assertThat(cluster.process(node).log())
+          .content()
+          .contains("A read has met damage", "Rebuilding it from the archive");
+    }
+  }
+
+  @Test
+  void withoutAnArchiveTheClusterStopsKeepsEveryFileAndSaysSo() throws IOException {
+    try (var cluster = Notes.withShortLog().voters(2).folder(folder.resolve("c")).start();
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      List<String> names = cluster.file().names();
+      notes.outgrowTheLogOf(names, ROWS);
+      killAndDeleteTheTables(notes);
+      Map<Path, HashCode> values = hashesOfValueFiles(notes);
+      List<Path> logs =
+          names.stream().flatMap(node -> notes.files(node, "log", ".seg").stream()).toList();
+      cluster.start(names);
+
+      shell.eventually(STATUS, "CANNOT BE REPAIRED");
+
+      assertThat(shell.run(STATUS).output()).contains("NOT POSSIBLE", "this node has none");
+      assertThat(shell.run("tidemark get --dir c notes k --timeout 1").output())
+          .contains("UNAVAILABLE");
+      assertThat(hashesOfValueFiles(notes)).isNotEmpty().isEqualTo(values);
+      assertThat(logs).isNotEmpty().allMatch(Files::exists);
+    }
+  }
+
+  @Test
+  void withoutAnArchiveAStateThatStillOpensTakesNoWritesAndCallsNoLostRowAbsent()
+      throws IOException {
+    try (var cluster = Notes.withShortLog().voters(1).folder(folder.resolve("c")).start();
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      List<String> names = cluster.file().names();
+      notes.client().write(Write.put("notes", Bytes.utf8("lost"), Notes.noise(0)));
+      notes.outgrowTheLogOf(names, ROWS);
+      shell.ok("tidemark put --dir c notes small still-there");
+      cluster.process(names.getFirst()).stop();
+      for (Path file : valueFiles(notes, names.getFirst())) {
+        Files.delete(file);
+      }
+      cluster.start(names);
+
+      shell.eventually(STATUS, "CANNOT BE REPAIRED");
+
+      assertThat(shell.run(STATUS).output()).contains("NOT POSSIBLE");
+      assertThat(shell.run("tidemark put --dir c notes small overwritten --timeout 1").exitCode())
+          .isNotZero();
+      assertThat(shell.run("tidemark get --dir c notes small").output()).contains("still-there");
+      assertThat(shell.run("tidemark get --dir c notes lost --timeout 1").output())
+          .contains("UNAVAILABLE");
+    }
+  }
+
+  private LocalCluster startArchived(int voters) throws IOException {
+    var options = Notes.withShortLog().voters(voters).archiveInFolder(null);
+    return options.folder(folder.resolve("c")).start();
+  }
+
+  private static void killAndDeleteTheTables(Notes notes) throws IOException {
+    List<String> names = notes.cluster().file().names();
+    names.forEach(node -> notes.cluster().process(node).kill());
+    for (String node : names) {
+      for (Path file : notes.files(node, "engine/db", ".sst")) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private static Map<Path, HashCode> hashesOfValueFiles(Notes notes) throws IOException {
+    Map<Path, HashCode> hashes = new TreeMap<>();
+    for (String node : notes.cluster().file().names()) {
+      for (Path file : valueFiles(notes, node)) {
+        hashes.put(file, MoreFiles.asByteSource(file).hash(Hashing.sha256()));
+      }
+    }
+    return hashes;
+  }
+
+  private static List<Path> valueFiles(Notes notes, String node) {
+    return notes.files(node, "engine/db", ".blob");
+  }
+}
