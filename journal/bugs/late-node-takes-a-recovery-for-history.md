@@ -13,7 +13,7 @@ Such a node also stopped waiting if any of the archive's jobs was failing. And i
 
 **Fix.** A running node waits at every recovery that it learns of, unless it has seen that term or a later one in the archive. At a start, only a failure of the job that looks for the end cuts the 3 s short.
 
-**Test.** `ArchiveEndTest.aNodeThatCatchesUpAcrossAnElectionWaitsToo`, which replaces one that required the opposite, and `unlessItHasSeenTheRecoveryInTheArchive`. The tester's script commits nothing now.
+**Test.** `ArchiveAheadTest` and `ArchiveAccessTest.theReplicaIsShownTheNewestHeadOnlyWhileTheArchiveAnswers`. The tester's script commits nothing now.
 The other two ways were found by reading, and have no test.
 
 **Cost.** In a cluster that was ever recovered, an empty node that joins while the archive is down serves only once that answers, or after a restart. If it is elected meanwhile, it [hands over](leader-awaits-an-archive-that-is-down.md).

@@ -15,6 +15,6 @@ while `status` said that writes were not possible. The restore that `status` adv
 
 **What is left.** A node that has never reached the archive since the loss serves after 3 s, as documented, and commits if it is elected and [no follower knows better](unaware-node-is-elected-behind-the-archive.md). To wait instead would let an archive's outage stop a cluster.
 
-**Test.** `ArchiveAheadTest` and `ArchiveEndTest.aRestartDoesNotMakeItForgetThatTheArchiveHasMore`. The tester's script commits nothing now.
+**Test.** `ArchiveAheadTest` and `ArchiveAccessTest.theReplicaIsShownTheNewestHeadOnlyWhileTheArchiveAnswers`. The tester's script commits nothing now.
 
 **Cost.** One more small file. A leader that waits for the archive holds up all writes, not only its own clients', until it [hands over](leader-awaits-an-archive-that-is-down.md).

@@ -14,7 +14,7 @@ for a restore, which lost those.
 **Fix.** A node looks again, and does not serve meanwhile, when its log shows a new recovery. The first fix gave up after 3 s, or if any job of the archive was failing,
 which left the same loss to a slow or unreachable archive. Now only a restart ends the wait. Before the recovery, `status` says that the archive holds more than the disks.
 
-**Test.** `ArchiveEndTest` and `ClusterStatusTest.beforeARecoveryItSaysThatTheArchiveHasMoreThanTheDisks`. The tester's script commits nothing after the recovery.
+**Test.** `ArchiveAheadTest` and `ClusterStatusTest.beforeARecoveryItSaysThatTheArchiveHasMoreThanTheDisks`. The tester's script commits nothing after the recovery.
 Run with the archive's folder away, it found [another bug](joining-node-fills-an-empty-mount-point.md).
 
 **Cost.** Service after a recovery waits for the archive, or for a restart, which takes the old risk. An empty node that joins [waits too](late-node-takes-a-recovery-for-history.md).
