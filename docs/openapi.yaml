@@ -530,6 +530,7 @@ paths:
       parameters:
         - {name: serial, in: query, description: In hexadecimal., schema: {type: string}}
         - {name: name, in: query, schema: {type: string}, example: bank-999}
+        - {name: confirm, in: query, description: "In place of both. Says that no revocation is missing after a recovery, so that all clients are served again.", schema: {type: boolean}, example: false}
       responses: &done
         "200":
           description: What was done, in words.

@@ -1,6 +1,6 @@
 # `recover` let a revoked certificate back in
 
-Kind: security. State: partly fixed.
+Kind: security. State: fixed.
 
 ## Who found it
 
@@ -43,9 +43,24 @@ A model testing it found that `recover` refused if the folder had revoked the na
 like new revocations, which may not name a member. Now only the names of the nodes that go on are left out
 (`CommandsIT.recoverTakesTheRevokedNameOfANodeThatIsStillConfigured`, seen to fail when a member's name is refused again).
 
+## A revocation that nobody remembers
+
+One that was made through the API, and held only by the lost disks, stayed lost in 0.2.0. This page used to say that no fix exists, since the remaining disks and the folder
+are the same whether or not it was made. That assumed that only they hold evidence, and that nobody is asked. Two rules now drop both assumptions.
+
+1. **`revoke` succeeds only once the archive has it,** and a recovery that may lose commits reads the archive's revocations. They are objects of their own, so they outlast a log that is given up.
+2. **After such a recovery, only administrators are served until one confirms the list.** The recovery adds a key `lost/ID` to the revocations that it puts in force, and the confirmation commits `confirmed/ID`.
+
+The tests are `LostRevocationIT.revokeSucceedsOnlyOnceTheArchiveHasItAndRecoverReadsItThere` and `LostRevocationIT.aRevocationThatNoDiskRemembersCanBeRepeatedBeforeAnyBankIsServed`.
+The cost is one more command in a rare emergency, and a `revoke` that reports failure while the archive is down.
+
+| Rejected | Why |
+| --- | --- |
+| Writing to the archive before the commit | A stolen key could not be shut out while the archive is down |
+| Failing `replace` and `member remove` in the same way | An outage of the archive would keep a dead machine from being replaced |
+| Closing at the recovery's entry in the log | The entry does not say whether anything can have been lost, so a harmless `recover` would close too. So would one of long ago, after an upgrade |
+| Refusing `recover` whenever the archive cannot be read | One damaged object in a write-once bucket would block it for good. It refuses only while the roll call would wait for the archive anyway, and otherwise says what it could not read |
+
 ## What remains
 
-A revocation that was made through the API, and held only by the lost disks, stays lost: `LostRevocationIT.norIsOneLostThatNobodyRemembers`, a known issue.
-No fix exists. The remaining disks and the folder are the same whether or not it was made, so only refusing every certificate would shut that one out.
-
-Procedures read the table, so a revoked bank's grants end only with the commit, which is tried within 250 ms of the new leader's lease.
+If every copy is gone, only the administrator's own records can tell. An administrator whose own revocation is gone can confirm, as it could have run `recover`. That is an assumption in the guarantees.

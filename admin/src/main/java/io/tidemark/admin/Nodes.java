@@ -23,6 +23,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ApplicationStatus;
 import io.tidemark.wire.v1.ChangeMemberRequest;
+import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.RevokeRequest;
@@ -174,10 +175,35 @@ public final class Nodes implements AutoCloseable {
     Await.until(nodes + " to be confirmed and take writes", PATIENCE, () -> isHealthy(nodes));
   }
 
-  /** Has the leader commit a revocation, and returns its account of what it did. */
+  /**
+   * Has the leader commit a revocation, and returns its account of what it did.
+   *
+   * @throws NotArchivedException if it is in force, but the archive lacks it
+   */
   @CanIgnoreReturnValue
   public String revoke(RevokeRequest request) {
-    return commit("the revocation", _ -> true, leader -> leader.revoke(request)).getMessage();
+    return commit("the revocation", _ -> true, leader -> revokeAt(leader, request)).getMessage();
+  }
+
+  private static AdminReply revokeAt(TidemarkBlockingStub leader, RevokeRequest request) {
+    try {
+      return leader.revoke(request);
+    } catch (StatusRuntimeException e) {
+      Metadata trailers = e.getTrailers();
+      Failure failure = trailers == null ? null : trailers.get(Wire.FAILURE_TRAILER);
+      TidemarkException told = failure == null ? null : Wire.exception(failure);
+      if (told != null && told.code() == ErrorCode.UNKNOWN && told.version().isPresent()) {
+        throw new NotArchivedException(told.getMessage(), e);
+      }
+      throw e;
+    }
+  }
+
+  /** Has the leader commit that no revocation is missing after a recovery. */
+  @CanIgnoreReturnValue
+  public String confirmRevocations() {
+    var request = RevokeRequest.newBuilder().setConfirm(true).build();
+    return commit("the confirmation", _ -> true, leader -> leader.revoke(request)).getMessage();
   }
 
   /**

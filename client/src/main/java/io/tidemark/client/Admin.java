@@ -210,6 +210,15 @@ public final class Admin {
   }
 
   /**
+   * Says that no revocation is missing. After a recovery that may have lost commits, only
+   * administrators are served until then.
+   */
+  public String confirmRevocations() {
+    return command(
+        Route.LEADER, Request.newBuilder().setRevoke(RevokeRequest.newBuilder().setConfirm(true)));
+  }
+
+  /**
    * Streams a backup from a nearby follower, or from another node if that one cannot begin it, and
    * returns its version.
    *

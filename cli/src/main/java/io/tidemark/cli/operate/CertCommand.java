@@ -4,6 +4,7 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Inventory.KeyFiles;
 import io.tidemark.admin.Nodes;
+import io.tidemark.admin.NotArchivedException;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.cli.operate.Register.Entry;
@@ -178,7 +179,26 @@ public final class CertCommand {
                   .setSerial(target.serial.isEmpty() ? "" : Identity.parseSerial(target.serial))
                   .setName(target.name)
                   .build()));
+    } catch (NotArchivedException e) {
+      noteRevoked(target, register, meant);
+      throw new Unfinished("it is revoked", e);
     }
+    noteRevoked(target, register, meant);
+  }
+
+  @Command(
+      name = "confirm-revocations",
+      description = {
+        "Let all clients in again, after a recovery that may have lost commits.",
+        "First compare 'tidemark scan sys.revoked' with your records, and revoke what is missing."
+      })
+  void confirmRevocations(@Mixin AdminOption admin) throws IOException {
+    try (var nodes = admin.connect(folder.cluster())) {
+      System.out.println(nodes.confirmRevocations());
+    }
+  }
+
+  private void noteRevoked(Target target, Register register, List<Entry> meant) throws Unfinished {
     Unfinished.after(
         "it is revoked",
         () -> {

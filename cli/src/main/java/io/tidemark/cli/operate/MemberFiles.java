@@ -3,6 +3,7 @@ package io.tidemark.cli.operate;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
+import io.tidemark.admin.NotArchivedException;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.cli.operate.Register.Entry;
@@ -82,7 +83,12 @@ final class MemberFiles {
       register.note(cert, State.REPLACED);
     }
     for (Entry entry : register.unrevokedOf(new Principal(name, Role.NODE))) {
-      nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
+      try {
+        nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
+      } catch (NotArchivedException e) {
+        // An archive that is down must not keep a dead machine from being replaced.
+        System.err.println("tidemark: warning: " + e.getMessage());
+      }
       register.note(entry.file(), State.REVOKED);
     }
   }

@@ -11,7 +11,7 @@ public final class Unfinished extends IOException {
     void run() throws IOException;
   }
 
-  private Unfinished(String done, Exception cause) {
+  Unfinished(String done, Exception cause) {
     super("%s, but the rest failed (%s). Repeat the command".formatted(done, why(cause)), cause);
   }
 

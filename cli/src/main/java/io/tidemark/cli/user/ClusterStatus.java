@@ -156,7 +156,7 @@ record ClusterStatus(
     StopStatus stop = StopStatus.of(answers, best);
     return new ClusterStatus(
         best.getClusterId(),
-        best.getWritable() && stop == null && behindArchive.isEmpty(),
+        best.getWritable() && admitsBanks(best) && stop == null && behindArchive.isEmpty(),
         leads(best) ? best.getFailuresSurvivable() : null,
         stop != null ? stop.reason() : behindArchive.orElse(orNull(best.getLimitedBy())),
         stop,
@@ -286,6 +286,12 @@ record ClusterStatus(
         .filter(Replica::getReachable)
         .map(Replica::getName)
         .toList();
+  }
+
+  private static boolean admitsBanks(NodeStatus status) {
+    return status.getUnmetList().stream()
+        .map(UnmetCheck::getCheck)
+        .noneMatch("revocations"::equals);
   }
 
   private static boolean leads(NodeStatus status) {

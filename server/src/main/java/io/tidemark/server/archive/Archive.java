@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -375,8 +376,15 @@ public record Archive(
 
   /** The revocations of all incarnations, by their keys. */
   public Map<Bytes, Bytes> revocations() throws IOException {
+    return revocationsOtherThan(List.of());
+  }
+
+  /** Each object takes a request, so those with known keys are not read. */
+  Map<Bytes, Bytes> revocationsOtherThan(Iterable<String> known) throws IOException {
+    var names = new TreeSet<>(listAll(revocationFolder()));
+    known.forEach(rowKey -> names.remove(revocationName(Bytes.utf8(rowKey))));
     Map<Bytes, Bytes> rows = new TreeMap<>();
-    for (String name : listAll(revocationFolder())) {
+    for (String name : names) {
       try {
         var in = new ByteReader(get(name));
         rows.put(Bytes.wrap(in.getBytes(in.getLength())), Bytes.wrap(in.getBytes(in.remaining())));

@@ -14,6 +14,7 @@ import io.tidemark.wire.v1.ArchiveStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -75,6 +76,18 @@ public interface ArchiveService extends AutoCloseable {
    * restore needs has been read from the archive, however long that takes.
    */
   CompletableFuture<TxId> sync(TxId through);
+
+  /**
+   * Completes once the archive has every revocation through this Committed ID, and at once if this
+   * cluster writes to none. Otherwise it fails within seconds, with {@code UNKNOWN} and that ID.
+   */
+  CompletableFuture<?> awaitRevocations(TxId through);
+
+  /**
+   * The keys of the archive's revocations, but for the known ones. It fails as {@code UNAVAILABLE}
+   * if they cannot be read.
+   */
+  CompletableFuture<Set<String>> readRevocations(Set<String> known);
 
   Optional<ArchiveStatus> status();
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -50,6 +51,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +75,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private static final String REVOCATIONS_JOB = "reading the revocations";
   private static final String SYNC_JOB = "reading what a restore needs";
   private static final Duration REVOCATIONS_PAUSE = Duration.ofMinutes(1);
+
+  /** Well within a client's usual deadline, so that the client learns the reason. */
+  private static final Duration REVOCATIONS_WAIT = Duration.ofSeconds(5);
 
   /** A job that only checks rests this many times as long as it took. */
   private static final int SURVEY_REST = 20;
@@ -305,6 +310,50 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       asked.forEach(sync -> sync.answer().completeExceptionally(failure));
     }
     return Duration.ZERO;
+  }
+
+  @Override
+  public CompletableFuture<?> awaitRevocations(TxId through) {
+    wake.release();
+    return whenRevocationsSaved(through, REVOCATIONS_WAIT.dividedBy(SYNC_POLL));
+  }
+
+  private CompletableFuture<TxId> whenRevocationsSaved(TxId id, long pollsLeft) {
+    if (revocationsSeqno >= id.seqno() || watch.allows(Use.READS)) {
+      return CompletableFuture.completedFuture(id);
+    }
+    if (pollsLeft == 0) {
+      String message =
+          "the revocation is in force since %s, but the archive lacks it so far, so a recovery could lose it%s"
+              .formatted(id, problem().isEmpty() ? "" : ": " + problem());
+      return CompletableFuture.failedFuture(
+          TidemarkException.about(ErrorCode.UNKNOWN, id, message));
+    }
+    Executor later = CompletableFuture.delayedExecutor(SYNC_POLL.toNanos(), TimeUnit.NANOSECONDS);
+    return CompletableFuture.completedFuture(id)
+        .thenComposeAsync(_ -> whenRevocationsSaved(id, pollsLeft - 1), later);
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> readRevocations(Set<String> known) {
+    var keys = CompletableFuture.supplyAsync(() -> revocationKeys(known), threads);
+    CompletableFuture.delayedExecutor(REVOCATIONS_WAIT.toNanos(), TimeUnit.NANOSECONDS)
+        .execute(
+            () -> keys.completeExceptionally(TidemarkException.unavailable("it took too long")));
+    return keys;
+  }
+
+  private Set<String> revocationKeys(Set<String> known) {
+    try {
+      if (Succession.of(archive).isEmpty()) {
+        throw ArchiveAccess.notThere();
+      }
+      return archive.revocationsOtherThan(known).keySet().stream()
+          .map(Bytes::asUtf8)
+          .collect(Collectors.toSet());
+    } catch (IOException e) {
+      throw TidemarkException.unavailable(ArchiveHealth.reasonOf(e));
+    }
   }
 
   private void saveRevocations(List<Row> rows) throws IOException {

@@ -10,6 +10,7 @@ import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -59,6 +60,16 @@ record NoArchive(LogReader local) implements ArchiveService {
   @Override
   public CompletableFuture<TxId> sync(TxId through) {
     throw none();
+  }
+
+  @Override
+  public CompletableFuture<?> awaitRevocations(TxId through) {
+    return CompletableFuture.completedFuture(through);
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> readRevocations(Set<String> known) {
+    return CompletableFuture.completedFuture(Set.of());
   }
 
   @Override

@@ -147,7 +147,7 @@ public final class Sessions {
 
   private List<String> revokedSerials() {
     return revocations.keys().stream()
-        .filter(key -> !key.startsWith(Revocations.NAME_PREFIX))
+        .filter(key -> !key.contains("/"))
         .limit(MOST_REVOKED_SERIALS)
         .toList();
   }

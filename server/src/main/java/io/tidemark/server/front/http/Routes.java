@@ -139,7 +139,9 @@ final class Routes {
           request.setRevoke(
               RevokeRequest.newBuilder()
                   .setSerial(target.text("serial").orElse(""))
-                  .setName(target.text("name").orElse("")));
+                  .setName(target.text("name").orElse(""))
+                  .setConfirm(
+                      target.choice("confirm", Map.of("true", true, "false", false), false)));
       default ->
           throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no " + Bytes.utf8(route));
     };

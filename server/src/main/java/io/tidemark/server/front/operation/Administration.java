@@ -5,6 +5,7 @@ import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.MemberChange;
 import io.tidemark.log.NodeId;
+import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
@@ -32,16 +33,14 @@ final class Administration {
   private final ReplicaService replica;
   private final Forwarder forwarder;
   private final Revocations revocations;
+  private final ArchiveService archive;
 
-  Administration(
-      Supplier<NodeConfig> config,
-      ReplicaService replica,
-      Forwarder forwarder,
-      Revocations revocations) {
+  Administration(Supplier<NodeConfig> config, Sources sources, Forwarder forwarder) {
     this.config = config;
-    this.replica = replica;
+    replica = sources.replica();
     this.forwarder = forwarder;
-    this.revocations = revocations;
+    revocations = sources.revocations();
+    archive = sources.archive();
   }
 
   CompletableFuture<AdminReply> transferLeader(Origin origin, Request request) {
@@ -99,13 +98,46 @@ final class Administration {
 
   CompletableFuture<AdminReply> revoke(Origin origin, Request request) {
     Caller caller = origin.caller();
+    if (request.getRevoke().getConfirm()) {
+      return confirmRevocations(caller, request.getRevoke());
+    }
     Mutation row = revocation(caller, request.getRevoke());
     return OwnWrite.commit(replica, caller.principal(), caller.serial(), List.of(row))
-        .thenApplyAsync(
+        .thenComposeAsync(
             id -> {
               LOG.info("{} revoked {} at {}", caller.principal().name(), row.key(), id);
               revocations.refresh(replica.standing().committed());
-              return done("revoked at " + id + "; every node in touch refuses it within a second");
+              return archive.awaitRevocations(id).thenApply(_ -> id);
+            })
+        .thenApply(
+            id -> done("revoked at " + id + "; every node in touch refuses it within a second"));
+  }
+
+  private CompletableFuture<AdminReply> confirmRevocations(Caller caller, RevokeRequest request) {
+    if (!request.getSerial().isEmpty() || !request.getName().isEmpty()) {
+      throw TidemarkException.badRequest("revoke first, and confirm in a request of its own");
+    }
+    // Procedures read the table, so a revoked bank's grants end only once its row is back.
+    if (!replica.standing().serving() || !revocations.missing(1).isEmpty()) {
+      throw TidemarkException.unavailable(
+          "the known revocations are not all Committed yet; ask again");
+    }
+    List<Mutation> rows =
+        revocations.owedConfirmations().stream()
+            .map(key -> Revocations.rowOf(key, caller.principal()))
+            .toList();
+    if (rows.isEmpty()) {
+      return CompletableFuture.completedFuture(done("no recovery waits for a confirmation"));
+    }
+    return OwnWrite.commit(replica, caller.principal(), caller.serial(), rows)
+        .thenApplyAsync(
+            id -> {
+              LOG.warn("{} confirmed the revocations at {}", caller.principal().name(), id);
+              revocations.refresh(replica.standing().committed());
+              return done(
+                  "confirmed at "
+                      + id
+                      + "; every node in touch serves all clients within a second");
             });
   }
 
@@ -116,7 +148,7 @@ final class Administration {
     if (request.getName().isEmpty()) {
       String serial = Identity.parseSerial(request.getSerial());
       requireOther(serial.equals(caller.serial()));
-      return Revocations.ofSerial(serial, caller.principal());
+      return Revocations.rowOf(serial, caller.principal());
     }
     String name = Names.require("identity", request.getName());
     requireOther(name.equals(caller.principal().name()));

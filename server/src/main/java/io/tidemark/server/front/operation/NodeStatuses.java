@@ -153,6 +153,7 @@ public final class NodeStatuses {
                 ReadyCheck.REVOCATIONS,
                 sources.revocations().isComplete(),
                 "its list of revocations was damaged, and is being rebuilt")
+            .require(ReadyCheck.REVOCATIONS, !awaitsConfirmation(), Revocations.UNCONFIRMED)
             .requireRunnable(applications);
     List<TxId> pins = sources.history().pinned();
     NodeStatus.Builder status =
@@ -213,6 +214,9 @@ public final class NodeStatuses {
       return "its disk is full, with " + (freeBytes >> 20) + " MiB free";
     }
 
+    if (report.writable() && awaitsConfirmation()) {
+      return Revocations.UNCONFIRMED;
+    }
     long committedTerm = report.standing().committed().term();
     if (committedTerm > 0 && committedTerm < config.get().incarnation()) {
       return "it was made by init --from, and started without a restore; begin again with init";
@@ -237,6 +241,10 @@ public final class NodeStatuses {
       described.addMissingBuilder().setTxid(Wire.version(each.id())).addAllHolders(each.holders());
     }
     return described.build();
+  }
+
+  private boolean awaitsConfirmation() {
+    return !sources.revocations().owedConfirmations().isEmpty();
   }
 
   private static Replica progress(Replica member, Report report) {

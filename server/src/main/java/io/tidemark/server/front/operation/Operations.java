@@ -72,7 +72,7 @@ public final class Operations {
     this.audits = new Audits(sources, versions);
     this.backups = new Backups(sources, versions, config.get().cluster(), this::check);
     this.txStatuses = new TxStatuses(sources.replica());
-    this.administration = new Administration(config, sources.replica(), forwarder, revocations);
+    this.administration = new Administration(config, sources, forwarder);
     this.recoveries = new Recoveries(sources, forwarder, self);
   }
 

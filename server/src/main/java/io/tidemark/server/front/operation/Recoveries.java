@@ -1,11 +1,13 @@
 package io.tidemark.server.front.operation;
 
+import com.google.common.collect.Sets;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
@@ -46,6 +48,16 @@ final class Recoveries {
   private static final Logger LOG = LoggerFactory.getLogger(Recoveries.class);
   private static final String NOT_WAITING =
       "this node is not waiting for a roll call; nothing was done";
+  private static final String CONFIRM_NEXT =
+      ". Only administrators are served until you have repeated any lost revocation, and run"
+          + " 'tidemark cert confirm-revocations'";
+
+  /**
+   * The revocations that are known apart from the survivors' disks.
+   *
+   * @param remark for the operator, if some could not be read
+   */
+  private record Gathered(Set<String> keys, String remark) {}
 
   private final Sources sources;
   private final Forwarder forwarder;
@@ -85,12 +97,39 @@ final class Recoveries {
             plan ->
                 plan.isEmpty()
                     ? CompletableFuture.completedFuture(NOT_WAITING)
-                    : goOn(plan.get().peers(), origin, named, lost, revoked))
+                    : gather(plan.get(), revoked, caller)
+                        .thenCompose(known -> goOn(plan.get(), origin, named, lost, known)))
         .thenApply(message -> report(caller, message));
   }
 
+  /** Adds the archive's revocations to those of the request, if any can have been lost. */
+  private CompletableFuture<Gathered> gather(RecoveryPlan plan, Set<String> asked, Caller caller) {
+    if (!plan.mayLoseCommits()) {
+      return CompletableFuture.completedFuture(new Gathered(asked, ""));
+    }
+    return sources
+        .archive()
+        .readRevocations(Sets.union(asked, sources.revocations().keys()))
+        .handle(
+            (archived, thrown) -> {
+              if (thrown == null) {
+                requireNotAmong(archived, caller);
+                return new Gathered(Sets.union(asked, archived), "");
+              }
+              // The roll call would wait for such an archive anyway. Any other must not block it.
+              String why = Failures.explain(thrown).getMessage();
+              if (sources.archive().evidence().state() == ArchiveEvidence.State.NOT_REACHED) {
+                throw TidemarkException.unavailable(
+                    "the archive's revocations cannot be read (%s); mend it, or run 'tidemark archive waive'"
+                        .formatted(why));
+              }
+              return new Gathered(asked, ". The archive's revocations were NOT read (" + why + ")");
+            });
+  }
+
   private CompletableFuture<String> goOn(
-      List<String> peers, Origin origin, Set<String> named, List<TxId> lost, Set<String> revoked) {
+      RecoveryPlan planned, Origin origin, Set<String> named, List<TxId> lost, Gathered known) {
+    List<String> peers = planned.peers();
     var request =
         RecoverRequest.newBuilder()
             .setAcceptRisk(true)
@@ -105,14 +144,19 @@ final class Recoveries {
               var survivors =
                   new Survivors(answers, Duration.ofNanos(System.nanoTime() - startNanos));
               Instant date = survivors.date();
-              Set<String> keys = survivors.revoked(revoked);
+              var keys = new HashSet<>(survivors.revoked(known.keys()));
+              boolean closes = planned.mayLoseCommits() && survivors.allTakeLossNotes();
+              if (closes) {
+                keys.add(LossNotes.newLoss());
+              }
+              String remarks = known.remark() + (closes ? CONFIRM_NEXT : "");
               var order = request.toBuilder().setChecked(true).addAllRevoked(keys).build();
               return takeUp(origin.caller(), keys)
                   .thenCompose(_ -> askAll(peers, origin, order))
                   .thenCompose(_ -> sources.replica().recover(named, lost, date))
                   .thenApply(
                       done ->
-                          done.map(plan -> describe(plan, survivors.using(revoked)))
+                          done.map(plan -> describe(plan, survivors.using(known.keys())) + remarks)
                               .orElse(NOT_WAITING));
             });
   }
@@ -136,6 +180,7 @@ final class Recoveries {
     return Survivor.newBuilder()
         .setSerial(self.get().serial())
         .addAllRevoked(sources.revocations().keys())
+        .setTakesLossNotes(true)
         .setEpochMillis(System.currentTimeMillis())
         .build();
   }
@@ -150,10 +195,14 @@ final class Recoveries {
         keys.add(Identity.parseSerial(key));
       }
     }
-    if (Revocations.keysOf(caller).stream().anyMatch(keys::contains)) {
+    requireNotAmong(keys, caller);
+    return keys;
+  }
+
+  private static void requireNotAmong(Set<String> revoked, Caller caller) {
+    if (Revocations.keysOf(caller).stream().anyMatch(revoked::contains)) {
       throw Rights.revoked(caller.principal());
     }
-    return keys;
   }
 
   private static List<TxId> lostIn(RecoverRequest request) {

@@ -24,14 +24,18 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The committed rows of {@code sys.revoked}, in memory, and those that a recovery has lost. Any
- * thread may ask.
+ * The committed rows of {@code sys.revoked}, in memory, and those that a recovery has lost. The
+ * {@link LossNotes} are kept with them. Any thread may ask.
  */
 public final class Revocations {
   static final String TABLE = "sys.revoked";
 
   /** A row's key is a serial number in hexadecimal, or this and a name. */
   public static final String NAME_PREFIX = "name/";
+
+  static final String UNCONFIRMED =
+      "a recovery may have lost revocations, so only administrators are served until one runs"
+          + " 'tidemark cert confirm-revocations'";
 
   private final Store store;
   private final Catalog catalog;
@@ -42,6 +46,7 @@ public final class Revocations {
 
   private Consumer<Set<String>> keeper = _ -> {};
   private volatile boolean complete = true;
+  private volatile List<String> owedConfirmations = List.of();
 
   /** {@link #revoked} is complete up to this sequence number. */
   private volatile long throughSeqno = -1;
@@ -56,7 +61,7 @@ public final class Revocations {
     refresh(store.committed());
   }
 
-  /** The keys of all rows that this node knows of. */
+  /** The keys of all rows that this node knows of. Only a serial number has no slash. */
   public Set<String> keys() {
     return revoked;
   }
@@ -64,7 +69,17 @@ public final class Revocations {
   /** Adds the keys that an earlier start kept, and says how to keep them all for the next. */
   public synchronized void recall(Set<String> keys, Consumer<Set<String>> keeper) {
     this.keeper = keeper;
+    add(keys);
+  }
+
+  private synchronized void add(Set<String> keys) {
     revoked = Set.copyOf(Sets.union(revoked, keys));
+    owedConfirmations = LossNotes.owedBy(revoked);
+  }
+
+  /** The keys that an administrator must write before anyone else is served. */
+  List<String> owedConfirmations() {
+    return owedConfirmations;
   }
 
   /** False from a start with a damaged copy of the keys until the node has caught up. */
@@ -81,7 +96,13 @@ public final class Revocations {
    * with an empty disk, because it may take {@code recover} for the node to catch up.
    */
   void requireCompleteFor(Principal caller) {
-    if (!complete && caller.role() != Role.ADMIN) {
+    if (caller.role() == Role.ADMIN) {
+      return;
+    }
+    if (!owedConfirmations.isEmpty()) {
+      throw TidemarkException.unavailable(UNCONFIRMED);
+    }
+    if (!complete) {
       throw TidemarkException.unavailable(
           "this node's list of revocations was damaged, and is being rebuilt; ask another node");
     }
@@ -92,9 +113,8 @@ public final class Revocations {
    * on disk when this returns.
    */
   synchronized void takeUp(Set<String> keys) {
-    Set<String> all = Set.copyOf(Sets.union(revoked, keys));
-    keeper.accept(all);
-    revoked = all;
+    keeper.accept(Set.copyOf(Sets.union(revoked, keys)));
+    add(keys);
     complete = true;
   }
 
@@ -119,11 +139,13 @@ public final class Revocations {
         // Even a scan that finds nothing looks at every write in the window.
         if (committed.settingsSince() > throughSeqno) {
           Set<String> keys = new HashSet<>();
-          committed
-              .scan(catalog.table(TABLE), KeyRange.ALL, Integer.MAX_VALUE)
-              .forEach(row -> keys.add(row.key().asUtf8()));
+          for (String table : List.of(TABLE, LossNotes.TABLE.name())) {
+            committed
+                .scan(catalog.table(table), KeyRange.ALL, Integer.MAX_VALUE)
+                .forEach(row -> keys.add(row.key().asUtf8()));
+          }
           stored = keys;
-          revoked = Set.copyOf(Sets.union(revoked, keys));
+          add(keys);
         }
       }
       throughSeqno = watermark.seqno();
@@ -168,11 +190,12 @@ public final class Revocations {
     return List.of(caller.serial(), NAME_PREFIX + caller.principal().name());
   }
 
-  static Mutation ofSerial(String serial, Principal by) {
-    return new Mutation.Put(TABLE, Bytes.utf8(serial), Bytes.utf8(by.name()));
+  static Mutation rowOf(String key, Principal by) {
+    String table = LossNotes.isNote(key) ? LossNotes.TABLE.name() : TABLE;
+    return new Mutation.Put(table, Bytes.utf8(key), Bytes.utf8(by.name()));
   }
 
   static Mutation ofName(String name, Principal by) {
-    return ofSerial(NAME_PREFIX + name, by);
+    return rowOf(NAME_PREFIX + name, by);
   }
 }

@@ -44,8 +44,9 @@ public final class Revoker {
                   replica,
                   self,
                   "",
-                  lost.stream().map(key -> Revocations.ofSerial(key, self)).toList())
-              .thenAcceptAsync(id -> LOG.warn("Revoked again at {}, after a loss: {}", id, lost));
+                  lost.stream().map(key -> Revocations.rowOf(key, self)).toList())
+              .thenAcceptAsync(
+                  id -> LOG.warn("Committed at {} what a recovery put in force: {}", id, lost));
     }
   }
 }

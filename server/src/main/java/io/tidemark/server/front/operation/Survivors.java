@@ -56,6 +56,11 @@ record Survivors(Map<String, Survivor> answers, Duration askingTook) {
     return keys;
   }
 
+  /** A node of 0.2.0 would take one of the {@link LossNotes} for a serial number. */
+  boolean allTakeLossNotes() {
+    return answers.values().stream().allMatch(Survivor::getTakesLossNotes);
+  }
+
   /** The nodes whose certificates are among these. */
   List<String> using(Set<String> keys) {
     return answers.entrySet().stream()

@@ -158,6 +158,7 @@ class SetBackClusterIT {
       shell.ok(
           "tidemark recover --dir c --accept-risk --give-up " + lost + " " + String.join(" ", all));
       cluster.nodes().awaitHealthy(all);
+      cluster.nodes().confirmRevocations();
       assertThat(client.get("notes", KEY, View.LINEARIZABLE).value()).isEmpty();
       assertThat(breaks)
           .singleElement()

@@ -63,7 +63,8 @@ class LogArchiveIT {
 
         bucket.freeze(true);
         lost = admin.write(note("lost")).id();
-        admin.admin().revokeIdentity(THIEF.name());
+        assertThatThrownBy(() -> admin.admin().revokeIdentity(THIEF.name()))
+            .hasMessageContaining("the archive lacks it");
         awaitProblem(admin, "not answered");
         assertThat(shell.run("tidemark archive sync --dir old --wait 3").exitCode()).isOne();
         bucket.freeze(false);

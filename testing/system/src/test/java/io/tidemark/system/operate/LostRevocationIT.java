@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
+import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Nodes;
-import io.tidemark.known.KnownIssue;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -29,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LostRevocationIT {
   private static final List<String> WIPED = List.of("east-1", "central-1");
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final String CONFIRM = "tidemark cert confirm-revocations";
+  private static final String SERVED = "served";
 
   /** Who was refused by each node once one had been recovered, and so before any election. */
   private final Map<String, List<String>> refusedEarly = new TreeMap<>();
@@ -37,6 +44,13 @@ class LostRevocationIT {
   private String west = "";
   private String said = "";
   private String table = "";
+
+  /** What each node told "forgotten" and "honest" before the confirmation, also after a restart. */
+  private final List<String> answersWhileClosed = new ArrayList<>();
+
+  private Shell.Result statusWhileClosed;
+  private String tableOnceConfirmed = "";
+  private List<String> answersToTheForgotten = List.of();
 
   /**
    * The folder knows of "leaver", and the first request of "named". "remembered" is left only in a
@@ -90,6 +104,20 @@ class LostRevocationIT {
       String scan = "tidemark scan --dir c sys.revoked --view linearizable";
       shell.eventually(scan, "name/leaver");
       table = shell.ok(scan);
+
+      shell.eventually("tidemark status --dir c", CONFIRM);
+      statusWhileClosed = shell.run("tidemark status --dir c");
+      answersWhileClosed.addAll(answersTo(cluster, "forgotten"));
+      cluster.nodes().awaitHealthy(all);
+      cluster.powerOff("east-1");
+      cluster.start(List.of("east-1"));
+      cluster.nodes().awaitHealthy(all);
+      answersWhileClosed.addAll(answersTo(cluster, "honest"));
+
+      shell.ok("tidemark cert revoke --dir c --force --name forgotten");
+      confirm(shell, cluster);
+      tableOnceConfirmed = shell.ok(scan);
+      answersToTheForgotten = answersTo(cluster, "forgotten");
     }
   }
 
@@ -117,9 +145,93 @@ class LostRevocationIT {
   }
 
   @Test
-  @KnownIssue("a revocation that no remaining disk and no folder knows of is lost by recover")
-  void norIsOneLostThatNobodyRemembers() {
-    assertThat(table).contains("name/forgotten");
+  void aRevocationThatNoDiskRemembersCanBeRepeatedBeforeAnyBankIsServed() {
+    assertThat(answersWhileClosed)
+        .hasSize(6)
+        .allSatisfy(told -> assertThat(told).contains("UNAVAILABLE", CONFIRM));
+    assertThat(tableOnceConfirmed).contains("name/forgotten").doesNotContain("lost/", "confirmed/");
+    assertThat(answersToTheForgotten).hasSize(3).allMatch(told -> told.contains("is revoked"));
+  }
+
+  @Test
+  void recoverAndStatusAskForTheConfirmation() {
+    assertThat(said).contains(CONFIRM);
+    assertThat(statusWhileClosed.output()).contains(CONFIRM);
+    assertThat(statusWhileClosed.exitCode()).isEqualTo(6);
+  }
+
+  @Test
+  void revokeSucceedsOnlyOnceTheArchiveHasItAndRecoverReadsItThere(@TempDir Path folder)
+      throws IOException {
+    var shell = new Shell(folder);
+    var options = LocalCluster.options().voters(3).small().archiveInFolder(null);
+    try (LocalCluster cluster = options.folder(folder.resolve("c")).start()) {
+      shell.ok("tidemark archive sync --dir c");
+      shell.ok("mv c/archive unmounted");
+      Shell.Result unarchived = shell.run("tidemark cert revoke --dir c --force --name early");
+      assertThat(unarchived.output()).contains("the archive lacks it");
+      assertThat(unarchived.exitCode()).isEqualTo(7);
+      assertThat(answersTo(cluster, "early")).allMatch(told -> told.contains("is revoked"));
+      assertThat(ClusterFolder.revokedIn(folder.resolve("c"))).contains("name/early");
+      shell.ok("mv -T unmounted c/archive");
+
+      cluster.powerOff("west-1");
+      cluster.nodes().awaitLeader(WIPED);
+      cluster.nodes().revoke(RevokeRequest.newBuilder().setName("archived").build());
+      for (String node : WIPED) {
+        cluster.powerOff(node);
+        LocalCluster.delete(Path.of(cluster.file().node(node).data()));
+      }
+      cluster.start(cluster.file().names());
+      recoverAtAnyLoss(shell);
+
+      assertThat(answersTo(cluster, "archived"))
+          .hasSize(3)
+          .allMatch(told -> told.contains("is revoked"));
+      confirm(shell, cluster);
+      assertThat(shell.ok("tidemark scan --dir c sys.revoked --view linearizable"))
+          .contains("name/archived");
+    }
+  }
+
+  /** Gives up whichever commits the archive's log turns out to prove. */
+  private static void recoverAtAnyLoss(Shell shell) throws IOException {
+    String recover = "tidemark recover --dir c --accept-risk east-1 central-1 west-1 ";
+    shell.eventually("tidemark status --dir c", "an operator");
+    Shell.Result result = shell.run(recover);
+    for (int tries = 0; result.exitCode() != 0 && tries < 10; tries++) {
+      Matcher advice = Pattern.compile("--give-up [0-9.,]*[0-9]").matcher(result.output());
+      result = shell.run(recover + (advice.find() ? advice.group() : ""));
+    }
+    result.succeeded();
+  }
+
+  private static void confirm(Shell shell, LocalCluster cluster) throws IOException {
+    assertThat(shell.ok(CONFIRM + " --dir c")).contains("confirmed at");
+    Await.until(
+        "every node to serve a bank",
+        PATIENCE,
+        () -> answersTo(cluster, "honest").stream().allMatch(SERVED::equals));
+  }
+
+  /** What each node says to a bank of this name: {@link #SERVED}, or its refusal. */
+  private static List<String> answersTo(LocalCluster cluster, String bank) {
+    var answers = new ArrayList<String>();
+    try (var nodes =
+        new Nodes(
+            cluster::file, cluster.file().authority().issue(new Principal(bank, Role.MEMBER)))) {
+      for (String node : nodes.names()) {
+        try {
+          var _ = nodes.stub(node, PATIENCE).getStatus(StatusRequest.getDefaultInstance());
+          answers.add(SERVED);
+        } catch (StatusRuntimeException e) {
+          answers.add(e.getMessage());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return answers;
   }
 
   /** Until all of its links are up, the node has reasons to refuse. */
@@ -136,6 +248,7 @@ class LostRevocationIT {
     }
   }
 
+  /** The names that the node refuses as revoked, and not only until the confirmation. */
   private static List<String> refusedBy(LocalCluster cluster, String node) throws IOException {
     Path certs = cluster.folder().root().resolve("certs");
     var refused = new ArrayList<String>();
@@ -144,8 +257,10 @@ class LostRevocationIT {
       try (var nodes = new Nodes(cluster::file, caller)) {
         var _ = nodes.stub(node, PATIENCE).getStatus(StatusRequest.getDefaultInstance());
       } catch (StatusRuntimeException e) {
-        assertThat(e).hasMessageContaining(name + " is revoked");
-        refused.add(name);
+        if (!e.getMessage().contains(CONFIRM)) {
+          assertThat(e).hasMessageContaining(name + " is revoked");
+          refused.add(name);
+        }
       }
     }
     return refused;
