@@ -216,8 +216,23 @@ public final class DataFolder implements AutoCloseable {
     return path.resolve("log");
   }
 
+  /**
+   * The folder of second links to the segments that the state has not flushed. Links cannot cross
+   * volumes, so a log with a volume of its own has them in a hidden folder there.
+   */
+  public Path logLinksPath() {
+    try {
+      return Files.exists(logPath()) && !Files.getFileStore(logPath()).equals(Files.getFileStore(path))
+          ? logPath().resolve(".unflushed")
+          : path.resolve("unflushed");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot look into the data folder " + path, e);
+    }
+  }
+
+  /** Puts back any such segment that was deleted. Call it only while the log is closed. */
   public Disk logDisk() {
-    return new FileDisk(logPath());
+    return new GuardedLogDisk(logPath(), logLinksPath());
   }
 
   /** The folder of the storage engine. A checkpoint replaces it whole. */

@@ -22,6 +22,11 @@ public final class SegmentedLog implements AutoCloseable {
   private SegmentedLog(Disk disk, LogOptions options, RandomGenerator random, long neededAfter) {
     var recovered = Recovery.of(disk, neededAfter);
     chain = recovered.chain;
+    for (Segment segment : chain.segments()) {
+      if (segment.end.seqno() >= neededAfter) {
+        disk.guard(segment.fileName());
+      }
+    }
     cut = recovered.cut;
     headless = recovered.headless;
     damage = List.copyOf(recovered.damage);

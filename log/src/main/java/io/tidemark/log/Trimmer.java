@@ -51,6 +51,13 @@ final class Trimmer {
     List<Segment> segments = chain.segments();
     repeatFailedReads(segments);
     List<Segment> closed = segments.subList(0, Math.max(0, segments.size() - 1));
+    for (Segment segment : closed) {
+      if (segment.end.seqno() <= flushed) {
+        disk.stopGuarding(segment.fileName());
+      } else {
+        var _ = disk.lacks(segment.fileName()); // Looking for a guarded file puts it back.
+      }
+    }
     long bytes = segments.stream().mapToLong(segment -> segment.fileBytes).sum();
     // The log never takes more than it leaves free, or one stuck replica could fill every disk.
     long affordableBytes = bytes / 2 + disk.freeBytes() / 2;

@@ -65,6 +65,14 @@ public interface Disk {
 
   void syncFolder();
 
+  /**
+   * Has a file put back if anything but this disk deletes it, where the disk is able to. A file
+   * that has been put back does not count as {@linkplain #lacks lacking}.
+   */
+  default void guard(String name) {}
+
+  default void stopGuarding(String name) {}
+
   /** How much more the file system would take. */
   long freeBytes();
 

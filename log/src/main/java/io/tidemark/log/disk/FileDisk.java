@@ -130,6 +130,34 @@ public final class FileDisk implements Disk {
     }
   }
 
+  /**
+   * Gives a file of another folder a second name here, in place of any file of that name. It makes
+   * this folder again if that has been deleted.
+   */
+  public void link(String name, FileDisk other, String existing) {
+    createDurably(folder);
+    delete(name);
+    try {
+      Files.createLink(folder.resolve(name), other.folder.resolve(existing));
+    } catch (IOException e) {
+      throw fullOrFailed("link", folder.resolve(name), e);
+    }
+  }
+
+  /** Whether a file of another folder has a hard link here, under any name. */
+  public boolean hasSameFileAs(FileDisk other, String existing) {
+    try {
+      for (String name : list()) {
+        if (!lacks(name) && Files.isSameFile(folder.resolve(name), other.folder.resolve(existing))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot examine " + folder, e);
+    }
+  }
+
   @Override
   public void delete(String name) {
     try {

@@ -34,7 +34,6 @@ final class DiskThreads implements AutoCloseable {
   private final DutyLoop drain;
 
   private volatile long followersNeedAfter;
-  private volatile boolean logIsGone;
   private long wokenTicket;
   private long nextUpkeepNanos = System.nanoTime();
   private boolean engineFull;
@@ -52,15 +51,8 @@ final class DiskThreads implements AutoCloseable {
     this.core = core;
     this.archiveNeedsAfter = archiveNeedsAfter;
     this.transfersNeedAfter = transfersNeedAfter;
-    Consumer<Throwable> onLogFailure =
-        failure -> {
-          if (Mishap.of(failure) == Mishap.LOG_DAMAGED) {
-            logIsGone = true;
-          }
-          onFailure.accept(failure);
-        };
-    logWriter = new DutyLoop("log-writer", this::writeLog, onLogFailure);
-    logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onLogFailure);
+    logWriter = new DutyLoop("log-writer", this::writeLog, onFailure);
+    logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onFailure);
     drain = new DutyLoop("drain", this::drain, onFailure);
   }
 
@@ -84,37 +76,6 @@ final class DiskThreads implements AutoCloseable {
     drain.close();
     logTrimmer.close();
     logWriter.close();
-    if (logIsGone) {
-      storage.log().close(); // Frees the deleted file's room.
-      flushOnceThereIsRoom();
-    }
-  }
-
-  /** The last commits may be in memory only, so a full disk is waited for. */
-  private void flushOnceThereIsRoom() {
-    for (boolean told = false; !flushAll(); told = true) {
-      if (!told) {
-        LOG.error(
-            "The disk is full, and the log is gone. Make room, and do not kill this node: its last commits are in memory only");
-      }
-      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(FULL_RETRY_NANOS));
-    }
-  }
-
-  /** Says whether there was room. Without its position in the log, a state cannot be opened. */
-  private boolean flushAll() {
-    try {
-      for (boolean more = true; more; ) {
-        more = store.drain();
-      }
-      var _ = storage.engine().flush();
-      return storage.savePositionInClosedLog();
-    } catch (EngineException e) {
-      if (Mishap.of(e) != Mishap.DISK_FULL || room.isMissedByTheEngine(System.nanoTime())) {
-        throw e;
-      }
-      return false;
-    }
   }
 
   private void wakeWriter() {

@@ -27,7 +27,7 @@ final class Room {
 
   Room(Storage storage) {
     this.storage = storage;
-    this.logDisk = storage.folder().logDisk();
+    this.logDisk = new FileDisk(storage.folder().logPath());
   }
 
   /** The log's writer: whether the engine needs all that is left, to give up history. */

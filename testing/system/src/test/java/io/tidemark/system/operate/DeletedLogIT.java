@@ -35,18 +35,18 @@ class DeletedLogIT {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @EnumSource(names = {"AMPLE", "FULL", "FULL_AFTER_THE_FLUSH"})
+  @EnumSource
   void aLoneNodeKeepsWhatItHadConfirmed(Room room) throws IOException {
-    assertKeepsAll(room);
+    assertKeepsAll(room, false);
   }
 
-  @Test
-  @KnownIssue("commits are lost if the log is deleted after a quota has stopped the engine")
-  void andAfterAQuotaHasStoppedItsEngine() throws IOException {
-    assertKeepsAll(Room.OVER_QUOTA);
+  @ParameterizedTest
+  @EnumSource(names = {"AMPLE", "OVER_QUOTA"})
+  void aLoneNodeThatIsKilledJustAfterTheDeletionKeepsWhatItHadConfirmed(Room room) throws IOException {
+    assertKeepsAll(room, true);
   }
 
-  private void assertKeepsAll(Room room) throws IOException {
+  private void assertKeepsAll(Room room, boolean isKilled) throws IOException {
     boolean isShort = room != Room.AMPLE;
     assumeTrue(!isShort || FaultyDisk.isAvailable(), "filling a disk takes a C compiler");
     var options = LocalCluster.options().voters(1).small().faultyDisks(isShort);
@@ -74,13 +74,21 @@ class DeletedLogIT {
       }
       var log = new FileDisk(notes.data(node, "log"));
       log.list().stream().filter(name -> name.endsWith(".seg")).forEach(log::delete);
+      if (isKilled) {
+        process.kill();
+      } else {
+        await("a segment's return")
+            .atMost(Notes.PATIENCE)
+            .until(() -> log.list().stream().anyMatch(name -> name.endsWith(".seg")));
+      }
       if (isShort) {
-        awaitLog(process, "opens its storage again.*The disk is full[.,] (The node|and the log)");
         process.disk().orElseThrow().mend();
       }
+      if (isKilled) {
+        cluster.start(List.of(node));
+      }
 
-      shell.eventually("tidemark status --dir c", "empty or damaged");
-      shell.ok("tidemark recover --dir c --accept-risk " + node);
+      shell.eventually("tidemark put --dir c notes later v", "Committed");
       for (int i = 0; i < WRITES; i++) {
         assertThat(notes.client().get("notes", Bytes.utf8("k" + i), View.LINEARIZABLE).value())
             .isPresent();
