@@ -12,6 +12,9 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -26,16 +29,23 @@ import org.rocksdb.SstFileMetaData;
 import org.rocksdb.SstFileReader;
 
 /**
- * RocksDB's table and blob files, which never change, and their checks. Each file gets a checksum
- * of all its bytes as it is written. Files that release 0.1.0 wrote have none, and are checked
- * block by block.
+ * RocksDB's table and blob files, which never change, and their checks. Each file has a checksum
+ * of all its bytes, unless release 0.1.0 wrote it.
+ *
+ * <p>RocksDB computes that checksum for an ingested table by reading the file back, so it would
+ * vouch for whatever the disk had stored. Only the checksums of a table's blocks are computed from
+ * memory, and so every check of a table includes them.
  */
 public final class DataFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFiles.class);
+
   /** The Java binding lists table files only, so blob files are read from a description. */
   private static final Pattern BLOB_FILE =
       Pattern.compile("blob_file_number: (\\d+) .*?checksum_value: (\\p{XDigit}*)");
 
   private static final int READ_BYTES = 1 << 20;
+
+  private static final int WRITE_TRIES = 3;
 
   private DataFiles() {}
 
@@ -76,9 +86,42 @@ public final class DataFiles {
       } else if (checksum(file, progress) != recorded.getAsInt()) {
         throw new EngineException(
             EngineException.Kind.DAMAGED, file + " does not match its checksum", null);
+      } else if (file.toString().endsWith(".sst")) {
+        checkBlocks(file);
       }
     } catch (IOException e) {
       throw Failures.ofReading(e, file);
+    }
+  }
+
+  /** Has a table written until the disk holds it rightly, and returns what the last write did. */
+  public static <T> T writeChecked(Path table, Supplier<T> write) {
+    for (int tries = 1; ; tries++) {
+      T result = write.get();
+      try {
+        checkJustWritten(table);
+        return result;
+      } catch (EngineException e) {
+        if (tries == WRITE_TRIES) {
+          throw e;
+        }
+        LOG.error("A table is written again, as {}", e.getMessage());
+      }
+    }
+  }
+
+  /**
+   * Throws {@code FAILED} unless the disk has stored a new table rightly. The state does not have
+   * the table yet, so neither the failure nor its cause may say that the state is damaged.
+   */
+  public static void checkJustWritten(Path table) {
+    try {
+      checkBlocks(table);
+    } catch (EngineException e) {
+      throw new EngineException(
+          EngineException.Kind.FAILED,
+          "the disk did not store what it was given: " + e.getMessage(),
+          null);
     }
   }
 

@@ -60,14 +60,13 @@ public record StagedFiles(long number, List<Column> columns, @Nullable Segment s
     Segment grown = null;
     try {
       for (Column column : Column.values()) {
-        RowMerge rows = layers.merge(column);
-        if (column.isIngested() && rows.isValid()) {
+        if (column.isIngested() && layers.merge(column).isValid()) {
           columns.add(column);
           Path path = files.path(database.folder(), column);
           if (column == Column.RECORD) {
-            grown = TableFile.append(database, segment, path, rows, pace);
+            grown = DataFiles.writeChecked(path, () -> TableFile.append(database, segment, path, layers.merge(column), pace));
           } else {
-            TableFile.write(database, column, path, rows, pace);
+            var _ = DataFiles.writeChecked(path, () -> { TableFile.write(database, column, path, layers.merge(column), pace); return path; });
           }
         }
       }

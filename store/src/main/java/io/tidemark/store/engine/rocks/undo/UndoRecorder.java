@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.buffer.KeyChange;
 import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.Writes;
 import java.nio.file.Path;
@@ -122,6 +123,7 @@ public final class UndoRecorder implements AutoCloseable {
     SstFileWriter full = file;
     if (full != null) {
       database.run(_ -> full.finish());
+      DataFiles.checkJustWritten(path());
       database.ingest(Column.UNDO, path());
       full.close();
       file = null;
