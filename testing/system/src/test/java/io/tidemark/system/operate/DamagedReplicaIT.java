@@ -91,6 +91,7 @@ class DamagedReplicaIT {
         Path current = Path.of(cluster.file().node(node).data(), "engine", "db", "CURRENT");
         Files.writeString(current, "garbage");
         LocalCluster.delete(Path.of(cluster.file().node(node).data(), "log"));
+        LocalCluster.delete(Path.of(cluster.file().node(node).data(), "unflushed"));
       }
 
       cluster.start(names);

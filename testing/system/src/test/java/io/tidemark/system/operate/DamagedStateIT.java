@@ -166,6 +166,7 @@ class DamagedStateIT {
       Await.until("a flush", Notes.PATIENCE, () -> !files(notes, node, ".blob").isEmpty());
       cluster.process(node).stop();
       LocalCluster.delete(notes.data(node, "log"));
+      LocalCluster.delete(notes.data(node, "unflushed"));
       cluster.start(List.of(node));
 
       shell.eventually("tidemark status --dir c", "empty or damaged");

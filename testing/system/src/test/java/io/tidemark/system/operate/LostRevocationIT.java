@@ -79,7 +79,7 @@ class LostRevocationIT {
         cluster.powerOff(node);
       }
       LocalCluster.delete(Path.of(cluster.file().node("east-1").data()));
-      for (String part : List.of("log", "engine")) {
+      for (String part : List.of("log", "unflushed", "engine")) {
         LocalCluster.delete(kept.resolveSibling(part));
       }
       Files.write(kept, remembered);
