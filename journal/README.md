@@ -54,6 +54,7 @@ independent testers are given.
 | [A whole day](whole-day.md) | A trial from the release alone: a default needed the admin, and statements could lack entries |
 | [The ledger's time](ledger-time.md) | A transaction is dated with its ID, by a clock that never goes back and is slow to believe a jump |
 | [The log and its syncs](log-and-sync.md) | Records are never overwritten, and segments bypass the page cache |
+| [Second links](second-links.md) | A deleted segment is linked back, rather than saved by an emergency flush |
 | [Fan-out](fan-out.md) | Two packed copies to the region that completes the majority, which relays to those beyond |
 | [Checkpoint transfer](checkpoint-transfer.md) | A lagging replica pulls the engine's files, while every member keeps the log after them |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |

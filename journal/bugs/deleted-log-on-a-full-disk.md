@@ -1,6 +1,6 @@
 # A node whose log was deleted on a full disk threw away the commits in its memory
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed, by [the cure](#the-cure) at the end of this page.
 
 **Found by** a model that tried to break [the fix for a deleted segment](deleted-open-segment-takes-writes.md), at 57d9843. That fix had caused it, and no release had it.
 
@@ -23,3 +23,8 @@ Kind: loss. State: partly fixed.
 Writing the deleted segment back from its open descriptor might work, and was not tried.
 
 **Wrong guess.** The known issue's test passed at first. The Java client's request IDs go to a file of their own, which meets the quota before RocksDB does. It now writes without them.
+
+## The cure
+
+Each unflushed segment now has [a second hard link](../second-links.md), from which the node puts it back. No flush is needed, so the quota no longer matters, and the wait for room is gone.
+`DeletedLogIT` passes under a quota, with and without a kill, and no longer needs `recover`.

@@ -1,6 +1,6 @@
 # A crash soon after a closed log file was deleted loses all from that file on
 
-Kind: loss. State: open.
+Kind: loss. State: fixed, by [the cure](#the-cure) at the end of this page.
 
 **Found by** the model that fixed [the deletion of the open segment](deleted-open-segment-takes-writes.md), by reading. Another showed it on a real node.
 
@@ -20,3 +20,8 @@ So the start notices, and does not serve on. With a sound majority the node catc
 But files are deleted when a disk is full, and a flush that fails then would cut a log which today heals by itself. A flush as soon as a file is missed would be safe, and shorten the 10 s to about one.
 
 **Tests.** `MissingFileTest.norDoesAnythingBecomeDurableBehindIt` is expected to fail. `aStartDistrustsALogThatLacksAnUnflushedSegment` guards what the start does.
+
+## The cure
+
+"Nothing can save the file's entries" was wrong: [a second hard link](../second-links.md) does. `DeletedSegmentTest.entriesWrittenBehindADeletedSegmentSurviveACrash` took the place of the expected failure above.
+That test asked the log to refuse the next write, and this one asks it to lose nothing. It was seen to fail without the links. `DeletedLogIT` kills a real node just after the deletion.

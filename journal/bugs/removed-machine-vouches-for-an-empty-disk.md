@@ -1,6 +1,6 @@
 # A lone voter with an empty disk went on from a removed machine's old log
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed, by [the cure](#the-cure) at the end of this page.
 
 **Found by** a model that read the code, as a lead. The simulator shows it, and so did a model testing the operator's tools on real nodes at f571b86.
 
@@ -21,3 +21,15 @@ when a cluster of two loses one machine, which rejoins by itself. Waiting whenev
 **Cost.** 17 more bytes in a removed node's vote file, which an earlier build cannot read.
 
 **Failed try.** At first the removed node marked its disk as lost. In seed 1367 it was then counted as lost by a list that already showed its removal, and with one disk that really was, the cluster waited.
+
+## The cure
+
+The argument above assumed that a removal takes one entry. With two entries, the two runs differ. Before an even number of voters loses one, the leader commits a list that marks it as *leaving*.
+It still votes, so that list needs the old majority. Half of the old voters can be lost and one holder of the mark remains, and a roll call counts lost disks both with and without the leaving voter.
+An odd number needs no mark, since its majority does not shrink. A new leader clears a mark that it finds, because it cannot know whether a removal or a replacement was meant.
+
+`ShrunkClusterTest.noCommitIsLostAtWhicheverMomentOfTheRemovalTheLinkIsCut` cuts the link at 101 moments, 1 ms apart. In 90 the removal takes effect and the emptied machine waits. In 11 the removal does not finish, and the cluster heals.
+With the roll call's half of the rule taken out, the sweep and the former known issue both fail. The stall of the earlier try does not return, as the stricter count applies only while a mark stands: the random seeds of the check all pass.
+
+**Cost.** One more entry and round trip for such a removal. A leader that has just been cut off can no longer remove the other of two voters during what is left of its lease. The older tests had used that to hide a removal, and now cut the link after the mark.
+A cluster that still has a node of 0.2.0 removes voters in one step, as that release cannot read the mark.
