@@ -31,6 +31,12 @@ public record Proposal(
     byte[] flat,
     List<Slot> slots) {
 
+  /**
+   * How long a leader that is in touch may take over a write. It bounds how long the leader must
+   * remember a proposal.
+   */
+  static final long LONGEST_OFFER_NANOS = 30_000_000_000L;
+
   static Proposal question(long term, long boot, long number, long oldest) {
     return new Proposal(term, boot, number, oldest, 0, true, 0, new byte[0], List.of());
   }

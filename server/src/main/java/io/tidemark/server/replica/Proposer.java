@@ -46,9 +46,6 @@ public final class Proposer {
   /** How long a write may wait for its turn. It is less than a single request's deadline. */
   static final long LONGEST_QUEUE_NANOS = 8_000_000_000L;
 
-  /** How long a leader that is in touch may take over a write. It bounds the leader's receipts. */
-  static final long LONGEST_OFFER_NANOS = 30_000_000_000L;
-
   /** While runs often block, one that has taken this long is taken to be waiting for the disk. */
   private static final long WAITING_NANOS = 80_000;
 
@@ -488,7 +485,7 @@ public final class Proposer {
   private void giveUpIfDue() {
     outOfTouch = contact.isOutOfTouch();
     boolean lost = outOfTouch || contact.isSilentFor(LeaderContact.PATIENCE_NANOS);
-    offers.giveUpOnThoseSentBy(lost ? nowNanos : nowNanos - LONGEST_OFFER_NANOS);
+    offers.giveUpOnThoseSentBy(lost ? nowNanos : nowNanos - Proposal.LONGEST_OFFER_NANOS);
     if (lost) {
       contact.stopWaiting();
       backlog.removeOldest(_ -> true).forEach(write -> replies.fail(write, NO_LEADER));

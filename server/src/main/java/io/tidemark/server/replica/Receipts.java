@@ -27,7 +27,7 @@ final class Receipts {
   private static final long LONGEST_HOLD_NANOS = 5_000_000;
 
   /** Twice as long as a proposer waits for an answer. */
-  static final long GONE_NANOS = 2 * Proposer.LONGEST_OFFER_NANOS;
+  static final long GONE_NANOS = 2 * Proposal.LONGEST_OFFER_NANOS;
 
   private final String node;
   private final long term;

@@ -93,12 +93,12 @@ final class Attempt<T> {
 
   /** Whether its last run took so long that it should share a rerun with nobody. */
   boolean isSlow() {
-    return runNanos > Reservations.LATE_NANOS;
+    return runNanos > RerunLimits.LATE_NANOS;
   }
 
   /** Whether its last run took longer than an ordinary reservation lasts. */
   boolean outlastsReservation() {
-    return runNanos > Reservations.LAPSE_NANOS;
+    return runNanos > RerunLimits.LAPSE_NANOS;
   }
 
   boolean wasDeferred() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * be stopped, so this keeps it from taking every thread that runs others' calls again. Thread-safe.
  */
 final class BusyReruns {
-  private static final int MOST_LAPSED = Lines.MAX_RERUNS / 4;
+  private static final int MOST_LAPSED = RerunLimits.MAX_RERUNS / 4;
 
   private final LongSupplier clock;
   private final Set<Run> runs = ConcurrentHashMap.newKeySet();
@@ -29,7 +29,7 @@ final class BusyReruns {
     }
 
     private boolean isLapsedAt(Run next) {
-      return next.beganNanos - beganNanos > Reservations.LAPSE_NANOS
+      return next.beganNanos - beganNanos > RerunLimits.LAPSE_NANOS
           && procedure.equals(next.procedure);
     }
 

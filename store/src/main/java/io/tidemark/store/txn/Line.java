@@ -16,7 +16,7 @@ final class Line<T> {
    * How many of its calls may share a rerun. It settles at twice the number that get through, so
    * little work is thrown away when something keeps spoiling the reruns or cutting them short.
    */
-  private int stride = Reservation.MAX_CALLS;
+  private int stride = RerunLimits.MAX_CALLS;
 
   private long round;
   private int takenInRound;
@@ -35,6 +35,6 @@ final class Line<T> {
 
   /** Notes whether one of its calls got through its rerun. */
   void note(boolean gotThrough) {
-    stride = Math.clamp(stride + (gotThrough ? 1 : -1), 1, Reservation.MAX_CALLS);
+    stride = Math.clamp(stride + (gotThrough ? 1 : -1), 1, RerunLimits.MAX_CALLS);
   }
 }

@@ -23,10 +23,7 @@ import org.jspecify.annotations.Nullable;
  * calls wait.
  */
 final class Lines<T> {
-  /** As many as a node has threads for. */
-  static final int MAX_RERUNS = 16;
-
-  private static final int MAX_SLOW_RERUNS = MAX_RERUNS / 2;
+  private static final int MAX_SLOW_RERUNS = RerunLimits.MAX_RERUNS / 2;
   private static final int ROUND_KEYS = 8192;
 
   /**
@@ -108,7 +105,7 @@ final class Lines<T> {
         } else {
           blocker.lines.add(line);
         }
-      } else if (!seat(call, forming, MAX_RERUNS - out.size())) {
+      } else if (!seat(call, forming, RerunLimits.MAX_RERUNS - out.size())) {
         setbacks++;
         unseated.add(line);
       } else {

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Rations the reservations that may outlast {@link Reservations#LAPSE_NANOS}. A slow call can only
+ * Rations the reservations that may outlast {@link RerunLimits#LAPSE_NANOS}. A slow call can only
  * finish on busy keys if their writers wait for it, so it gets that wait, but seldom: a tenth of
  * the time for one identity, and half for all together.
  */

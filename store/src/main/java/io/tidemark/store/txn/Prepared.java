@@ -70,7 +70,7 @@ public final class Prepared<T> {
     this.ranges = ranges;
     this.rangeUnion = Spans.of(ranges);
     // The quick calls of a rerun are cheaper to check all at once.
-    boolean later = attempt.wasDeferred() && runNanos <= Reservations.LATE_NANOS;
+    boolean later = attempt.wasDeferred() && runNanos <= RerunLimits.LATE_NANOS;
     this.rangesSeqno = ranges.isEmpty() || later ? seqno : snapshot.unchangedUpTo(rangeUnion);
     this.runNanos = runNanos;
   }

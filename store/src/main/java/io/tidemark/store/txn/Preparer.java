@@ -152,7 +152,7 @@ public final class Preparer {
     if (!(prepared.ending instanceof Ending.Ran ran)
         || !prepared.ranges.isEmpty()
         || prepared.earliestMillis > 0
-        || prepared.runNanos > Reservations.LAPSE_NANOS) {
+        || prepared.runNanos > RerunLimits.LAPSE_NANOS) {
       return false;
     }
     return new Shipment(

@@ -17,9 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of one {@link Rerun}, the sum of their claims, and who waits for them. */
 final class Reservation<T> {
-  /** These two keep short the step in which the sequencer takes the rerun back. */
-  static final int MAX_CALLS = 256;
-
+  /** Keeps short the step in which the sequencer takes the rerun back. */
   private static final int MAX_KEYS = 4096;
 
   /**
@@ -53,7 +51,7 @@ final class Reservation<T> {
   long sentNanos;
 
   /** How long after that it lapses. */
-  long lapseNanos = Reservations.LAPSE_NANOS;
+  long lapseNanos = RerunLimits.LAPSE_NANOS;
 
   private final Set<StoredKey> reads = new HashSet<>();
   private final Set<StoredKey> writes = new HashSet<>();
@@ -88,7 +86,7 @@ final class Reservation<T> {
       nanos += each.nanos;
     }
     return !call.isSlow()
-        && calls <= MAX_CALLS
+        && calls <= RerunLimits.MAX_CALLS
         && keys <= MAX_KEYS
         && (calls <= FEW_CALLS || nanos <= MAX_NANOS);
   }
@@ -107,7 +105,7 @@ final class Reservation<T> {
 
   /** Whether it is one of the {@link LongHolds}. */
   boolean isLong() {
-    return lapseNanos > Reservations.LAPSE_NANOS;
+    return lapseNanos > RerunLimits.LAPSE_NANOS;
   }
 
   void add(Attempt<T> call) {

@@ -27,11 +27,6 @@ import org.jspecify.annotations.Nullable;
  * call that is known to need longer may get one of the {@link LongHolds}.
  */
 final class Reservations<T> {
-  /** A call that ran for longer than this is slow, and a rerun that is away longer is late. */
-  static final long LATE_NANOS = Duration.ofMillis(5).toNanos();
-
-  static final long LAPSE_NANOS = Duration.ofMillis(250).toNanos();
-
   private static final int DEFEATS_BEFORE_TABLES = 3;
   private static final int BYTES_PER_WAITER = 256;
   private static final long LEAST_ROOM_BYTES = 1 << 20;
@@ -42,7 +37,9 @@ final class Reservations<T> {
   private final Lines<T> lines = new Lines<>(this::drawTicket);
   private final Woken<Prepared<T>> woken = new Woken<>();
 
-  /** Those whose reruns are away, oldest first. There are at most {@link Lines#MAX_RERUNS}. */
+  /**
+   * Those whose reruns are away, oldest first. There are at most {@link RerunLimits#MAX_RERUNS}.
+   */
   private final List<Reservation<T>> out = new ArrayList<>();
 
   /** The heap that waiters may take: half as much as the window. */
@@ -133,7 +130,7 @@ final class Reservations<T> {
   /** Ends the reservations of reruns that have been away for too long. */
   void lapse(long nowNanos) {
     this.nowNanos = nowNanos;
-    for (int i = 0; i < out.size() && nowNanos - out.get(i).sentNanos > LAPSE_NANOS; ) {
+    for (int i = 0; i < out.size() && nowNanos - out.get(i).sentNanos > RerunLimits.LAPSE_NANOS; ) {
       Reservation<T> late = out.get(i);
       // The window keeps every write since a reservation began, drained or not.
       boolean crowds = late.isLong() && store.window().bytesAbove(late.sentSeqno) > roomBytes;
@@ -159,11 +156,11 @@ final class Reservations<T> {
 
   /** The next round's reruns, if it is due. */
   List<Rerun<T>> send(long nowNanos) {
-    if (lines.isEmpty() || hasWoken() || out.size() >= Lines.MAX_RERUNS) {
+    if (lines.isEmpty() || hasWoken() || out.size() >= RerunLimits.MAX_RERUNS) {
       return List.of();
     }
     for (Reservation<T> away : out) {
-      if (!away.isSlow() && nowNanos - away.sentNanos <= LATE_NANOS) {
+      if (!away.isSlow() && nowNanos - away.sentNanos <= RerunLimits.LATE_NANOS) {
         return List.of();
       }
     }
@@ -201,7 +198,7 @@ final class Reservations<T> {
               && !(call.wrote
                   && longHolds.tryBegin(call.request.caller(), call.runNanos, nowNanos));
       if (!call.deniedLongHold) {
-        reservation.lapseNanos = call.preparer.timeLimit().toNanos() + LAPSE_NANOS;
+        reservation.lapseNanos = call.preparer.timeLimit().toNanos() + RerunLimits.LAPSE_NANOS;
       }
     }
   }
@@ -224,7 +221,7 @@ final class Reservations<T> {
   private boolean admit(Prepared<T> prepared, long bytes, int ahead) {
     Attempt<T> attempt = prepared.attempt;
     boolean isNew = attempt.ticket == Attempt.NO_TICKET && !attempt.wasDeferred();
-    if (isNew && waitingBytes >= (ahead < Reservation.MAX_CALLS ? roomBytes : roomBytes / 2)) {
+    if (isNew && waitingBytes >= (ahead < RerunLimits.MAX_CALLS ? roomBytes : roomBytes / 2)) {
       turnAway.accept(prepared);
       return false;
     }

@@ -408,7 +408,7 @@ public final class Sequencer<T> {
       hold(prepared, new Outcome.Refused(ClientTransactions.conflict(stale.bytes())));
     } else if (prepared.attempt.request.operation() instanceof Operation.Shipped) {
       hold(prepared, Preparer.RUN_IT_HERE);
-    } else if (prepared.attempt.deniedLongHold && prepared.runNanos > Reservations.LAPSE_NANOS) {
+    } else if (prepared.attempt.deniedLongHold && prepared.runNanos > RerunLimits.LAPSE_NANOS) {
       hold(prepared, tooSlow());
     } else {
       reservations.lost(prepared, stale);

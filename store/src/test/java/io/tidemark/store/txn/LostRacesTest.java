@@ -21,7 +21,7 @@ class LostRacesTest {
   private static final Table TABLE = Table.of("t", Table.Layout.LARGE);
   private static final Bytes HOT = Bytes.utf8("hot");
   private static final Bytes COLD = Bytes.utf8("cold");
-  private static final long SLOW_NANOS = 4 * Reservations.LAPSE_NANOS;
+  private static final long SLOW_NANOS = 4 * RerunLimits.LAPSE_NANOS;
 
   private Leader leader = new Leader(new WindowLimits(1 << 20, 1 << 30, 16));
 
@@ -89,7 +89,7 @@ class LostRacesTest {
   void aStuckRerunLosesItsReservation() {
     Reply loser = loseARace(LostRacesTest::increment);
     Reply rival = add(HOT);
-    leader.nanos += Reservations.LAPSE_NANOS + 1;
+    leader.nanos += RerunLimits.LAPSE_NANOS + 1;
     leader.sequencer.flush(leader.nanos);
     assertThat(rival.outcome).isInstanceOf(Outcome.Applied.class);
 
@@ -103,7 +103,7 @@ class LostRacesTest {
         loseARace(
             tx -> {
               increment(tx);
-              leader.nanos += Reservations.LAPSE_NANOS + 1;
+              leader.nanos += RerunLimits.LAPSE_NANOS + 1;
             });
     for (int tries = 0; tries < 10 && !leader.reruns.isEmpty(); tries++) {
       Rerun<Reply> rerun = leader.reruns.removeFirst();
@@ -156,7 +156,7 @@ class LostRacesTest {
 
     leader.sequencer.flush(leader.nanos + limitNanos);
     assertThat(rival.outcome).isNull();
-    leader.sequencer.flush(leader.nanos + limitNanos + Reservations.LAPSE_NANOS + 1);
+    leader.sequencer.flush(leader.nanos + limitNanos + RerunLimits.LAPSE_NANOS + 1);
     assertThat(rival.outcome).isInstanceOf(Outcome.Applied.class);
   }
 
@@ -187,7 +187,7 @@ class LostRacesTest {
       leader.store.drain();
     }
 
-    leader.sequencer.flush(leader.nanos + Reservations.LAPSE_NANOS + 1);
+    leader.sequencer.flush(leader.nanos + RerunLimits.LAPSE_NANOS + 1);
 
     assertThat(rival.outcome).isInstanceOf(Outcome.Applied.class);
   }
@@ -222,7 +222,7 @@ class LostRacesTest {
         });
     Reply rival = add(HOT);
 
-    leader.sequencer.flush(leader.nanos + Reservations.LAPSE_NANOS + 1);
+    leader.sequencer.flush(leader.nanos + RerunLimits.LAPSE_NANOS + 1);
 
     assertThat(rival.outcome).isInstanceOf(Outcome.Applied.class);
   }
@@ -250,7 +250,7 @@ class LostRacesTest {
       Rerun<Reply> rerun = leader.reruns.removeFirst();
       rerun.run();
       add(HOT);
-      leader.nanos += Reservations.LAPSE_NANOS + 1;
+      leader.nanos += RerunLimits.LAPSE_NANOS + 1;
       leader.sequencer.flush(leader.nanos);
       leader.sequencer.resume(rerun);
       leader.sequencer.flush(leader.nanos);

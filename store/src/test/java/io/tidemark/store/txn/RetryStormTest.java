@@ -167,7 +167,7 @@ class RetryStormTest {
       race(
           2,
           tx -> {
-            leader.nanos += Reservations.LATE_NANOS + 1;
+            leader.nanos += RerunLimits.LATE_NANOS + 1;
             increment(tx, key);
           });
       leader.nanos = 0;
@@ -175,7 +175,7 @@ class RetryStormTest {
     int slow = leader.reruns.size();
     List<Reply> quick = race(2, tx -> increment(tx, HOT));
 
-    assertThat(leader.reruns).hasSize(slow + 1).hasSizeLessThan(Lines.MAX_RERUNS);
+    assertThat(leader.reruns).hasSize(slow + 1).hasSizeLessThan(RerunLimits.MAX_RERUNS);
     leader.reruns.addFirst(leader.reruns.removeLast());
     finishOneRerun();
     assertThat(quick).allMatch(reply -> reply.outcome instanceof Outcome.Applied);

@@ -149,10 +149,10 @@ class StuckRerunsTest {
           leader.nanos += Duration.ofMillis(260).toNanos();
           leader.finishReruns();
         };
-    List<Reply> replies = loseARace(Lines.MAX_RERUNS);
+    List<Reply> replies = loseARace(RerunLimits.MAX_RERUNS);
     leader.finishReruns();
 
-    assertThat(stuck).isEqualTo(Lines.MAX_RERUNS / 4);
+    assertThat(stuck).isEqualTo(RerunLimits.MAX_RERUNS / 4);
     assertThat(replies).allMatch(reply -> reply.outcome != null);
   }
 }
