@@ -222,7 +222,8 @@ public final class DataFolder implements AutoCloseable {
    */
   public Path logLinksPath() {
     try {
-      return Files.exists(logPath()) && !Files.getFileStore(logPath()).equals(Files.getFileStore(path))
+      return Files.exists(logPath())
+              && !Files.getFileStore(logPath()).equals(Files.getFileStore(path))
           ? logPath().resolve(".unflushed")
           : path.resolve("unflushed");
     } catch (IOException e) {

@@ -3,7 +3,6 @@ package io.tidemark.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.disk.SimulatedDisk;
 import java.util.List;
 import java.util.Random;

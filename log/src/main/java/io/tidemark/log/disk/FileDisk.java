@@ -148,7 +148,8 @@ public final class FileDisk implements Disk {
   public boolean hasSameFileAs(FileDisk other, String existing) {
     try {
       for (String name : list()) {
-        if (!lacks(name) && Files.isSameFile(folder.resolve(name), other.folder.resolve(existing))) {
+        if (!lacks(name)
+            && Files.isSameFile(folder.resolve(name), other.folder.resolve(existing))) {
           return true;
         }
       }

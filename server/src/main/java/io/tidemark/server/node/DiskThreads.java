@@ -1,6 +1,5 @@
 package io.tidemark.server.node;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.log.Log;
 import io.tidemark.server.replica.Replica;
 import io.tidemark.store.Store;

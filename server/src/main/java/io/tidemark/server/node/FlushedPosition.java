@@ -1,6 +1,5 @@
 package io.tidemark.server.node;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Envelope;
@@ -34,11 +33,9 @@ final class FlushedPosition {
     return file.read().ifSound();
   }
 
-  /** Says false if the disk was too full for it. */
-  @CanIgnoreReturnValue
-  synchronized boolean save(TxId flushed, LongFunction<LogPosition> positions) {
+  synchronized void save(TxId flushed, LongFunction<LogPosition> positions) {
     if (flushed.equals(saved)) {
-      return true;
+      return;
     }
     try {
       LogPosition position = positions.apply(flushed.seqno());
@@ -46,11 +43,11 @@ final class FlushedPosition {
         file.write(position);
         saved = flushed;
       }
-    } catch (IllegalArgumentException | TrimmedException | DamagedLogException _) {
+    } catch (IllegalArgumentException
+        | TrimmedException
+        | DamagedLogException
+        | DiskFullException _) {
       // The log has yet to follow an install, or the disk is at fault. A later call tries again.
-    } catch (DiskFullException _) {
-      return false;
     }
-    return true;
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.server.node;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.log.BirthMark;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.DataFolder;
@@ -178,7 +177,7 @@ record Storage(
     Path aside = Files.createDirectories(folder.path().resolve(SET_ASIDE));
     Path target = Files.createTempDirectory(aside, "");
     // The log goes first: an engine without its log is found damaged again after a crash here.
-    for (Path part : List.of(folder.logPath(), folder.enginePath())) {
+    for (Path part : List.of(folder.logLinksPath(), folder.logPath(), folder.enginePath())) {
       if (Files.exists(part)) {
         Files.move(part, target.resolve(part.getFileName()));
         FileDisk.sync(folder.path());
@@ -200,13 +199,7 @@ record Storage(
   public void close() {
     log.close();
     engine.close();
-    savePositionInClosedLog();
-  }
-
-  /** Says false if the disk was too full for it. */
-  @CanIgnoreReturnValue
-  boolean savePositionInClosedLog() {
-    return flushedPosition.save(engine.flushed(), this::positionInClosedLog);
+    flushedPosition.save(engine.flushed(), this::positionInClosedLog);
   }
 
   /** No other thread uses the entries in memory any more, and they outlast a file that is gone. */

@@ -129,6 +129,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
     requireUnrevokedMembers(config, revoked::containsKey);
     try (var data = DataFolder.openToRestore(config.data(), config.lineage(), config.name())) {
       Folders.deleteTree(data.enginePath());
+      Folders.deleteTree(data.logLinksPath());
       Folders.deleteTree(data.logPath());
       var options =
           EngineOptions.DEFAULT.withMemoryBytes(Memory.given().engineBytes(config.budget()));

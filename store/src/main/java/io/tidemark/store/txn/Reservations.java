@@ -4,7 +4,6 @@ import io.tidemark.store.Store;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tidemark.api.Bytes;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
@@ -17,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,7 +41,8 @@ class DeletedLogIT {
 
   @ParameterizedTest
   @EnumSource(names = {"AMPLE", "OVER_QUOTA"})
-  void aLoneNodeThatIsKilledJustAfterTheDeletionKeepsWhatItHadConfirmed(Room room) throws IOException {
+  void aLoneNodeThatIsKilledJustAfterTheDeletionKeepsWhatItHadConfirmed(Room room)
+      throws IOException {
     assertKeepsAll(room, true);
   }
 

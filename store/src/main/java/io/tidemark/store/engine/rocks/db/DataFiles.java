@@ -12,12 +12,10 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +25,12 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 import org.rocksdb.SstFileReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * RocksDB's table and blob files, which never change, and their checks. Each file has a checksum
- * of all its bytes, unless release 0.1.0 wrote it.
+ * RocksDB's table and blob files, which never change, and their checks. Each file has a checksum of
+ * all its bytes, unless release 0.1.0 wrote it.
  *
  * <p>RocksDB computes that checksum for an ingested table by reading the file back, so it would
  * vouch for whatever the disk had stored. Only the checksums of a table's blocks are computed from

@@ -7,7 +7,6 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.buffer.Layers;
-import io.tidemark.store.engine.rocks.buffer.RowMerge;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -64,9 +63,18 @@ public record StagedFiles(long number, List<Column> columns, @Nullable Segment s
           columns.add(column);
           Path path = files.path(database.folder(), column);
           if (column == Column.RECORD) {
-            grown = DataFiles.writeChecked(path, () -> TableFile.append(database, segment, path, layers.merge(column), pace));
+            grown =
+                DataFiles.writeChecked(
+                    path,
+                    () -> TableFile.append(database, segment, path, layers.merge(column), pace));
           } else {
-            var _ = DataFiles.writeChecked(path, () -> { TableFile.write(database, column, path, layers.merge(column), pace); return path; });
+            var _ =
+                DataFiles.writeChecked(
+                    path,
+                    () -> {
+                      TableFile.write(database, column, path, layers.merge(column), pace);
+                      return path;
+                    });
           }
         }
       }

@@ -49,8 +49,7 @@ class BadlyStoredTableTest {
     assertThatThrownBy(() -> DataFiles.writeChecked(table(), () -> writeTable(true)))
         .hasMessageContaining("did not store")
         .isInstanceOfSatisfying(
-            EngineException.class,
-            e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.FAILED))
+            EngineException.class, e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.FAILED))
         .hasNoCause();
   }
 
