@@ -44,11 +44,12 @@ A roll call could truncate before clients had shown their heads. And all members
 The usual seeds never lose a commit, and their model knows one history. So `bin/simulate --disasters` has a model of its own, a tree of entries by ID and hash.
 Mixing both kinds of fault in one run was not tried: it would have dealt every old seed anew, and the old checks would have ended at the first loss.
 
-All stories passed when these seeds were first run. The seeds found four bugs, and reading their traces two more. All were in how a recovery ends a fork, where every story had kept the majority's side or emptied it first.
+All stories passed when these seeds were first run. The seeds found five bugs, and reading their traces two more. All were in how a recovery ends a fork, where every story had kept the majority's side or emptied it first.
 
 | Bug | Seen in | Page |
 | --- | --- | --- |
 | Both sides served again between `recover` and its break | 3 of 300 seeds | [The end of a fork](bugs/recovery-frees-both-sides-of-a-fork.md) |
+| After the first fix, a follower still answered before its own log had committed the break | 7 of 1,500 | The same |
 | A given-up majority waited for ever for a log that it could not copy, and gave no advice | 1 of 700 | The same |
 | It got no answer at all, if its last ID fell inside an entry of the other side | 1 of 2,000 | The same |
 | A given-up majority could elect one of its own | A trace | The same |

@@ -200,7 +200,9 @@ final class Floors {
     }
     all.removeIf(this::judgeAgain);
     long latestEpoch = latestEpoch();
-    all.removeIf(kept -> kept.floor.id().term() < latestEpoch);
+    // A fork is remembered until the break is committed here, and not only on the leader.
+    all.removeIf(
+        kept -> kept.floor.id().term() < latestEpoch && (recovering == null || !kept.contradicted));
     lacksAny = false;
     forked = false;
     long proved = 0;
