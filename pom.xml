@@ -20,6 +20,7 @@
     <module>store</module>
     <module>ledger</module>
     <module>client</module>
+    <module>replica</module>
     <module>server</module>
     <module>admin</module>
     <module>cli</module>
@@ -114,6 +115,11 @@
       <dependency>
         <groupId>io.tidemark</groupId>
         <artifactId>tidemark-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-replica</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,7 +19,7 @@ Changes that only follow a new signature, or only add cases, are left out. No se
 | `MovedMemberTest` | A known issue and its twin stop every node for a second | As strict. The assertions are the same, and the issue stays open |
 | `RetirementIT` | No period from the first row on may be reported, where it was period 0 | Stricter |
 | `DamagedReplicaIT` | The uptime counts from the log's line on the damage | As strict |
-| `OffersTest`, `LostRacesTest` | No longer known issues | As strict. The assertions are the same |
+| `InflightProposalsTest`, `LostRacesTest` | No longer known issues | As strict. The assertions are the same |
 | The simulator's `Machine`, `Storage` and planted bug | Machines have a logbook. The patch follows the code | As strict. A lost disk loses the logbook, unless a test keeps it |
 | A tester's recorded check, outside this repository | A Pending write with `ahead_of_reads` is owed no `ROLLED_BACK`. This was changed after a run had failed | Weaker: see below |
 

@@ -20,15 +20,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-wire</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-consensus</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-store</artifactId>
+      <artifactId>tidemark-replica</artifactId>
     </dependency>
     <dependency>
       <groupId>com.linecorp.armeria</groupId>

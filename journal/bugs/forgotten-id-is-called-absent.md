@@ -12,7 +12,7 @@ reproduced it in-process, not on real nodes.
 **Fix.** Where there is such a floor, the look-up of an undated ID that is not found is `TOO_OLD`, and names the date since which it has not run. So is a cancel, unless it states a
 later first attempt. The HTTPS header, the Java client and the command can now state one for a cancel.
 
-**Test.** `ResendsTest.whatTheFirstReleaseMayHaveForgottenIsNeitherCalledAbsentNorCancelled`, seen to fail without the fix. The header has `RoutesTest.aCancelCarriesItsFirstAttempt`,
+**Test.** `ResendsTest.whatTheFirstReleaseMayHaveForgottenIsNeitherCalledAbsentNorCancelled`, seen to fail without the fix. The header has `HttpRoutesTest.aCancelCarriesItsFirstAttempt`,
 the Java client `WritesTest.aCancelStatesAFirstAttemptOnlyIfItIsGivenOne`, and the option a line in `CommandsIT`. Each of those three was seen to fail when its layer drops the time.
 
 **Cost.** On such a cluster that holds for good, also for IDs that are new. UUIDs of version 7, which the Java client makes, are not affected. IDs with a day [are](value-date-hides-a-forgotten-id.md).

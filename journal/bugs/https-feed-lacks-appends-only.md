@@ -10,6 +10,6 @@ Kind: promise. State: fixed.
 
 **Fix.** The route takes it.
 
-**Test.** `RoutesTest.aFeedCanAskForAppendsOnly`, seen to fail without the fix.
+**Test.** `HttpRoutesTest.aFeedCanAskForAppendsOnly`, seen to fail without the fix.
 
 **Cost.** None.

@@ -22,5 +22,5 @@ its calls' arguments as text.
 
 ## The test
 
-`RoutesTest.aBodyIsRefusedAtItsFirstMistakeWithoutReadingTheRest` and
+`HttpRoutesTest.aBodyIsRefusedAtItsFirstMistakeWithoutReadingTheRest` and
 `BatchTest.aCallsArgumentsAreKeptAsTextSinceATreeTakesFiftyTimesTheSpace`. Both failed without the fix.

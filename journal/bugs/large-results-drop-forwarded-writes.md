@@ -23,7 +23,7 @@ next result is taken from the last ones, and is at first the largest possible.
 
 ## Test
 
-`OffersTest.aBankAwaitsOnlyAMegabyteOfResultsAndOthersPassIt`. Seen to fail without the fix.
+`InflightProposalsTest.aBankAwaitsOnlyAMegabyteOfResultsAndOthersPassIt`. Seen to fail without the fix.
 
 ## Cost
 
@@ -43,7 +43,7 @@ An identity whose calls had small results was believed for its next burst of lar
 The leader now paces what is large. `LargeAnswers` keeps 512 KiB of results and errors over 1 KiB on the way to a node, which confirms each such message. Identities take turns, small answers pass, and a question
 no longer has every result of a proposal sent again. The estimate never falls under 4 KiB, so the leader holds at most 16 MiB for an identity at a node. The same case then failed none of 802 writes, and the slowest took 0.2 s.
 
-Three new cases in `ReceiptsTest` and two in `OffersTest` were seen to fail without it.
+Three new cases in `ProposalDeduplicatorTest` and two in `InflightProposalsTest` were seen to fail without it.
 
 It costs one more field in `PeerProposal`. A node gets 512 KiB of large results in a round trip, and an identity has at most 256 calls at the leader through one follower, which also holds
 for its plain writes while releases are mixed. A follower that does not confirm gets 512 KiB a second. A leader that hands over sends what it owes unpaced.

@@ -30,7 +30,7 @@ a write that commits and for one that is refused.
 
 ## Test
 
-`ReceiptsTest`, which is new, and `WritePathTest.lostAndRepeatedMessagesRunNoWriteTwiceAndLoseNone`. Neither was seen to
+`ProposalDeduplicatorTest`, which is new, and `WritePathTest.lostAndRepeatedMessagesRunNoWriteTwiceAndLoseNone`. Neither was seen to
 fail, as the faulty code is gone.
 
 ## Cost

@@ -10,7 +10,7 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** A header that is not UTF-8 is `BAD_REQUEST`. The error gives the URL at which those very bytes can be looked up.
 
-**Test.** `RoutesTest.aRequestIdInAHeaderIsUtf8AsInAUrl`, seen to fail without the fix.
+**Test.** `HttpRoutesTest.aRequestIdInAHeaderIsUtf8AsInAUrl`, seen to fail without the fix.
 
 **Cost.** A program that sent such IDs only in headers was right, and must now change. Its resend of a request from before the upgrade gets that error in place of its outcome. The changelog has the step.
 

@@ -10,7 +10,7 @@ Kind: crash or hang. State: partly fixed.
 
 **Fix.** Before data is set aside, the same damage must show at five openings in a row, and the log's disk must work after each. Otherwise the node goes on if it can, or exits.
 
-**Tests.** `SalvageTest.aReadThatFailsOnceAfterTheLogIsOpenSetsNothingAside`, seen to fail without the fix, and `PassingReadErrorIT.aNodeWhoseWholeVolumeIsOutOfReachSetsNothingAside`, which is the tester's case.
+**Tests.** `StartupRecoveryTest.aReadThatFailsOnceAfterTheLogIsOpenSetsNothingAside`, seen to fail without the fix, and `PassingReadErrorIT.aNodeWhoseWholeVolumeIsOutOfReachSetsNothingAside`, which is the tester's case.
 
 **Cost.** Data that is really damaged is opened five times before it is set aside.
 

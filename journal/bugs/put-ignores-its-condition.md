@@ -10,4 +10,4 @@ Kind: wrong answer. State: fixed.
 
 **Rejected.** Honouring `If-Match` on a key. It would be a second way to do what a commit's `reads` do, with ETags and a status of its own, and no gRPC or Java counterpart.
 
-**Test.** `RoutesTest.aHeaderThatWouldQualifyAChangeIsRefusedByName`, seen to fail without the fix.
+**Test.** `HttpRoutesTest.aHeaderThatWouldQualifyAChangeIsRefusedByName`, seen to fail without the fix.

@@ -17,6 +17,6 @@ archive, the engine and the client. Two had none:
 
 `formats.md` also had old figures for the streams and the queue of the lane for entries.
 
-**Test.** `ReceiptsTest.whatIsOwedToAProcessThatHasGoneIsLetGoAndItsLateCopyStillDropped` and `NodeEnvironmentTest`. Both were seen to fail without the fix. Neither fault was shown on real nodes.
+**Test.** `ProposalDeduplicatorTest.whatIsOwedToAProcessThatHasGoneIsLetGoAndItsLateCopyStillDropped` and `NodeEnvironmentTest`. Both were seen to fail without the fix. Neither fault was shown on real nodes.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Kind: crash. State: fixed.
 shows what a quota allows, so it writes a file of 8 MiB to find out.
 
 **Test.** `FullDiskIT.aNodeServesReadsWhileItsQuotaIsExhaustedAndWritesAfterwards` and
-`aDiskThatIsFullJustAsACheckpointIsInstalledIsWaitedFor`, and the engine's `FailuresTest`. All fail at 9bd4e92.
+`aDiskThatIsFullJustAsACheckpointIsInstalledIsWaitedFor`, and the engine's `EngineFailuresTest`. All fail at 9bd4e92.
 
 **Cost.** The node may close its connections as it resumes. An embedded store must be opened again after a quota.

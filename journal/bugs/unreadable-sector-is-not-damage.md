@@ -17,7 +17,7 @@ A tester later saw one exit with 70 at an unreadable tail of the log. On three r
 Only a new segment's first block did, which the writer reads back just after syncing it. That counts as a failed write, and was left so.
 
 **Test.** `DamageTest.aSectorThatCannotBeReadIsReportedEvenInTheLastWrite` and `aSectorThatCannotBeReadCostsOnlyItsOwnRecords`, the engine's
-`FailuresTest` and `DamagedStateIT.aFileThatCannotBeReadIsRepaired` fail at 9bd4e92. The front's `FailuresTest` fails without its line.
+`EngineFailuresTest` and `DamagedStateIT.aFileThatCannotBeReadIsRepaired` fail at 9bd4e92. The front's `EngineFailuresTest` fails without its line.
 
 **Cost.** A disk that loses a sector of every new copy has its node fetch one after another. Neither Java nor RocksDB gives the error's
 number, so it is known by its text.

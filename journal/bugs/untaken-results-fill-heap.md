@@ -13,6 +13,6 @@ connection's thread.
 **Fix.** An identity that is past its share of untaken replies starts no write. Its writes wait in its own queue, and get `OVERLOADED` after 8 s. Results that wait for their commit
 share 32 MiB.
 
-**Test.** `OffersTest.aBankThatTakesNoRepliesStartsNoWrite` and `resultsThatWaitForTheirCommitAreBounded`. Both were seen to fail without the fix.
+**Test.** `InflightProposalsTest.aBankThatTakesNoRepliesStartsNoWrite` and `resultsThatWaitForTheirCommitAreBounded`. Both were seen to fail without the fix.
 
 **Cost.** One identity has at most about 256 results of the largest size waiting for their commit. Its stalled sessions hold up its sound ones.

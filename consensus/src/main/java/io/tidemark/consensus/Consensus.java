@@ -3,15 +3,29 @@ package io.tidemark.consensus;
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
-import io.tidemark.consensus.Host.LogRead;
+import io.tidemark.consensus.contact.Health;
+import io.tidemark.consensus.contact.Roster;
 import io.tidemark.consensus.history.HashCheck;
+import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.history.Verdict;
+import io.tidemark.consensus.host.ConsensusSettings;
+import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.Host.LogRead;
+import io.tidemark.consensus.host.Timing;
+import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.rejoin.RecoveryPlan;
+import io.tidemark.consensus.replication.DiskReads;
+import io.tidemark.consensus.role.Follower;
+import io.tidemark.consensus.role.Leader;
+import io.tidemark.consensus.role.RaftRoles;
+import io.tidemark.consensus.role.RollCall;
+import io.tidemark.consensus.state.HardState;
+import io.tidemark.consensus.state.ReplicatedLog;
 import io.tidemark.log.Ancestry;
-import io.tidemark.log.Entry;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
 import io.tidemark.log.WitnessState;
@@ -46,7 +60,7 @@ public final class Consensus {
   private final Health health;
   private final Roster roster;
   private final DiskReads reads;
-  private final Roles roles;
+  private final RaftRoles roles;
   private final int protocol;
 
   /**
@@ -60,7 +74,7 @@ public final class Consensus {
    * @param random draws the boot ID, so it must not repeat across starts
    */
   public Consensus(
-      Settings settings,
+      ConsensusSettings settings,
       Log disk,
       TxId committed,
       @Nullable WitnessState witness,
@@ -74,7 +88,7 @@ public final class Consensus {
     health = new Health(settings.timing());
     roster = new Roster(settings, state, log, health, host, random);
     reads = new DiskReads(log, settings.timing(), settings.messageBytes(), host);
-    roles = new Roles(settings, state, log, roster, health, reads, host, clock);
+    roles = new RaftRoles(settings, state, log, roster, health, reads, host, clock);
   }
 
   /** Takes a message from either lane. The transport has checked that it is from this cluster. */
@@ -83,7 +97,7 @@ public final class Consensus {
   }
 
   /** Answers {@link Host#readLog}. Entries that have been truncated since are ignored. */
-  public void logRead(LogRead read, List<Entry> entries) {
+  public void logRead(LogRead read, List<LogEntry> entries) {
     if (reads.finish(read, entries)) {
       roles.logRead(read, entries);
     }
@@ -134,9 +148,9 @@ public final class Consensus {
   /**
    * Judges a head against the committed log. It changes nothing.
    *
-   * @param onDisk what a reader of the log on disk found, after {@link Verdict#TOO_OLD}
+   * @param onDisk what a reader of the log on disk found, after {@link HeadVerdict#TOO_OLD}
    */
-  public Verdict judge(Head head, HashCheck onDisk) {
+  public HeadVerdict judge(Head head, HashCheck onDisk) {
     return log.judge(head, log.committed(), onDisk);
   }
 
@@ -149,7 +163,7 @@ public final class Consensus {
    * Appends a batch of this term that follows the log's last entry. {@link #canPropose()} must have
    * been true since the last input. The next {@link #advance()} sends it.
    */
-  public void propose(Entry entry) {
+  public void propose(LogEntry entry) {
     Check.that(
         isLeader() && entry.term() == term(), "only the term's leader proposes", term(), entry);
     log.append(entry);

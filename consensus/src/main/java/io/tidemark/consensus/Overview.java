@@ -3,7 +3,15 @@ package io.tidemark.consensus;
 import static java.util.stream.Collectors.toMap;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.contact.Contact;
+import io.tidemark.consensus.contact.Health;
+import io.tidemark.consensus.contact.Roster;
 import io.tidemark.consensus.history.Stop;
+import io.tidemark.consensus.replication.Progress;
+import io.tidemark.consensus.role.Leader;
+import io.tidemark.consensus.role.RaftRole;
+import io.tidemark.consensus.state.HardState;
+import io.tidemark.consensus.state.ReplicatedLog;
 import io.tidemark.log.Membership;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
@@ -70,7 +78,7 @@ public record Overview(
   }
 
   static Overview of(
-      Role role, HardState state, ReplicatedLog log, Roster roster, Health health, long now) {
+      RaftRole role, HardState state, ReplicatedLog log, Roster roster, Health health, long now) {
     Membership membership = log.membership();
     long last = log.last().seqno();
     var members = new ArrayList<Member>();
@@ -116,7 +124,7 @@ public record Overview(
         List.copyOf(members));
   }
 
-  private static @Nullable String waitingFor(Role role, long now) {
+  private static @Nullable String waitingFor(RaftRole role, long now) {
     Stop stop = role.stop();
     return stop == null || stop.kind() == Stop.Kind.MISSING
         ? role.waitingFor(now)

@@ -3,7 +3,8 @@
  *
  * <p>The package starts no threads and does no I/O. One thread steps {@link
  * io.tidemark.consensus.Consensus}, which is given its log, clock, randomness and {@link
- * io.tidemark.consensus.Host}, so one seed replays it. Start reading there, then at {@code Roles}.
+ * io.tidemark.consensus.host.Host}, so one seed replays it. Start reading there, then at {@code
+ * RaftRoles}.
  *
  * <p>Invariants:
  *

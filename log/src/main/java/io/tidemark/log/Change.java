@@ -4,7 +4,7 @@ package io.tidemark.log;
 sealed interface Change {
   long ticket();
 
-  record Append(long ticket, Entry entry, LogPosition end, long released) implements Change {}
+  record Append(long ticket, LogEntry entry, LogPosition end, long released) implements Change {}
 
   /**
    * The log goes on from {@code at}. A reset also drops what came before; a truncation keeps it.

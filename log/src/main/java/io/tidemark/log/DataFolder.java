@@ -23,9 +23,9 @@ public final class DataFolder implements AutoCloseable {
   /** Where the folder's random ID is kept, with any founding order that it has been given. */
   public static final String LABEL_FOLDER = "disk";
 
-  private static final Envelope IDENTITY = new Envelope("TMID", 1, "data folder");
+  private static final FileEnvelope IDENTITY = new FileEnvelope("TMID", 1, "data folder");
   private static final String IDENTITY_FILE = "identity";
-  private static final Envelope MEMBERS = new Envelope("TMMB", 1, "member list");
+  private static final FileEnvelope MEMBERS = new FileEnvelope("TMMB", 1, "member list");
   private static final String MEMBERS_FILE = "members";
   private static final String LOCK_FILE = "lock";
   private static final String RESTORING_FILE = "restoring";

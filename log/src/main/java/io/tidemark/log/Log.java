@@ -33,13 +33,13 @@ public interface Log {
    * The entries in memory that follow {@code seqno}: at least one unless it is the last position,
    * and then as many as fit in {@code maxBytes}. Needs {@code seqno >= memoryBase()}.
    */
-  List<Entry> entriesAfter(long seqno, int maxBytes);
+  List<LogEntry> entriesAfter(long seqno, int maxBytes);
 
   /** The running hash and terms at {@code seqno}, if that is an entry's end still in memory. */
   Optional<LogPosition> positionAt(long seqno);
 
   /** Adds the entry that follows {@link #last()}. */
-  void append(Entry entry);
+  void append(LogEntry entry);
 
   /** Drops all entries after {@code seqno}, which is at or above the last {@link #release}. */
   void truncateAfter(long seqno);

@@ -31,7 +31,7 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
   }
 
   /** The position after {@code entry}, which must come next. */
-  public LogPosition after(Entry entry) {
+  public LogPosition after(LogEntry entry) {
     if (entry.firstSeqno() != id.seqno() + 1) {
       throw new IllegalArgumentException("%s does not follow %s".formatted(entry, id));
     }
@@ -40,11 +40,11 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     next = mix(next, (long) entry.payload().length << Byte.SIZE | entry.kind().code());
     next = mix(next, entry.checksum());
     TermHistory termsAfter =
-        entry.kind() == Entry.Kind.RECOVERY
+        entry.kind() == LogEntry.Kind.RECOVERY
             ? terms.afterRecovery(entry.term(), entry.firstSeqno(), committedTermIn(entry))
             : terms.with(entry.term(), entry.firstSeqno());
     MemberHistory membersAfter = members;
-    if (entry.kind() == Entry.Kind.MEMBERS) {
+    if (entry.kind() == LogEntry.Kind.MEMBERS) {
       var payload = ByteBuffer.wrap(entry.payload());
       membersAfter = members.with(entry.lastSeqno(), Membership.decode(payload));
       if (payload.remaining() >= HistoryId.BYTES) {
@@ -79,7 +79,7 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
   }
 
   /** An entry that names none reaches back over no term. */
-  private long committedTermIn(Entry recovery) {
+  private long committedTermIn(LogEntry recovery) {
     byte[] payload = recovery.payload();
     return payload.length < Long.BYTES ? id.term() : ByteBuffer.wrap(payload).getLong();
   }

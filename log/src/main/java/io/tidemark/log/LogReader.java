@@ -19,7 +19,7 @@ public interface LogReader {
    * @throws TrimmedException if {@code seqno} is below {@link #base()}
    * @throws DamagedLogException if synced data fails its checksum
    */
-  List<Entry> read(long seqno, int maxBytes);
+  List<LogEntry> read(long seqno, int maxBytes);
 
   /** The running hash and terms at the end of a durable entry. Throws like {@link #read}. */
   LogPosition positionAt(long seqno);

@@ -73,7 +73,7 @@ final class LogTail implements Log {
   }
 
   @Override
-  public List<Entry> entriesAfter(long seqno, int maxBytes) {
+  public List<LogEntry> entriesAfter(long seqno, int maxBytes) {
     if (seqno < memoryBase()) {
       throw new IllegalArgumentException(
           "memory holds the entries after %d, not after %d".formatted(memoryBase(), seqno));
@@ -87,7 +87,7 @@ final class LogTail implements Log {
   }
 
   @Override
-  public void append(Entry entry) {
+  public void append(LogEntry entry) {
     LogPosition end = recent.add(entry);
     appendedBytes += entry.payload().length;
     writer.submit(new Change.Append(++ticket, entry, end, released));

@@ -26,7 +26,7 @@ public final class Logbook {
   private static final Logger LOG = LoggerFactory.getLogger(Logbook.class);
 
   /** Release 0.2.0 reads and writes the ID in the first copy, and ignores the rest. */
-  private static final Framing FORMAT = new TwoCopies(new Envelope("TMLB", 1, "logbook"));
+  private static final Framing FORMAT = new TwoCopies(new FileEnvelope("TMLB", 1, "logbook"));
 
   /**
    * A commit that was on the node's disk.

@@ -13,7 +13,7 @@ final class RecentEntries {
   private static final int OVERHEAD_BYTES = 128;
 
   /** It holds no position, or each election in memory would keep its own copy of all terms. */
-  private record Slot(Entry entry, long hash) {}
+  private record Slot(LogEntry entry, long hash) {}
 
   // Slots before `first` are null; they are removed in bulk, which keeps eviction O(1) on average.
   private final List<@Nullable Slot> slots = new ArrayList<>();
@@ -37,18 +37,18 @@ final class RecentEntries {
     return end;
   }
 
-  LogPosition add(Entry entry) {
+  LogPosition add(LogEntry entry) {
     end = end.after(entry);
     slots.add(new Slot(entry, end.hash()));
     bytes += cost(entry);
     return end;
   }
 
-  List<Entry> after(long seqno, int maxBytes) {
-    List<Entry> entries = new ArrayList<>();
+  List<LogEntry> after(long seqno, int maxBytes) {
+    List<LogEntry> entries = new ArrayList<>();
     long taken = 0;
     for (int i = firstEndingAfter(seqno); i < slots.size(); i++) {
-      Entry entry = slot(i).entry();
+      LogEntry entry = slot(i).entry();
       taken += entry.payload().length;
       if (taken > maxBytes && !entries.isEmpty()) {
         break;
@@ -109,7 +109,7 @@ final class RecentEntries {
     return Objects.requireNonNull(slots.get(index));
   }
 
-  private static long cost(Entry entry) {
+  private static long cost(LogEntry entry) {
     return OVERHEAD_BYTES + (long) entry.payload().length;
   }
 }

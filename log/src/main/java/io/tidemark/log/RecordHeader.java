@@ -15,7 +15,7 @@ record RecordHeader(
     long term,
     long firstSeqno,
     int count,
-    Entry.Kind kind,
+    LogEntry.Kind kind,
     int payloadBytes,
     int payloadChecksum,
     long hash,
@@ -26,7 +26,7 @@ record RecordHeader(
   private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
   static RecordHeader of(Change.Append append, int syncedOffset) {
-    Entry entry = append.entry();
+    LogEntry entry = append.entry();
     return new RecordHeader(
         entry.term(),
         entry.firstSeqno(),
@@ -48,14 +48,15 @@ record RecordHeader(
     out.putLong(salt).putLong(term).putLong(firstSeqno).putInt(count).put(kind.code());
     out.putInt(payloadBytes).putInt(payloadChecksum).putLong(hash);
     out.putLong(released).putInt(syncedOffset);
-    out.putInt(Envelope.crc(out.slice(start, CHECKED_BYTES)));
+    out.putInt(FileEnvelope.crc(out.slice(start, CHECKED_BYTES)));
   }
 
   /** The header at {@code index}, or null if no intact header of this segment is there. */
   static @Nullable RecordHeader decode(long salt, ByteBuffer bytes, int index) {
     if (bytes.limit() - index < BYTES
         || bytes.getLong(index) != salt
-        || bytes.getInt(index + CHECKED_BYTES) != Envelope.crc(bytes.slice(index, CHECKED_BYTES))) {
+        || bytes.getInt(index + CHECKED_BYTES)
+            != FileEnvelope.crc(bytes.slice(index, CHECKED_BYTES))) {
       return null;
     }
     ByteBuffer in = bytes.slice(index, BYTES).position(Long.BYTES);
@@ -63,7 +64,7 @@ record RecordHeader(
         in.getLong(),
         in.getLong(),
         in.getInt(),
-        Entry.Kind.fromCode(in.get()),
+        LogEntry.Kind.fromCode(in.get()),
         in.getInt(),
         in.getInt(),
         in.getLong(),

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
   static final String SUFFIX = ".seg";
 
-  private static final Envelope HEADER = new Envelope("TMLG", 2, 3, "log segment");
+  private static final FileEnvelope HEADER = new FileEnvelope("TMLG", 2, 3, "log segment");
   private static final int INDEX_STEP_BYTES = 64 << 10;
 
   final long number;

@@ -46,7 +46,7 @@ final class SegmentCursor implements AutoCloseable {
   }
 
   /** The entry under the header just returned, or null if its payload is not intact. */
-  @Nullable Entry entry(RecordHeader header) {
+  @Nullable LogEntry entry(RecordHeader header) {
     var payload = ByteBuffer.allocate(header.payloadBytes());
     int start = offset + RecordHeader.BYTES;
     int buffered = Math.min(payload.capacity(), buffer.limit() - (start - bufferOffset));
@@ -56,8 +56,8 @@ final class SegmentCursor implements AutoCloseable {
       return null;
     }
     try {
-      Entry entry =
-          Entry.unpack(
+      LogEntry entry =
+          LogEntry.unpack(
               header.term(), header.firstSeqno(), header.count(), header.kind(), payload.array());
       return entry.checksum() == header.payloadChecksum() ? entry : null;
     } catch (IllegalArgumentException damaged) {

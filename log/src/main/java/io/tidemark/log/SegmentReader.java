@@ -26,7 +26,7 @@ final class SegmentReader implements LogReader {
   }
 
   @Override
-  public List<Entry> read(long seqno, int maxBytes) {
+  public List<LogEntry> read(long seqno, int maxBytes) {
     return inSegmentOf(seqno, List.of(), segment -> readFrom(segment, seqno, maxBytes));
   }
 
@@ -66,18 +66,18 @@ final class SegmentReader implements LogReader {
     }
   }
 
-  private List<Entry> readFrom(Segment segment, long seqno, int maxBytes) {
+  private List<LogEntry> readFrom(Segment segment, long seqno, int maxBytes) {
     LogPosition end = segment.end;
     if (seqno >= end.seqno()) {
       return List.of();
     }
-    List<Entry> entries = new ArrayList<>();
+    List<LogEntry> entries = new ArrayList<>();
     long bytes = 0;
     try (var cursor = new SegmentCursor(disk, segment, seqno)) {
       while (cursor.seqno() < end.seqno()) {
         RecordHeader header = nextHeader(segment, cursor, end);
         if (header.lastSeqno() > seqno) {
-          Entry entry = cursor.entry(header);
+          LogEntry entry = cursor.entry(header);
           if (entry == null) {
             throw damage(segment, cursor);
           }

@@ -45,7 +45,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private long nextNumber;
   private @Nullable RuntimeException failure;
 
-  SegmentWriter(Disk disk, LogOptions options, RandomGenerator random, Recovery recovered) {
+  SegmentWriter(Disk disk, LogOptions options, RandomGenerator random, LogScan recovered) {
     this.disk = disk;
     this.options = options;
     this.random = random;
@@ -148,7 +148,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
       run.add(append);
       size += RecordHeader.BYTES + append.entry().packed().length;
       appendedBytes += append.entry().payload().length;
-      if (append.entry().kind() == Entry.Kind.MEMBERS) {
+      if (append.entry().kind() == LogEntry.Kind.MEMBERS) {
         break;
       }
     }

@@ -20,7 +20,7 @@ public final class SegmentedLog implements AutoCloseable {
   private final HeadlessFiles headless;
 
   private SegmentedLog(Disk disk, LogOptions options, RandomGenerator random, long neededAfter) {
-    var recovered = Recovery.of(disk, neededAfter);
+    var recovered = LogScan.of(disk, neededAfter);
     chain = recovered.chain;
     for (Segment segment : chain.segments()) {
       if (segment.end.seqno() >= neededAfter) {
@@ -58,12 +58,12 @@ public final class SegmentedLog implements AutoCloseable {
 
   /** Whether opening it for an empty engine would find no damage, and so cut nothing. */
   public static boolean isSound(Disk disk) {
-    return Recovery.isSound(disk);
+    return LogScan.isSound(disk);
   }
 
   /** Throws {@link io.tidemark.log.disk.UnreadableException} if the disk is out of reach. */
   public static void requireWorkingDisk(Disk disk) {
-    Recovery.requireWorkingDisk(disk);
+    LogScan.requireWorkingDisk(disk);
   }
 
   /** Whatever may yet be truncated has to be in memory. */

@@ -34,7 +34,7 @@ final class Trimmer {
   /** For how many looks in a row a read has been failing, and no segment has answered. */
   private volatile int silentLooks;
 
-  Trimmer(Disk disk, LogOptions options, Recovery recovered, Queue<String> spares) {
+  Trimmer(Disk disk, LogOptions options, LogScan recovered, Queue<String> spares) {
     this.disk = disk;
     this.options = options;
     this.chain = recovered.chain;

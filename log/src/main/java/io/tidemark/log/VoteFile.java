@@ -17,10 +17,10 @@ import java.util.TreeMap;
 final class VoteFile {
   static final String NAME = "vote";
 
-  private static final Envelope FORMAT = new Envelope("TMVT", 1, 3, "vote file");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMVT", 1, 3, "vote file");
 
   /** Release 0.2.0 reads this version. It has room for one floor with no head. */
-  private static final Envelope WITHOUT_HEADS = new Envelope("TMVT", 1, 2, "vote file");
+  private static final FileEnvelope WITHOUT_HEADS = new FileEnvelope("TMVT", 1, 2, "vote file");
 
   private static final int MAX_FLOOR_BYTES = 4 + StoredHead.BYTES + 2 * Floor.MAX_TEXT_BYTES;
   private static final int MAX_BOOT_BYTES = 1 + 255 + Integer.BYTES + Long.BYTES;

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Witness {
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
-  private static final Envelope FORMAT = new Envelope("TMWT", 1, "witness");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMWT", 1, "witness");
   private static final Set<String> MEMORY_BACKED = Set.of("tmpfs", "ramfs");
   private static final int SLOT_BYTES = 512;
   private static final int FILE_BYTES = 2 * SLOT_BYTES;

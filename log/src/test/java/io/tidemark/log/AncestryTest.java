@@ -19,8 +19,8 @@ class AncestryTest {
     byte[] payload = LogPosition.foundingPayload(Membership.founders(List.of("a")), FOUNDED, 7);
     LogPosition later =
         LogPosition.ORIGIN
-            .after(new Entry(1, 1, 1, Entry.Kind.MEMBERS, payload))
-            .after(new Entry(4, 2, 1, Entry.Kind.LEADER, new byte[0]));
+            .after(new LogEntry(1, 1, 1, LogEntry.Kind.MEMBERS, payload))
+            .after(new LogEntry(4, 2, 1, LogEntry.Kind.LEADER, new byte[0]));
 
     LogPosition stored = LogPosition.decode(ByteBuffer.wrap(later.encode()));
 

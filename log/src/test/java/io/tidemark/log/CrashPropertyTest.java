@@ -31,7 +31,7 @@ class CrashPropertyTest {
   private static final class Run {
     private final Random random;
     private final SimulatedDisk disk;
-    private final Map<TxId, Entry> everAppended = new HashMap<>();
+    private final Map<TxId, LogEntry> everAppended = new HashMap<>();
 
     /** The state after each ticket of this start. */
     private final List<State> states = new ArrayList<>();
@@ -79,7 +79,8 @@ class CrashPropertyTest {
         case 8 -> disk.setFull(random.nextInt(3) == 0);
         case 9 -> disk.failAfter(random.nextInt(12));
         case 10 -> {
-          var ahead = new Entry(++term, log.last().seqno() + 1, 50, Entry.Kind.DATA, new byte[0]);
+          var ahead =
+              new LogEntry(++term, log.last().seqno() + 1, 50, LogEntry.Kind.DATA, new byte[0]);
           log.reset(state().end().after(ahead));
         }
         case 11, 12, 13, 14, 15, 16, 17, 18, 19 -> {
@@ -90,7 +91,7 @@ class CrashPropertyTest {
           }
         }
         default -> {
-          Entry entry = Entries.next(log, term, random);
+          LogEntry entry = Entries.next(log, term, random);
           everAppended.put(entry.lastId(), entry);
           log.append(entry);
         }
@@ -128,7 +129,7 @@ class CrashPropertyTest {
     private void checkContent() {
       LogReader reader = opened.reader();
       LogPosition position = reader.positionAt(reader.base().seqno());
-      for (Entry entry : Entries.readAll(reader)) {
+      for (LogEntry entry : Entries.readAll(reader)) {
         assertThat(entry).isEqualTo(everAppended.get(entry.lastId()));
         position = position.after(entry);
         assertThat(reader.positionAt(entry.lastSeqno())).isEqualTo(position);
@@ -137,7 +138,7 @@ class CrashPropertyTest {
     }
 
     private long uncommittedBoundary() {
-      List<Entry> entries = log.entriesAfter(log.released(), Integer.MAX_VALUE);
+      List<LogEntry> entries = log.entriesAfter(log.released(), Integer.MAX_VALUE);
       int kept = random.nextInt(entries.size() + 1);
       return kept == 0 ? log.released() : entries.get(kept - 1).lastSeqno();
     }

@@ -29,7 +29,7 @@ class DamageTest {
     var disk = new SimulatedDisk(random);
     var before = SegmentedLog.open(disk, TINY, random, 0);
     before.log().saveVote(new Vote(3, "n2"));
-    List<Entry> written = Entries.fill(before, 3, 30, random);
+    List<LogEntry> written = Entries.fill(before, 3, 30, random);
 
     disk.flipBit();
     var after = SegmentedLog.open(disk, TINY, random, 0);
@@ -45,7 +45,7 @@ class DamageTest {
   void noGarbageMakesTheParserReturnAWrongEntry(@ForAll long seed) {
     var random = new Random(seed);
     var disk = new SimulatedDisk(random);
-    List<Entry> written = Entries.fill(SegmentedLog.open(disk, TINY, random, 0), 1, 30, random);
+    List<LogEntry> written = Entries.fill(SegmentedLog.open(disk, TINY, random, 0), 1, 30, random);
     for (int i = random.nextInt(1, 4); i > 0; i--) {
       String victim = disk.list().get(random.nextInt(disk.list().size()));
       var garbage = ByteBuffer.allocate(random.nextInt(1, 400));
@@ -63,13 +63,13 @@ class DamageTest {
     var after = SegmentedLog.open(disk, TINY, random, 0);
     assertIsARunOf(written, Entries.readAll(after.reader()));
 
-    List<Entry> added = Entries.fill(after, 2, 3, random);
+    List<LogEntry> added = Entries.fill(after, 2, 3, random);
     var again = SegmentedLog.open(disk, TINY, random, 0);
     assertThat(again.damage()).isEmpty();
     assertThat(again.log().last()).isEqualTo(added.getLast().lastId());
   }
 
-  private static void assertIsARunOf(List<Entry> written, List<Entry> read) {
+  private static void assertIsARunOf(List<LogEntry> written, List<LogEntry> read) {
     int start = read.isEmpty() ? 0 : written.indexOf(read.getFirst());
     assertThat(read).isEqualTo(written.subList(start, start + read.size()));
   }
@@ -78,7 +78,7 @@ class DamageTest {
   void damageBelowTheEnginesPositionIsFoundOnReadingAndThenTrimmed() {
     var random = new Random(1);
     var disk = new SimulatedDisk(random);
-    List<Entry> written = Entries.fill(SegmentedLog.open(disk, TINY, random, 0), 1, 40, random);
+    List<LogEntry> written = Entries.fill(SegmentedLog.open(disk, TINY, random, 0), 1, 40, random);
     overwrite(disk, disk.list().get(1), 300, new byte[] {1, 2, 3, 4});
     long flushed = written.get(35).lastSeqno();
 
@@ -105,7 +105,7 @@ class DamageTest {
     random.nextBytes(garbage);
     long at = random.nextLong(from, before.diskBytes() - garbage.length);
     long flushed = Entries.fill(before, 1, 1, random).getLast().lastSeqno();
-    List<Entry> needed = Entries.fill(before, 1, random.nextInt(3), random);
+    List<LogEntry> needed = Entries.fill(before, 1, random.nextInt(3), random);
     overwrite(disk, disk.list().getFirst(), at, garbage);
 
     var after = SegmentedLog.open(disk, options, random, flushed);
@@ -122,7 +122,7 @@ class DamageTest {
     var disk = new SimulatedDisk(random);
     var before = SegmentedLog.open(disk, TINY, random, 0);
     before.log().saveVote(new Vote(1, "a", true));
-    List<Entry> written = Entries.fill(before, 1, 30, random);
+    List<LogEntry> written = Entries.fill(before, 1, 30, random);
     List<String> files = disk.list().stream().filter(name -> disk.open(name).size() > 0).toList();
     String victim = files.get(random.nextInt(files.size()));
     disk.makeUnreadable(victim, random.nextLong(disk.open(victim).size()));
@@ -144,7 +144,7 @@ class DamageTest {
       Entries.fill(before, 1, 10, random);
     }
     long flushed = before.log().last().seqno();
-    List<Entry> needed = Entries.fill(before, 1, 3, random);
+    List<LogEntry> needed = Entries.fill(before, 1, 3, random);
     disk.makeUnreadable(disk.list().getFirst(), 10_000);
 
     assertThatThrownBy(() -> Entries.readAll(before.reader()))
@@ -160,7 +160,7 @@ class DamageTest {
     var disk = new SimulatedDisk(random);
     var before = SegmentedLog.open(disk, TINY, random, 0);
     before.log().saveVote(new Vote(1, "a", true));
-    List<Entry> written = Entries.fill(before, 1, count, random);
+    List<LogEntry> written = Entries.fill(before, 1, count, random);
     segmentsOf(disk).forEach(name -> disk.makeUnreadable(name, 0));
 
     assertThatThrownBy(() -> SegmentedLog.open(disk, TINY, random, 0))
@@ -182,7 +182,7 @@ class DamageTest {
       Entries.fill(before, 1, 10, random);
     }
     long flushed = before.log().last().seqno();
-    List<Entry> needed = Entries.fill(before, 1, 3, random);
+    List<LogEntry> needed = Entries.fill(before, 1, 3, random);
     overwrite(disk, segmentsOf(disk).get(random.nextInt(2)), 0, new byte[8]);
 
     for (int start = 0; start < 2; start++) {
@@ -288,7 +288,7 @@ class DamageTest {
   @Example
   void aLaterFormatIsRefusedAndLeftAlone() {
     var disk = new SimulatedDisk(new Random(3));
-    disk.replace("000000000001.seg", new Envelope("TMLG", 4, "").wrap(ByteBuffer.allocate(9)));
+    disk.replace("000000000001.seg", new FileEnvelope("TMLG", 4, "").wrap(ByteBuffer.allocate(9)));
 
     assertThatThrownBy(() -> SegmentedLog.open(disk, TINY, new Random(3), 0))
         .isInstanceOf(UnknownFormatException.class)

@@ -21,7 +21,7 @@ class DeletedSegmentTest {
   private static final LogOptions SHORT = new LogOptions(1000, 0, 3000);
 
   private final Random random = new Random(1);
-  private final List<Entry> written = new ArrayList<>();
+  private final List<LogEntry> written = new ArrayList<>();
   private DataFolder folder;
   private Disk byHand;
   private SegmentedLog log;
@@ -121,7 +121,7 @@ class DeletedSegmentTest {
     log.log().truncateAfter(kept.seqno());
     long flushed = Entries.fill(log, 2, 200, random).getLast().lastSeqno();
     log.writer().maintain(flushed, flushed);
-    List<Entry> left = Entries.readAll(log.reader());
+    List<LogEntry> left = Entries.readAll(log.reader());
     List<String> files = segments();
 
     assertThat(readAfterACrash(flushed)).isEqualTo(left);
@@ -133,7 +133,7 @@ class DeletedSegmentTest {
     log = SegmentedLog.open(byHand, SHORT, random, 0);
   }
 
-  private List<Entry> readAfterACrash(long flushed) {
+  private List<LogEntry> readAfterACrash(long flushed) {
     log.close();
     log = SegmentedLog.open(folder.logDisk(), SHORT, random, flushed);
     assertThat(log.damage()).isEmpty();

@@ -10,19 +10,20 @@ final class Entries {
 
   private Entries() {}
 
-  static Entry next(Log log, long term, RandomGenerator random) {
+  static LogEntry next(Log log, long term, RandomGenerator random) {
     return next(log, term, random, random.nextInt(200));
   }
 
-  static Entry next(Log log, long term, RandomGenerator random, int payloadBytes) {
+  static LogEntry next(Log log, long term, RandomGenerator random, int payloadBytes) {
     byte[] payload = new byte[payloadBytes];
     random.nextBytes(payload);
-    return new Entry(term, log.last().seqno() + 1, random.nextInt(1, 5), Entry.Kind.DATA, payload);
+    return new LogEntry(
+        term, log.last().seqno() + 1, random.nextInt(1, 5), LogEntry.Kind.DATA, payload);
   }
 
   /** Appends entries and syncs each on its own. */
-  static List<Entry> fill(SegmentedLog opened, long term, int count, RandomGenerator random) {
-    List<Entry> entries = new ArrayList<>();
+  static List<LogEntry> fill(SegmentedLog opened, long term, int count, RandomGenerator random) {
+    List<LogEntry> entries = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       entries.add(next(opened.log(), term, random));
       opened.log().append(entries.getLast());
@@ -31,9 +32,9 @@ final class Entries {
     return entries;
   }
 
-  static List<Entry> readAll(LogReader reader) {
-    List<Entry> entries = new ArrayList<>();
-    List<Entry> page = reader.read(reader.base().seqno(), 700);
+  static List<LogEntry> readAll(LogReader reader) {
+    List<LogEntry> entries = new ArrayList<>();
+    List<LogEntry> page = reader.read(reader.base().seqno(), 700);
     while (!page.isEmpty()) {
       entries.addAll(page);
       page = reader.read(page.getLast().lastSeqno(), 700);

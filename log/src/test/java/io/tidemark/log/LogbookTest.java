@@ -134,7 +134,7 @@ class LogbookTest {
 
   @Test
   void theFormerLogbookCountsAndStaysReadableForTheLastReleaseUntilTheFirstHead() {
-    var release020 = new Envelope("TMLB", 1, "logbook");
+    var release020 = new FileEnvelope("TMLB", 1, "logbook");
     var cache = new SimulatedDisk(random);
     var lasting = new SimulatedDisk(random);
     cache.replace("a", release020.wrap(ByteBuffer.allocate(16).putLong(2).putLong(7).flip()));
@@ -170,6 +170,6 @@ class LogbookTest {
   }
 
   private void append(long term) {
-    log.append(new Entry(term, log.last().seqno() + 1, 1, Entry.Kind.DATA, new byte[1]));
+    log.append(new LogEntry(term, log.last().seqno() + 1, 1, LogEntry.Kind.DATA, new byte[1]));
   }
 }

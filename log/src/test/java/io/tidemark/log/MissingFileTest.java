@@ -17,7 +17,7 @@ class MissingFileTest {
   private final Random random = new Random(1);
   private final SimulatedDisk disk = new SimulatedDisk(random);
   private final SegmentedLog log = SegmentedLog.open(disk, SHORT, random, 0);
-  private final List<Entry> written = Entries.fill(log, 1, 60, random);
+  private final List<LogEntry> written = Entries.fill(log, 1, 60, random);
   private final long flushed = written.getLast().lastSeqno();
 
   @Test
@@ -46,7 +46,7 @@ class MissingFileTest {
     for (int fill = 0; fill < 20; fill++) { // So that some are full, and would be closed.
       var own = new SimulatedDisk(random);
       var running = SegmentedLog.open(own, SHORT, random, 0);
-      Entry last = Entries.fill(running, 1, 10 + fill, random).getLast();
+      LogEntry last = Entries.fill(running, 1, 10 + fill, random).getLast();
       own.delete(segmentsOf(own).getLast());
 
       assertThatThrownBy(() -> Entries.fill(running, 1, 1, random))
@@ -90,7 +90,7 @@ class MissingFileTest {
     List<String> victims = disk.list().stream().filter(name -> name.contains(part)).toList();
     assertThat(victims).isNotEmpty().allSatisfy(disk::delete);
 
-    List<Entry> added = Entries.fill(log, 1, 20, random);
+    List<LogEntry> added = Entries.fill(log, 1, 20, random);
 
     assertThat(Entries.readAll(log.reader())).containsAll(added);
     assertThat(disk.list()).anyMatch(name -> name.startsWith("newest-"));

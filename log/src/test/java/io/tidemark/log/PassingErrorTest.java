@@ -76,7 +76,7 @@ class PassingErrorTest {
     } else {
       Entries.fill(cut, 2, 1, node.random);
     }
-    List<Entry> held = Entries.readAll(cut.reader());
+    List<LogEntry> held = Entries.readAll(cut.reader());
     if (passes && node.segments().contains(victim)) {
       node.mend(victim);
     }
@@ -209,7 +209,7 @@ class PassingErrorTest {
     node.disk.makeUnreadable(victim, isInTheHeader ? 0 : IN_A_RECORD);
     node.log = node.open(node.last());
     var _ = catchThrowable(() -> Entries.readAll(node.log.reader()));
-    List<Entry> added = Entries.fill(node.log, 1, 1, node.random);
+    List<LogEntry> added = Entries.fill(node.log, 1, 1, node.random);
     node.maintain(A_MINUTE, 0);
     node.mend(victim);
 
@@ -224,7 +224,7 @@ class PassingErrorTest {
     String victim = node.segments().getLast();
     node.meetABadSectorIn(victim);
     node.maintain(A_MINUTE, Long.MAX_VALUE);
-    List<Entry> added = Entries.fill(node.log, 1, 1, node.random);
+    List<LogEntry> added = Entries.fill(node.log, 1, 1, node.random);
 
     node.maintain(1, Long.MAX_VALUE);
 
@@ -261,7 +261,7 @@ class PassingErrorTest {
     final Random random;
     final SimulatedDisk disk;
     final LogOptions options;
-    final List<Entry> written;
+    final List<LogEntry> written;
     SegmentedLog log;
     long offset;
 

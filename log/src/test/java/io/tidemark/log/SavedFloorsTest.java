@@ -38,7 +38,7 @@ class SavedFloorsTest {
   @Test
   void aFloorWithoutAHeadIsStoredAsRelease020StoredAMissedCommit() {
     Vote vote = new Vote(3, null, true).withFloors(List.of(WITHOUT_HEAD));
-    var oldFormat = new Envelope("TMVT", 1, 2, "vote file");
+    var oldFormat = new FileEnvelope("TMVT", 1, 2, "vote file");
     ByteBuffer oldBody =
         ByteBuffer.allocate(30)
             .putLong(3)

@@ -25,7 +25,7 @@ class SegmentedLogTest {
   @Test
   void aFullDiskDelaysWritesAndLosesNone() {
     var opened = SegmentedLog.open(disk, TINY, random, 0);
-    List<Entry> written = Entries.fill(opened, 1, 2, random);
+    List<LogEntry> written = Entries.fill(opened, 1, 2, random);
     disk.setFull(true);
     written.addAll(Entries.fill(opened, 1, 20, random));
     assertThat(opened.writer().step()).isEqualTo(Step.DISK_FULL);
@@ -39,7 +39,7 @@ class SegmentedLogTest {
   @Test
   void aFailedSyncIsNeverRetried() {
     var opened = SegmentedLog.open(disk, TINY, random, 0);
-    Entry first = Entries.fill(opened, 1, 1, random).getFirst();
+    LogEntry first = Entries.fill(opened, 1, 1, random).getFirst();
     opened.log().append(Entries.next(opened.log(), 1, random));
     disk.failAfter(1);
     assertThatThrownBy(opened.writer()::step).isInstanceOf(UncheckedIOException.class);
@@ -52,7 +52,7 @@ class SegmentedLogTest {
   @Test
   void committedEntriesCannotBeTruncatedEvenAfterARestart() {
     var opened = SegmentedLog.open(disk, TINY, random, 0);
-    List<Entry> written = Entries.fill(opened, 1, 10, random);
+    List<LogEntry> written = Entries.fill(opened, 1, 10, random);
     opened.log().release(written.get(7).lastSeqno());
     Entries.fill(opened, 1, 1, random);
 
@@ -83,9 +83,9 @@ class SegmentedLogTest {
     Log log = opened.log();
     Membership kept = Membership.founders(List.of("a", "b", "c"));
     Membership undone = kept.with(new NodeId("c", 1), Membership.Suffrage.JOINING);
-    log.append(new Entry(1, 1, 1, Entry.Kind.MEMBERS, kept.encode()));
+    log.append(new LogEntry(1, 1, 1, LogEntry.Kind.MEMBERS, kept.encode()));
     long flushed = Entries.fill(opened, 1, 30, random).getLast().lastSeqno();
-    log.append(new Entry(1, flushed + 1, 1, Entry.Kind.MEMBERS, undone.encode()));
+    log.append(new LogEntry(1, flushed + 1, 1, LogEntry.Kind.MEMBERS, undone.encode()));
     opened.writer().step();
     opened.writer().maintain(flushed, Long.MAX_VALUE);
 
@@ -102,7 +102,7 @@ class SegmentedLogTest {
   void entriesInMemoryShareOneTermHistory() {
     var recent = new RecentEntries(LogPosition.ORIGIN);
     for (int term = 1; term <= 50_000; term++) {
-      recent.add(new Entry(term, term, 1, Entry.Kind.LEADER, new byte[0]));
+      recent.add(new LogEntry(term, term, 1, LogEntry.Kind.LEADER, new byte[0]));
     }
     assertThat(recent.positionAt(7).orElseThrow().terms().size()).isEqualTo(7);
   }
@@ -120,7 +120,7 @@ class SegmentedLogTest {
 
   @Test
   void largeAndEmptyEntriesSurviveOnRealFiles(@TempDir Path folder) {
-    List<Entry> written = new ArrayList<>();
+    List<LogEntry> written = new ArrayList<>();
     try (var opened = SegmentedLog.open(new FileDisk(folder), LogOptions.DEFAULT, random, 0)) {
       for (int bytes : new int[] {0, 3 << 20, 65_536 - RecordHeader.BYTES, 1, 200_000, 0}) {
         written.add(Entries.next(opened.log(), 1, random, bytes));
@@ -155,7 +155,7 @@ class SegmentedLogTest {
       for (int i = 0; i < 12; i++) {
         byte[] payload = new byte[100];
         Arrays.fill(payload, (byte) term);
-        log.append(new Entry(term, log.last().seqno() + 1, 1, Entry.Kind.DATA, payload));
+        log.append(new LogEntry(term, log.last().seqno() + 1, 1, LogEntry.Kind.DATA, payload));
       }
       log.truncateAfter(log.last().seqno() - 3);
       log.release(log.last().seqno());
@@ -179,7 +179,7 @@ class SegmentedLogTest {
     while (!done.get()) {
       try {
         long seqno = reader.base().seqno();
-        for (Entry entry : reader.read(seqno, 10_000)) {
+        for (LogEntry entry : reader.read(seqno, 10_000)) {
           assertThat(entry.firstSeqno()).isEqualTo(++seqno);
           assertThat(entry.payload()).containsOnly((byte) entry.term());
           entries++;

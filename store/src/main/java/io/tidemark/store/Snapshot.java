@@ -21,7 +21,7 @@ import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.window.Lineage;
-import io.tidemark.store.window.Settings;
+import io.tidemark.store.window.SettingsCache;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.Spans;
 import io.tidemark.store.window.StoredKey;
@@ -49,7 +49,7 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
   private final WindowView window;
   private final TxId version;
   private final Supplier<WindowView> latest;
-  private final Heads heads;
+  private final ScanPrefixes heads;
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile @Nullable Guard guard;
 
@@ -62,7 +62,8 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
     void requireStoredSo(Table table);
   }
 
-  Snapshot(View base, WindowView window, TxId version, Supplier<WindowView> latest, Heads heads) {
+  Snapshot(
+      View base, WindowView window, TxId version, Supplier<WindowView> latest, ScanPrefixes heads) {
     this.base = base;
     this.baseSeqno = base.position().seqno();
     this.window = window;
@@ -74,7 +75,7 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
   /** Reads tables and indexes in a view of committed state, and closes the view when closed. */
   public static Snapshot of(View committed) {
     WindowView empty = WindowView.emptyAt(committed.position());
-    return new Snapshot(committed, empty, committed.position(), () -> empty, new Heads());
+    return new Snapshot(committed, empty, committed.position(), () -> empty, new ScanPrefixes());
   }
 
   /** Returns this snapshot, which from now on asks the guard. */
@@ -97,7 +98,7 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
   }
 
   /** As much of this snapshot as is committed. It shares this one's hold, so do not close it. */
-  Snapshot committedPart() {
+  public Snapshot committedPart() {
     TxId watermark = latest.get().committed();
     return watermark.seqno() >= version.seqno()
         ? this
@@ -210,15 +211,15 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
     return found == null ? base.get(key.bytes()) : WindowView.valueOf(found);
   }
 
-  /** No row that {@link Settings#covers} was written above this sequence number. */
+  /** No row that {@link SettingsCache#covers} was written above this sequence number. */
   public long settingsSince() {
     return window.settings().since();
   }
 
-  /** Like {@link #read}, from memory, for a key that {@link Settings#covers}. */
+  /** Like {@link #read}, from memory, for a key that {@link SettingsCache#covers}. */
   public @Nullable Versioned readSetting(StoredKey key) {
     requireReadable();
-    Settings settings = window.settings();
+    SettingsCache settings = window.settings();
     return version.seqno() >= settings.since() ? settings.get(key, this::read) : read(key);
   }
 
@@ -247,7 +248,7 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
           Versioned found = findInWindow(new StoredKey(key));
           if (found != null
               && WindowView.valueOf(found) == null
-              && ++deletes[0] == Heads.LEAST_DELETES) {
+              && ++deletes[0] == ScanPrefixes.LEAST_DELETES) {
             onManyDeletes.run();
           }
           return found;

@@ -3,7 +3,7 @@ package io.tidemark.store;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.window.Window;
@@ -31,8 +31,8 @@ public final class Store {
   private final Engine engine;
   private final WindowLimits limits;
   private final Window window;
-  private final Heads heads = new Heads();
-  private volatile Backlog backlog;
+  private final ScanPrefixes heads = new ScanPrefixes();
+  private volatile UndrainedBatches backlog;
   private volatile StoredDate storedDate;
   private volatile long windowBytes;
 
@@ -48,18 +48,18 @@ public final class Store {
     this.engine = engine;
     this.limits = limits;
     this.window = new Window(engine.position(), limits.generationWrites());
-    this.backlog = new Backlog();
+    this.backlog = new UndrainedBatches();
     this.storedDate = new StoredDate(engine);
     storedDate.tryToRead();
   }
 
   /** Writer: applies a batch from the log. An empty payload has no writes. Never refuses. */
   public void apply(long term, long firstSeqno, int count, byte[] payload) {
-    apply(new Batch(term, firstSeqno, count, payload));
+    apply(new TxBatch(term, firstSeqno, count, payload));
   }
 
   /** Writer: applies a batch from the log. Never refuses, even if the window is full. */
-  public void apply(Batch batch) {
+  public void apply(TxBatch batch) {
     window.write(batch);
     advance(batch);
   }
@@ -70,7 +70,7 @@ public final class Store {
   }
 
   /** Writer: shows a batch whose writes are already in the {@link #window}. */
-  public void advance(Batch batch) {
+  public void advance(TxBatch batch) {
     window.advance(batch);
     backlog.add(batch);
     releaseDrained();
@@ -105,7 +105,7 @@ public final class Store {
   /** Writer: drops the window and continues from the checkpoint that the engine has become. */
   public void reset() {
     window.reset(engine.position());
-    backlog = new Backlog();
+    backlog = new UndrainedBatches();
     storedDate = new StoredDate(engine);
     windowBytes = 0;
   }

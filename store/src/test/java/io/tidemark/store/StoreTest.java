@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.window.WindowLimits;
@@ -22,7 +22,7 @@ class StoreTest {
   private final MemoryEngine engine = new MemoryEngine();
   private final Store store = new Store(engine, new WindowLimits(100, 1 << 20, 8));
 
-  private static Batch put(long term, long seqno, Bytes value) {
+  private static TxBatch put(long term, long seqno, Bytes value) {
     BatchWriter writer = new BatchWriter();
     writer.begin(term, seqno, 0);
     writer.write(Space.of(TABLE).key(KEY), value.array());

@@ -7,7 +7,7 @@ import io.tidemark.admin.Nodes;
 import io.tidemark.admin.RemoteFounding;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.cli.user.FolderOption;
-import io.tidemark.server.replica.founding.FoundingOrder;
+import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tidemark.cli.user;
 
 import io.tidemark.client.Write;
-import io.tidemark.server.time.AdvanceTime;
+import io.tidemark.replica.time.AdvanceTime;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

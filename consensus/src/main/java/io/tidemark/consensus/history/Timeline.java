@@ -17,20 +17,20 @@ public record Timeline(@Nullable Ancestry ancestry, TermHistory terms, TxId end)
   private static final long MAX_NUMBER = 1L << 60;
 
   /** Judges a head. One whose log hash is 0 is judged by its ID and its term alone. */
-  public Verdict judge(Head head, HashCheck hash) {
+  public HeadVerdict judge(Head head, HashCheck hash) {
     if (!isPossible(head)) {
-      return Verdict.FOREIGN;
+      return HeadVerdict.FOREIGN;
     }
     if (ancestry == null) {
-      return Verdict.AHEAD;
+      return HeadVerdict.AHEAD;
     }
     boolean isOwn = head.epoch().history().equals(ancestry.id());
     if (!isOwn && ancestry.cutOf(head.epoch().history()).isEmpty()) {
-      return Verdict.FOREIGN;
+      return HeadVerdict.FOREIGN;
     }
-    Verdict verdict = compare(head, head.logHash() == 0 ? HashCheck.SAME : hash);
+    HeadVerdict verdict = compare(head, head.logHash() == 0 ? HashCheck.SAME : hash);
     boolean isBeforeBreak = !isOwn || head.id().term() < terms.breakTerm();
-    return isBeforeBreak && !verdict.isHeld() ? Verdict.GIVEN_UP : verdict;
+    return isBeforeBreak && !verdict.isHeld() ? HeadVerdict.GIVEN_UP : verdict;
   }
 
   private static boolean isPossible(Head head) {
@@ -41,25 +41,25 @@ public record Timeline(@Nullable Ancestry ancestry, TermHistory terms, TxId end)
         && head.termStart() <= id.seqno();
   }
 
-  private Verdict compare(Head head, HashCheck hash) {
+  private HeadVerdict compare(Head head, HashCheck hash) {
     TxId id = head.id();
     if (terms.isOtherElection(id.term(), head.termHash())) {
-      return Verdict.CONTRADICTED;
+      return HeadVerdict.CONTRADICTED;
     }
     if (id.seqno() > end.seqno()) {
       // Terms never fall along a log, so 3.24 cannot follow 4.6. Nor can a term 3 that began at 20
       // follow 2.21.
       boolean overlaps =
           end.term() < id.term() && head.termStart() > 0 && head.termStart() <= end.seqno();
-      return end.term() > id.term() || overlaps ? Verdict.CONTRADICTED : Verdict.AHEAD;
+      return end.term() > id.term() || overlaps ? HeadVerdict.CONTRADICTED : HeadVerdict.AHEAD;
     }
     if (terms.termAt(id.seqno()) != id.term()) {
-      return Verdict.CONTRADICTED;
+      return HeadVerdict.CONTRADICTED;
     }
     return switch (hash) {
-      case SAME -> Verdict.CONTAINED;
-      case DIFFERS -> Verdict.CONTRADICTED;
-      case UNKNOWN -> Verdict.TOO_OLD;
+      case SAME -> HeadVerdict.CONTAINED;
+      case DIFFERS -> HeadVerdict.CONTRADICTED;
+      case UNKNOWN -> HeadVerdict.TOO_OLD;
     };
   }
 }

@@ -2,8 +2,8 @@ package io.tidemark.consensus.message;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
-import io.tidemark.log.Entry;
 import io.tidemark.log.Floor;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.util.List;
@@ -72,11 +72,11 @@ public sealed interface Message {
   /** Carries entries. May be striped over several streams, or relayed by another member. */
   sealed interface Bulk extends Message {
     /** Consecutive entries. */
-    List<Entry> entries();
+    List<LogEntry> entries();
   }
 
   /** Entries of the leader's log. It says nothing about the receiver, so one copy serves all. */
-  record Append(Origin from, long term, long committed, List<Entry> entries) implements Bulk {}
+  record Append(Origin from, long term, long committed, List<LogEntry> entries) implements Bulk {}
 
   /**
    * The leader's claim to its term. Acknowledging it promises not to vote for one lease.
@@ -291,6 +291,6 @@ public sealed interface Message {
       Anchor anchor,
       long base,
       long committed,
-      List<Entry> entries)
+      List<LogEntry> entries)
       implements Bulk {}
 }

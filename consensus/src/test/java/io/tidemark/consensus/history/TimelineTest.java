@@ -3,12 +3,12 @@ package io.tidemark.consensus.history;
 import static io.tidemark.consensus.history.HashCheck.DIFFERS;
 import static io.tidemark.consensus.history.HashCheck.SAME;
 import static io.tidemark.consensus.history.HashCheck.UNKNOWN;
-import static io.tidemark.consensus.history.Verdict.AHEAD;
-import static io.tidemark.consensus.history.Verdict.CONTAINED;
-import static io.tidemark.consensus.history.Verdict.CONTRADICTED;
-import static io.tidemark.consensus.history.Verdict.FOREIGN;
-import static io.tidemark.consensus.history.Verdict.GIVEN_UP;
-import static io.tidemark.consensus.history.Verdict.TOO_OLD;
+import static io.tidemark.consensus.history.HeadVerdict.AHEAD;
+import static io.tidemark.consensus.history.HeadVerdict.CONTAINED;
+import static io.tidemark.consensus.history.HeadVerdict.CONTRADICTED;
+import static io.tidemark.consensus.history.HeadVerdict.FOREIGN;
+import static io.tidemark.consensus.history.HeadVerdict.GIVEN_UP;
+import static io.tidemark.consensus.history.HeadVerdict.TOO_OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
@@ -16,7 +16,7 @@ import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.log.Ancestry;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
@@ -63,7 +63,8 @@ class TimelineTest {
 
   @Test
   void aRecoveryGivesUpOnlyWhatTheLogLacks() {
-    LogPosition recovered = end.after(new Entry(1003, 21, 1, Entry.Kind.RECOVERY, new byte[0]));
+    LogPosition recovered =
+        end.after(new LogEntry(1003, 21, 1, LogEntry.Kind.RECOVERY, new byte[0]));
     var timeline = new Timeline(FIRST, recovered.terms(), recovered.id());
 
     assertThat(recovered.head(OWN).epoch()).isEqualTo(new Epoch(OWN, 1003));
@@ -94,7 +95,7 @@ class TimelineTest {
         .allMatch(head -> timeline.judge(head, UNKNOWN) == FOREIGN);
   }
 
-  private Verdict judge(LogPosition head, HashCheck hash) {
+  private HeadVerdict judge(LogPosition head, HashCheck hash) {
     LogPosition stored = LogPosition.decode(ByteBuffer.wrap(end.encode()));
     return new Timeline(FIRST, stored.terms(), stored.id()).judge(head.head(OWN), hash);
   }
@@ -102,15 +103,16 @@ class TimelineTest {
   private static LogPosition founded() {
     var members =
         new Membership(Membership.founders(List.of("a")).members(), Membership.HEADS_PROTOCOL);
-    return LogPosition.ORIGIN.after(new Entry(1, 1, 1, Entry.Kind.MEMBERS, members.encode()));
+    return LogPosition.ORIGIN.after(new LogEntry(1, 1, 1, LogEntry.Kind.MEMBERS, members.encode()));
   }
 
   private static LogPosition elect(LogPosition at, long term, int nonce) {
     return at.after(
-        new Entry(term, at.seqno() + 1, 1, Entry.Kind.LEADER, new byte[] {(byte) nonce}));
+        new LogEntry(term, at.seqno() + 1, 1, LogEntry.Kind.LEADER, new byte[] {(byte) nonce}));
   }
 
   private static LogPosition write(LogPosition at, int count) {
-    return at.after(new Entry(at.id().term(), at.seqno() + 1, count, Entry.Kind.DATA, new byte[1]));
+    return at.after(
+        new LogEntry(at.id().term(), at.seqno() + 1, count, LogEntry.Kind.DATA, new byte[1]));
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.log.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.UnknownFormatException;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
@@ -20,7 +20,11 @@ class MetaFileTest {
 
   private static MetaFile<Set<Integer>> numbers(Disk disk, int version) {
     return MetaFile.ofLines(
-        disk, "numbers", new Envelope("TEST", version, "list"), String::valueOf, Integer::valueOf);
+        disk,
+        "numbers",
+        new FileEnvelope("TEST", version, "list"),
+        String::valueOf,
+        Integer::valueOf);
   }
 
   @Example

@@ -23,8 +23,8 @@ import java.util.stream.StreamSupport;
 /**
  * Loads an application's jars, and makes their calls of {@code System.exit}, {@code Runtime.exit}
  * and {@code Runtime.halt} throw. A call that ended one node would be resent and end the next, and
- * it would leave {@link Suspects} no time to name it. This guards against a mistake, such as a
- * library that exits on bad input. It is no sandbox: reflection and native code get past it.
+ * it would leave {@link CallQuarantine} no time to name it. This guards against a mistake, such as
+ * a library that exits on bad input. It is no sandbox: reflection and native code get past it.
  */
 public final class ApplicationLoader extends URLClassLoader {
   private static final Set<String> EXITS =

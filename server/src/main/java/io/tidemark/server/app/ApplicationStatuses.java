@@ -5,7 +5,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.app.Census;
 import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.app.Deployment;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Upgrades;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ApplicationStatus;
@@ -33,13 +33,13 @@ public record ApplicationStatuses(
     return deployments.getOrDefault(application, Deployment.NEW);
   }
 
-  public List<ApplicationStatus> describe(Holdings own, Census census) {
+  public List<ApplicationStatus> describe(HeldVersions own, Census census) {
     SortedSet<String> names = new TreeSet<>(deployments.keySet());
     names.addAll(own.held().keySet());
     return names.stream().map(name -> describe(name, own, census)).toList();
   }
 
-  private ApplicationStatus describe(String name, Holdings own, Census census) {
+  private ApplicationStatus describe(String name, HeldVersions own, Census census) {
     Deployment deployment = of(name);
     String listed = own.listed().getOrDefault(name, Deployment.NONE);
     ApplicationStatus.Builder status =

@@ -8,7 +8,7 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.period.Forgetting;
-import io.tidemark.store.txn.FinishUpgrade;
+import io.tidemark.store.txn.request.FinishUpgrade;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;

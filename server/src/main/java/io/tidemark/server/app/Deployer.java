@@ -4,15 +4,15 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.Census;
 import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.app.Deployment;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Upgrades;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
@@ -40,7 +40,7 @@ public final class Deployer {
 
   private static final long HANDOVER_GAP_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record Heard(Holdings holdings, long nanos) {}
+  private record Heard(HeldVersions holdings, long nanos) {}
 
   private final String self;
   private final Store store;
@@ -72,12 +72,12 @@ public final class Deployer {
   }
 
   /** Takes what a peer says that it holds. Any thread. */
-  public void hear(String peer, Holdings holdings, long nowNanos) {
+  public void hear(String peer, HeldVersions holdings, long nowNanos) {
     heard.put(peer, new Heard(holdings, nowNanos));
   }
 
   public Census census(List<String> voters, long nowNanos) {
-    List<Holdings> fresh = List.copyOf(fresh(voters, nowNanos).values());
+    List<HeldVersions> fresh = List.copyOf(fresh(voters, nowNanos).values());
     boolean isComplete = fresh.size() == voters.size();
     boolean hasWaited = nowNanos - startNanos > SILENCE_NANOS;
     return new Census(
@@ -86,9 +86,11 @@ public final class Deployer {
 
   /** Call it from one thread, which may wait for the disk. */
   public void check(List<String> voters, long nowNanos) {
-    Standing standing = replica.standing();
+    ReplicaStatus replicaStatus = replica.replicaStatus();
     // Only a leader in office is sure to have applied every earlier step.
-    if (inFlight || !standing.leading() || standing.committed().term() != standing.term()) {
+    if (inFlight
+        || !replicaStatus.leading()
+        || replicaStatus.committed().term() != replicaStatus.term()) {
       return;
     }
     Census census = census(voters, nowNanos);
@@ -107,8 +109,8 @@ public final class Deployer {
     }
   }
 
-  private SortedMap<String, Holdings> fresh(List<String> voters, long nowNanos) {
-    SortedMap<String, Holdings> fresh = new TreeMap<>();
+  private SortedMap<String, HeldVersions> fresh(List<String> voters, long nowNanos) {
+    SortedMap<String, HeldVersions> fresh = new TreeMap<>();
     for (String voter : voters) {
       Heard last = heard.get(voter);
       if (voter.equals(self)) {
@@ -121,7 +123,7 @@ public final class Deployer {
   }
 
   /** Only to a voter that lacks less, so leadership cannot go round in circles. */
-  private void handOverIfLacking(SortedMap<String, Holdings> voters, long nowNanos) {
+  private void handOverIfLacking(SortedMap<String, HeldVersions> voters, long nowNanos) {
     int own = countLacking((name, version) -> catalogs.library().find(name, version) != null);
     List<String> better = new ArrayList<>();
     voters.forEach(

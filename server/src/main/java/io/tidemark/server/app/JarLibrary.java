@@ -18,7 +18,7 @@ import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.Activation;
 import io.tidemark.store.app.ApplicationVersion;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Library;
 import java.io.IOException;
 import java.net.URL;
@@ -80,7 +80,7 @@ public final class JarLibrary implements Library {
   private final Map<String, Manifest> manifests = new TreeMap<>();
   private final Map<String, String> listed = new TreeMap<>();
   private final Map<String, List<Application>> loaded = new ConcurrentHashMap<>();
-  private final Holdings holdings;
+  private final HeldVersions holdings;
 
   /** Copies and loads the listed jars, and takes stock of the earlier ones. */
   public JarLibrary(Path folder, List<Path> jars, BuiltIn builtIn) throws IOException {
@@ -97,7 +97,7 @@ public final class JarLibrary implements Library {
             manifest
                 .applications()
                 .forEach(name -> held.computeIfAbsent(name, _ -> new ArrayList<>()).add(version)));
-    holdings = new Holdings(listed, held);
+    holdings = new HeldVersions(listed, held);
   }
 
   /** Refuses a list that cannot be right, before the node has made anything on its disk. */
@@ -116,7 +116,7 @@ public final class JarLibrary implements Library {
   }
 
   @Override
-  public Holdings holdings() {
+  public HeldVersions holdings() {
     return holdings;
   }
 

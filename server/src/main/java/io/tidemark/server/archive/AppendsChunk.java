@@ -1,13 +1,13 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
@@ -58,7 +58,7 @@ final class AppendsChunk {
       writer.endTransaction();
     }
     var entry =
-        new Entry(term, after + 1, writer.count(), Entry.Kind.DATA, writer.seal().payload());
+        new LogEntry(term, after + 1, writer.count(), LogEntry.Kind.DATA, writer.seal().payload());
     return Optional.of(
         new LogChunk(
             entry.lastId(),

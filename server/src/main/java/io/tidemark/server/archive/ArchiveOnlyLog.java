@@ -3,7 +3,7 @@ package io.tidemark.server.archive;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import java.util.List;
@@ -17,9 +17,9 @@ record ArchiveOnlyLog(WholeLog whole, Archiver archiver) implements LogReader {
 
   /** What is still on its way to the archive is hurried, and the reader asks again. */
   @Override
-  public List<Entry> read(long seqno, int maxBytes) {
+  public List<LogEntry> read(long seqno, int maxBytes) {
     boolean isDue = seqno < archiver.progress().through().seqno();
-    List<Entry> entries = whole.readArchived(seqno, maxBytes);
+    List<LogEntry> entries = whole.readArchived(seqno, maxBytes);
     if (entries.isEmpty()) {
       if (isDue) {
         throw new TidemarkException(ErrorCode.TOO_OLD, "the archive lacks the log after " + seqno);

@@ -3,24 +3,24 @@ package io.tidemark.server.archive;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 
 /** The archive as one caller reads it. */
-record ArchiveReader(ArchivedLog log, Retention retention, Reading reading) {
+record ArchiveReader(ArchivedLog log, ArchiveRetention retention, Reading reading) {
   /** None if the next entry is lacking, and {@code TOO_OLD} if the retention has deleted it. */
-  List<Entry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
-    List<Entry> entries = stored(terms, seqno, maxBytes);
+  List<LogEntry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
+    List<LogEntry> entries = stored(terms, seqno, maxBytes);
     StateCopy edge = entries.isEmpty() ? retention.edge(terms).orElse(null) : null;
     if (edge == null || edge.position().seqno() <= seqno) {
       return entries;
     }
     TxId last = edge.position();
     if (edge.millis() < reading.sinceMillis()) {
-      return List.of(new Entry(last.term(), last.seqno(), 1, Entry.Kind.LEADER, new byte[0]));
+      return List.of(new LogEntry(last.term(), last.seqno(), 1, LogEntry.Kind.LEADER, new byte[0]));
     }
     throw TidemarkException.about(
         ErrorCode.TOO_OLD,
@@ -29,7 +29,7 @@ record ArchiveReader(ArchivedLog log, Retention retention, Reading reading) {
             .formatted(last, Instant.ofEpochMilli(edge.millis())));
   }
 
-  private List<Entry> stored(TermHistory terms, long seqno, int maxBytes) throws IOException {
+  private List<LogEntry> stored(TermHistory terms, long seqno, int maxBytes) throws IOException {
     try {
       return reading.appendsOnly()
           ? log.readAppends(terms, seqno, maxBytes)

@@ -1,10 +1,10 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
-import io.tidemark.server.replica.Batches;
-import io.tidemark.store.data.Batch;
+import io.tidemark.replica.Batches;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Trees;
@@ -205,10 +205,10 @@ public final class ArchiveRestore {
     var cut = new TimeCut(lastMillis, engine);
     for (boolean inTime = true; inTime && engine.position().seqno() < lastSeqno; ) {
       log.prefetch(terms, engine.position().seqno(), atOnce);
-      List<Batch> batches = new ArrayList<>();
-      for (Entry entry : entriesAfter(engine.position())) {
+      List<TxBatch> batches = new ArrayList<>();
+      for (LogEntry entry : entriesAfter(engine.position())) {
         if (inTime && entry.firstSeqno() <= lastSeqno) {
-          Batch batch = Batches.of(ArchivedLog.through(entry, lastSeqno));
+          TxBatch batch = Batches.of(ArchivedLog.through(entry, lastSeqno));
           inTime = cut.admits(batch);
           if (inTime) {
             batches.add(batch);
@@ -225,10 +225,10 @@ public final class ArchiveRestore {
     return terms.truncateAfter(engine.position().seqno());
   }
 
-  private List<Entry> entriesAfter(TxId position) throws IOException {
+  private List<LogEntry> entriesAfter(TxId position) throws IOException {
     String reach = position.seqno() == 0 ? "" : ". A restore to " + position + " does not need it";
     try {
-      List<Entry> entries = log.read(terms, position.seqno(), READ_BYTES);
+      List<LogEntry> entries = log.read(terms, position.seqno(), READ_BYTES);
       if (entries.isEmpty() || entries.getFirst().firstSeqno() != position.seqno() + 1) {
         throw new IOException(
             position.seqno() == 0

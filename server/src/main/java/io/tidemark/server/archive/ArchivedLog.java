@@ -4,11 +4,11 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
-import io.tidemark.server.replica.Batches;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
+import io.tidemark.replica.Batches;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,13 +70,13 @@ final class ArchivedLog {
   }
 
   private interface Search {
-    List<Entry> run() throws IOException;
+    List<LogEntry> run() throws IOException;
   }
 
   /** An incarnation's objects may have been copied in since they were listed. */
-  private List<Entry> inAnyIncarnation(Search search) throws IOException {
+  private List<LogEntry> inAnyIncarnation(Search search) throws IOException {
     List<Long> known = incarnations();
-    List<Entry> entries = search.run();
+    List<LogEntry> entries = search.run();
     return entries.isEmpty() && !listIncarnations().equals(known) ? search.run() : entries;
   }
 
@@ -98,7 +98,7 @@ final class ArchivedLog {
    * The entries that end after {@code seqno}, as many of one chunk as fit in {@code maxBytes} and
    * at least one. None if the archive lacks the next.
    */
-  List<Entry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
+  List<LogEntry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
     if (terms.isRestoreAt(seqno + 1)) {
       return markAfter(terms, seqno);
     }
@@ -106,19 +106,19 @@ final class ArchivedLog {
   }
 
   /** The same, but where the log is lacking, entries may have only their appended rows. */
-  List<Entry> readAppends(TermHistory terms, long seqno, int maxBytes) throws IOException {
+  List<LogEntry> readAppends(TermHistory terms, long seqno, int maxBytes) throws IOException {
     if (!markAfter(terms, seqno).isEmpty()) {
       return markAfter(terms, seqno);
     }
     return inAnyIncarnation(() -> readLogOrAppends(terms, seqno, maxBytes));
   }
 
-  private List<Entry> readLogOrAppends(TermHistory terms, long seqno, int maxBytes)
+  private List<LogEntry> readLogOrAppends(TermHistory terms, long seqno, int maxBytes)
       throws IOException {
     DamagedObjectException damage = null;
     for (Archive part : Iterables.concat(List.of(of(terms.termAt(seqno + 1))), appends())) {
       try {
-        List<Entry> entries = read(part, terms, seqno, maxBytes);
+        List<LogEntry> entries = read(part, terms, seqno, maxBytes);
         if (!entries.isEmpty()) {
           return entries;
         }
@@ -132,7 +132,7 @@ final class ArchivedLog {
     return List.of();
   }
 
-  private List<Entry> read(Archive part, TermHistory terms, long seqno, int maxBytes)
+  private List<LogEntry> read(Archive part, TermHistory terms, long seqno, int maxBytes)
       throws IOException {
     long term = terms.termAt(seqno + 1);
     LogChunk chunk = chunkWith(part, new TxId(term, seqno + 1)).orElse(null);
@@ -140,7 +140,7 @@ final class ArchivedLog {
       return List.of();
     }
     long termEnd = terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1;
-    List<Entry> entries = new ArrayList<>();
+    List<LogEntry> entries = new ArrayList<>();
     long bytes = 0;
     for (LogChunk.Packed packed : chunk.entries()) {
       if (packed.firstSeqno() > termEnd || (bytes >= maxBytes && !entries.isEmpty())) {
@@ -159,9 +159,10 @@ final class ArchivedLog {
    * The mark of a restore, if one comes next. It is in no log, and stands here without its
    * revocations. A mark at the very start holds the whole of a 0.1.0 backup, and cannot be left so.
    */
-  static List<Entry> markAfter(TermHistory terms, long seqno) {
+  static List<LogEntry> markAfter(TermHistory terms, long seqno) {
     return seqno > 0 && terms.isRestoreAt(seqno + 1)
-        ? List.of(new Entry(terms.termAt(seqno + 1), seqno + 1, 1, Entry.Kind.LEADER, new byte[0]))
+        ? List.of(
+            new LogEntry(terms.termAt(seqno + 1), seqno + 1, 1, LogEntry.Kind.LEADER, new byte[0]))
         : List.of();
   }
 
@@ -195,12 +196,13 @@ final class ArchivedLog {
   }
 
   /** The entry without its transactions after a sequence number. */
-  static Entry through(Entry entry, long lastSeqno) {
+  static LogEntry through(LogEntry entry, long lastSeqno) {
     if (entry.lastSeqno() <= lastSeqno) {
       return entry;
     }
-    Batch kept = BatchReader.prefix(Batches.of(entry), lastSeqno);
-    return new Entry(entry.term(), entry.firstSeqno(), kept.count(), entry.kind(), kept.payload());
+    TxBatch kept = BatchReader.prefix(Batches.of(entry), lastSeqno);
+    return new LogEntry(
+        entry.term(), entry.firstSeqno(), kept.count(), entry.kind(), kept.payload());
   }
 
   /** Gives back the memory of chunks that nobody reads any more. */

@@ -3,13 +3,13 @@ package io.tidemark.server.archive;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
+import io.tidemark.replica.Batches;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.Archive.Span;
-import io.tidemark.server.replica.Batches;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.store.data.BatchReader;
+import io.tidemark.store.data.batch.BatchReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ public final class Archiver {
   public interface Host {
     String name();
 
-    Standing standing();
+    ReplicaStatus replicaStatus();
 
     /** How many members that are up come before this one in writing to the archive. */
     int turn();
@@ -308,7 +308,7 @@ public final class Archiver {
     if (first.last() <= committed) {
       return chain.stream().takeWhile(span -> span.last() <= committed).toList();
     }
-    return first.equals(awaited) && !host.standing().leading() ? List.of() : List.of(first);
+    return first.equals(awaited) && !host.replicaStatus().leading() ? List.of() : List.of(first);
   }
 
   private boolean follow(List<Span> chain) throws IOException {
@@ -368,20 +368,20 @@ public final class Archiver {
   /** False while this node has not come that far. */
   private boolean isInOwnLog(LogPosition archived) throws AheadException {
     TxId end = archived.id();
-    Standing standing = host.standing();
-    if (end.seqno() > standing.committed().seqno()) {
-      if (standing.leading()
-          && standing.hasLease(host.nowNanos())
-          && end.seqno() > standing.applied().seqno()) {
+    ReplicaStatus replicaStatus = host.replicaStatus();
+    if (end.seqno() > replicaStatus.committed().seqno()) {
+      if (replicaStatus.leading()
+          && replicaStatus.hasLease(host.nowNanos())
+          && end.seqno() > replicaStatus.applied().seqno()) {
         throw new AheadException(archived);
       }
       return false;
     }
-    if (standing.terms().termAt(end.seqno()) != end.term()) {
+    if (replicaStatus.terms().termAt(end.seqno()) != end.term()) {
       throw new AheadException(archived);
     }
     try {
-      List<Entry> own = committedAfter(end.seqno() - 1, 0);
+      List<LogEntry> own = committedAfter(end.seqno() - 1, 0);
       if (own.isEmpty()) {
         return false;
       }
@@ -402,7 +402,7 @@ public final class Archiver {
    */
   private boolean wouldLeaveHole(List<Span> listed) {
     TxId through = progress.through();
-    return through.term() != host.standing().terms().incarnation().term()
+    return through.term() != host.replicaStatus().terms().incarnation().term()
         && listed.stream().noneMatch(span -> span.first() <= through.seqno())
         && host.nowNanos() - waitingSinceNanos < delayNanos + HOLE_NANOS;
   }
@@ -443,7 +443,7 @@ public final class Archiver {
   private long endOfHoleAfter(long seqno, List<Span> listed) {
     long[] ends =
         listed.stream().mapToLong(span -> span.first() - 1).filter(end -> end > seqno).toArray();
-    List<Entry> next = ends.length == 0 ? List.of() : committedAfter(seqno, 0);
+    List<LogEntry> next = ends.length == 0 ? List.of() : committedAfter(seqno, 0);
     return LongStream.of(ends)
         .filter(end -> next.isEmpty() || end >= next.getFirst().lastSeqno())
         .min()
@@ -479,7 +479,7 @@ public final class Archiver {
     Progress now = progress;
     if (seqno < now.through().seqno()) {
       doubtedSeqno = Math.max(doubtedSeqno, now.through().seqno());
-      var id = new TxId(host.standing().terms().termAt(seqno), seqno);
+      var id = new TxId(host.replicaStatus().terms().termAt(seqno), seqno);
       progress = new Progress(id, now.restorable(), now.writing(), now.millis(), now.bytes());
     }
   }
@@ -630,8 +630,8 @@ public final class Archiver {
     long bytes = 0;
     for (long before = -1; reached > before; ) {
       before = reached;
-      for (Entry entry :
-          bytes < mostBytes ? committedAfter(reached, READ_BYTES) : List.<Entry>of()) {
+      for (LogEntry entry :
+          bytes < mostBytes ? committedAfter(reached, READ_BYTES) : List.<LogEntry>of()) {
         if (entry.lastSeqno() <= through && bytes < mostBytes) {
           entries.add(LogChunk.Packed.of(entry));
           reached = entry.lastSeqno();
@@ -648,17 +648,17 @@ public final class Archiver {
   }
 
   /** The disk may lack committed entries, or still hold a deposed leader's in their place. */
-  private List<Entry> committedAfter(long seqno, int maxBytes) {
-    Standing standing = host.standing();
+  private List<LogEntry> committedAfter(long seqno, int maxBytes) {
+    ReplicaStatus replicaStatus = host.replicaStatus();
     return log.read(seqno, maxBytes).stream()
         .takeWhile(
             entry ->
-                entry.lastSeqno() <= standing.committed().seqno()
-                    && standing.terms().termAt(entry.lastSeqno()) == entry.term())
+                entry.lastSeqno() <= replicaStatus.committed().seqno()
+                    && replicaStatus.terms().termAt(entry.lastSeqno()) == entry.term())
         .toList();
   }
 
   private long committedSeqno() {
-    return host.standing().committed().seqno();
+    return host.replicaStatus().committed().seqno();
   }
 }

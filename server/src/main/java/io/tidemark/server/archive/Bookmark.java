@@ -1,7 +1,7 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.api.TxId;
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.meta.MetaFile;
 import java.net.URI;
@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** How far this node has checked one archive, so that a restart need not read it all again. */
 record Bookmark(Disk disk, URI archive) {
-  private static final Envelope FORMAT = new Envelope("TMAB", 1, "archive bookmark");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMAB", 1, "archive bookmark");
 
   /** Empty if the node has not used this archive, or the file is damaged: it then checks afresh. */
   Optional<TxId> read() {

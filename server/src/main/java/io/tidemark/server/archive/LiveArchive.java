@@ -17,13 +17,13 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.status.Report;
 import io.tidemark.server.archive.ArchiveAccess.Use;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.heads.HeadSigner;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Report;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
@@ -95,7 +95,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final ArchiveHealth health;
   private final Bookmark bookmark;
   private final ArchivedLog archived;
-  private final Retention retention;
+  private final ArchiveRetention retention;
   private final SharedPlace shared;
   private final UnbrokenLog unbroken;
   private final Archiver archiver;
@@ -130,11 +130,13 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     bookmark = new Bookmark(new FileDisk(folder), settings.url());
     archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
-    retention = new Retention(archive, settings.retention(), lasting);
+    retention = new ArchiveRetention(archive, settings.retention(), lasting);
     // Release 0.2.0 began an archive only once a majority had reached it.
     shared =
         new SharedPlace(
-            archive, config.name(), () -> isFromEarlierRelease(standing()) || voters().size() == 1);
+            archive,
+            config.name(),
+            () -> isFromEarlierRelease(replicaStatus()) || voters().size() == 1);
     unbroken = new UnbrokenLog(archive, retention, engine, shared, clock, health::damaged);
     TxId through = bookmark.read().orElse(log.base());
     archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
@@ -203,29 +205,29 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     TxId before = archiver.progress().through();
     health.asking(true);
     try {
-      Standing standing = standing();
-      Ancestry ancestry = standing.ancestry();
+      ReplicaStatus replicaStatus = replicaStatus();
+      Ancestry ancestry = replicaStatus.ancestry();
       // A log that is empty, or that ends at a restore's mark, has no history of its own yet.
-      TermHistory terms = standing.terms();
+      TermHistory terms = replicaStatus.terms();
       if (ancestry == null
           || terms.lastTerm() <= Math.max(terms.incarnation().term(), config.incarnation())) {
         return STARTING_PAUSE;
       }
-      watch.look(self(ancestry, standing), before);
+      watch.look(self(ancestry, replicaStatus), before);
       if (!watch.allows(Use.WRITES) || lackedEnd().isPresent()) {
         return BUSY_PAUSE;
       }
-      if (!standing.serving()) {
+      if (!replicaStatus.serving()) {
         return STARTING_PAUSE;
       }
       saveRevocations(revocations.get());
-      revocationsSeqno = standing.committed().seqno();
+      revocationsSeqno = replicaStatus.committed().seqno();
       boolean moved = archiver.step();
       watch.noteContradiction(null);
       if (moved) {
         return Duration.ZERO;
       }
-      return archivedSeqno() < standing.committed().seqno() ? BUSY_PAUSE : IDLE_PAUSE;
+      return archivedSeqno() < replicaStatus.committed().seqno() ? BUSY_PAUSE : IDLE_PAUSE;
     } catch (IOException e) {
       savedRevocations.clear();
       if (e instanceof Archiver.AheadException ahead) {
@@ -241,26 +243,26 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     }
   }
 
-  private ArchiveAccess.Self self(Ancestry ancestry, Standing standing) {
+  private ArchiveAccess.Self self(Ancestry ancestry, ReplicaStatus replicaStatus) {
     return new ArchiveAccess.Self(
         ancestry.id(),
-        standing.terms().incarnation().term(),
-        isFromEarlierRelease(standing),
-        standing.head() != null,
+        replicaStatus.terms().incarnation().term(),
+        isFromEarlierRelease(replicaStatus),
+        replicaStatus.head() != null,
         bookmark.exists());
   }
 
-  private boolean isFromEarlierRelease(Standing standing) {
-    Ancestry ancestry = standing.ancestry();
+  private boolean isFromEarlierRelease(ReplicaStatus replicaStatus) {
+    Ancestry ancestry = replicaStatus.ancestry();
     return ancestry != null
         && ancestry
             .id()
-            .equals(Ancestry.derivedId(config.cluster(), standing.terms().incarnation()));
+            .equals(Ancestry.derivedId(config.cluster(), replicaStatus.terms().incarnation()));
   }
 
   /** Every job that stores or deletes anything asks this first. */
   private boolean mayWrite() {
-    return watch.allows(Use.WRITES) && standing().serving() && aheadBy().isEmpty();
+    return watch.allows(Use.WRITES) && replicaStatus().serving() && aheadBy().isEmpty();
   }
 
   private Duration takeState() throws IOException {
@@ -272,8 +274,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   private Duration survey() throws IOException {
     long start = System.nanoTime();
-    Standing standing = standing();
-    return unbroken.survey(standing.terms(), standing.leading() ? archivedSeqno() : 0)
+    ReplicaStatus replicaStatus = replicaStatus();
+    return unbroken.survey(replicaStatus.terms(), replicaStatus.leading() ? archivedSeqno() : 0)
         ? Duration.ZERO
         : BUSY_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
@@ -375,7 +377,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     long through = archiver.progress().through().seqno();
     if (replica != null) {
       health.sample(
-          standing().committed().seqno(), through, config.data().toFile().getUsableSpace());
+          replicaStatus().committed().seqno(), through, config.data().toFile().getUsableSpace());
     }
     return through;
   }
@@ -412,14 +414,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public CompletableFuture<String> takeOver() {
-    Standing standing = standing();
-    standing.requireServing();
+    ReplicaStatus replicaStatus = replicaStatus();
+    replicaStatus.requireServing();
     if (config.incarnation() == 0) {
       throw TidemarkException.badRequest(
           "only a cluster that was made by 'tidemark init --from' can take an archive over");
     }
-    TxId mark = standing.terms().incarnation();
-    var restored = new TxId(standing.terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
+    TxId mark = replicaStatus.terms().incarnation();
+    var restored = new TxId(replicaStatus.terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
     return CompletableFuture.supplyAsync(() -> takeOver(mark.term(), restored), threads);
   }
 
@@ -505,9 +507,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
             .setKeyFingerprint(archive.key().fingerprint())
             .setWrites(watch.allows(Use.WRITES))
             .setReadOnly(watch.allows(Use.READS))
-            .setAhead(aheadBy().filter(id -> !standing().terms().isLost(id)).isPresent())
+            .setAhead(aheadBy().filter(id -> !replicaStatus().terms().isLost(id)).isPresent())
             .setProblem(problem())
-            .setFirstTerm(config.incarnation() == 0 ? 0 : standing().terms().incarnation().term());
+            .setFirstTerm(
+                config.incarnation() == 0 ? 0 : replicaStatus().terms().incarnation().term());
     watch.end().map(end -> Wire.version(end.id())).ifPresent(status::setEnd);
     return Optional.of(status.build());
   }
@@ -524,7 +527,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   }
 
   private String describeAhead(TxId archivedId) {
-    return standing().terms().isLost(archivedId)
+    return replicaStatus().terms().isLost(archivedId)
         ? ("it holds %s, which a recovery gave up, so nothing more is archived there. Run"
                 + " 'tidemark archive move' to another place")
             .formatted(archivedId)
@@ -538,13 +541,13 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   /** A node that lacks the archive's end may only be behind, until it has passed it or stopped. */
   private Optional<TxId> lackedEnd() {
     Optional<TxId> end = watch.end().map(LogPosition::id);
-    Standing standing = standing();
-    TxId committed = standing.committed();
-    Stop stop = standing.stop();
+    ReplicaStatus replicaStatus = replicaStatus();
+    TxId committed = replicaStatus.committed();
+    Stop stop = replicaStatus.stop();
     return end.filter(
         id ->
             id.seqno() <= committed.seqno()
-                ? standing.terms().termAt(id.seqno()) != id.term()
+                ? replicaStatus.terms().termAt(id.seqno()) != id.term()
                 : committed.term() > id.term()
                     || (stop != null
                         && stop.missing().stream().map(Missing::id).anyMatch(id::equals)));
@@ -556,14 +559,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   }
 
   @Override
-  public Standing standing() {
-    return requireNonNull(replica).standing();
+  public ReplicaStatus replicaStatus() {
+    return requireNonNull(replica).replicaStatus();
   }
 
   /** By name, with the leader last, as it has the most to do. */
   @Override
   public int turn() {
-    String leader = standing().leader();
+    String leader = replicaStatus().leader();
     return Stream.concat(
             members().stream().filter(Overview.Member::reachable).map(Overview.Member::name),
             Stream.of(config.name()))
@@ -598,7 +601,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public Bytes sign(LogPosition committed) {
-    return standing().head() == null ? Bytes.EMPTY : signer.sign(archive.headAt(committed)).note();
+    return replicaStatus().head() == null
+        ? Bytes.EMPTY
+        : signer.sign(archive.headAt(committed)).note();
   }
 
   @Override
@@ -610,7 +615,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
 
   @Override
   public long givenUpThrough() throws IOException {
-    return retention.givenUpThrough(standing().terms());
+    return retention.givenUpThrough(replicaStatus().terms());
   }
 
   @Override

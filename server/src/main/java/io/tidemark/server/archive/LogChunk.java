@@ -3,7 +3,7 @@ package io.tidemark.server.archive;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.store.data.ByteReader;
@@ -30,8 +30,8 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
   private static final int FORMAT = 1;
 
   /** An entry that is unpacked only if somebody reads it. */
-  record Packed(long term, long firstSeqno, int count, Entry.Kind kind, Bytes payload) {
-    static Packed of(Entry entry) {
+  record Packed(long term, long firstSeqno, int count, LogEntry.Kind kind, Bytes payload) {
+    static Packed of(LogEntry entry) {
       return new Packed(
           entry.term(),
           entry.firstSeqno(),
@@ -44,8 +44,8 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
       return firstSeqno + count - 1;
     }
 
-    Entry unpack() {
-      return Entry.unpack(term, firstSeqno, count, kind, payload.array());
+    LogEntry unpack() {
+      return LogEntry.unpack(term, firstSeqno, count, kind, payload.array());
     }
   }
 
@@ -88,7 +88,7 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
               in.getNumber(),
               in.getNumber(),
               (int) in.getNumber(),
-              Entry.Kind.fromCode(in.getByte()),
+              LogEntry.Kind.fromCode(in.getByte()),
               Bytes.wrap(in.getBytes(in.getLength()))));
     }
     Packed last = entries.getLast();

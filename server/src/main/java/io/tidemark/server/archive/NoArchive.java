@@ -6,7 +6,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
-import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.util.List;
 import java.util.Optional;

@@ -2,12 +2,12 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.LedgerTime;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
-import io.tidemark.server.replica.Batches;
+import io.tidemark.replica.Batches;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.engine.Engine;
 import java.io.IOException;
 import java.util.List;
@@ -38,7 +38,7 @@ final class TimeCut {
   }
 
   /** Takes each batch in turn. Among dated ones, the mark of an earlier restore has no date. */
-  boolean admits(Batch batch) {
+  boolean admits(TxBatch batch) {
     isInOrder |= reader.open(batch).isDated();
     return reader.wallMillis() <= lastMillis || (isInOrder && !reader.isDated());
   }
@@ -52,7 +52,7 @@ final class TimeCut {
     TxId inTime = reached;
     boolean isPast = isInOrder;
     for (long seqno = reached.seqno(); seqno < lastSeqno && !isPast; ) {
-      for (Entry entry : entriesAfter(seqno, log, terms, reached)) {
+      for (LogEntry entry : entriesAfter(seqno, log, terms, reached)) {
         isPast |= !admits(Batches.of(entry)) && isInOrder;
         long millis = reader.wallMillis();
         long disorder = isInOrder ? 0 : LedgerTime.OLD_DISORDER_MILLIS;
@@ -70,14 +70,14 @@ final class TimeCut {
     }
   }
 
-  private static List<Entry> entriesAfter(
+  private static List<LogEntry> entriesAfter(
       long seqno, ArchivedLog log, TermHistory terms, TxId reached) throws IOException {
     String doubt =
         ("the archive cannot give the log after %s, where an earlier release may have dated commits"
                 + " before that time. If the clocks never went back, restore to %s")
             .formatted(new TxId(terms.termAt(seqno), seqno), reached);
     try {
-      List<Entry> entries = log.read(terms, seqno, READ_BYTES);
+      List<LogEntry> entries = log.read(terms, seqno, READ_BYTES);
       if (entries.isEmpty()) {
         throw new IOException(doubt);
       }

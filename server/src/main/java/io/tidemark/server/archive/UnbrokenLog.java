@@ -1,6 +1,6 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.Engine;
@@ -36,7 +36,7 @@ final class UnbrokenLog {
   private final Archive archive;
   private final Consumer<IOException> onDamage;
   private final ArchivedLog log;
-  private final Retention retention;
+  private final ArchiveRetention retention;
   private final Engine engine;
   private final SharedPlace shared;
   private final LongSupplier clock;
@@ -52,7 +52,7 @@ final class UnbrokenLog {
 
   UnbrokenLog(
       Archive archive,
-      Retention retention,
+      ArchiveRetention retention,
       Engine engine,
       SharedPlace shared,
       LongSupplier nanoClock,
@@ -203,7 +203,7 @@ final class UnbrokenLog {
   /** The end of a whole chunk that goes on after a sequence number, or else that number. */
   private long readAfter(TermHistory terms, long seqno) throws IOException {
     try {
-      List<Entry> entries = log.readAppends(terms, seqno, Archiver.CHUNK_BYTES);
+      List<LogEntry> entries = log.readAppends(terms, seqno, Archiver.CHUNK_BYTES);
       return entries.isEmpty() ? seqno : entries.getLast().lastSeqno();
     } catch (DamagedObjectException _) {
       return seqno;

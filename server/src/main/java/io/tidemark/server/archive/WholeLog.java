@@ -2,7 +2,7 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
@@ -27,11 +27,11 @@ record WholeLog(
 
   /** Throws {@code UNAVAILABLE} if the entries are in the archive, and that fails. */
   @Override
-  public List<Entry> read(long seqno, int maxBytes) {
+  public List<LogEntry> read(long seqno, int maxBytes) {
     try {
       return local.read(seqno, maxBytes);
     } catch (TrimmedException trimmed) {
-      List<Entry> older = readArchived(seqno, maxBytes);
+      List<LogEntry> older = readArchived(seqno, maxBytes);
       if (older.isEmpty()) {
         throw trimmed;
       }
@@ -40,7 +40,7 @@ record WholeLog(
   }
 
   /** None if the archive lacks the next entry. */
-  List<Entry> readArchived(long seqno, int maxBytes) {
+  List<LogEntry> readArchived(long seqno, int maxBytes) {
     // Readers share few threads, which must not all end up waiting for it.
     if (isSilent.getAsBoolean()) {
       throw outOfReach();

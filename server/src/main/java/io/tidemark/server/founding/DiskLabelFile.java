@@ -3,12 +3,12 @@ package io.tidemark.server.founding;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.log.BirthMark;
 import io.tidemark.log.DataFolder;
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.log.meta.MetaFile;
 import io.tidemark.log.meta.Stored;
-import io.tidemark.server.replica.founding.DiskLabel;
-import io.tidemark.server.replica.founding.FoundingOrder;
+import io.tidemark.replica.founding.DiskLabel;
+import io.tidemark.replica.founding.FoundingOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskLabelFile {
   private static final Logger LOG = LoggerFactory.getLogger(DiskLabelFile.class);
-  private static final Envelope FORMAT = new Envelope("TMDL", 1, "disk label");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMDL", 1, "disk label");
 
   private final MetaFile<DiskLabel> file;
   private final BirthMark birth;

@@ -1,12 +1,12 @@
 package io.tidemark.server.founding;
 
 import io.tidemark.api.history.HistoryId;
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.log.meta.MetaFile;
 import io.tidemark.log.meta.Stored;
+import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.server.config.ConfigFile;
-import io.tidemark.server.replica.founding.FoundingOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryPin {
   public static final String FILE_NAME = "history";
 
-  private static final Envelope FORMAT = new Envelope("TMHP", 1, "history pin");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMHP", 1, "history pin");
 
   /**
    * The folder's history.

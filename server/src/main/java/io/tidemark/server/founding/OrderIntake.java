@@ -3,13 +3,13 @@ package io.tidemark.server.founding;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.log.Ancestry;
+import io.tidemark.replica.founding.FoundingOrder;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.NewArchive;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Pem;
-import io.tidemark.server.peer.Versions;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.replica.founding.FoundingOrder;
+import io.tidemark.server.peer.ProtocolVersions;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.FoundReply;
 import io.tidemark.wire.v1.FoundRequest;
@@ -26,7 +26,7 @@ public final class OrderIntake {
   private final NodeConfig config;
   private final NodeFounding files;
   private final boolean hasRun;
-  private final Supplier<Standing> standing;
+  private final Supplier<ReplicaStatus> replicaStatus;
   private final Runnable reopen;
 
   /** {@code hasRun} says whether the node found a witness or a logbook when it started. */
@@ -34,18 +34,18 @@ public final class OrderIntake {
       NodeConfig config,
       NodeFounding files,
       boolean hasRun,
-      Supplier<Standing> standing,
+      Supplier<ReplicaStatus> replicaStatus,
       Runnable reopen) {
     this.config = config;
     this.files = files;
     this.hasRun = hasRun;
-    this.standing = standing;
+    this.replicaStatus = replicaStatus;
     this.reopen = reopen;
   }
 
   /** It blocks on the disk and the archive. Giving the same order again changes nothing. */
   public synchronized FoundReply answer(FoundRequest request) {
-    Standing now = standing.get();
+    ReplicaStatus now = replicaStatus.get();
     if (!request.getOrder().isEmpty()) {
       FoundingOrder order = verified(request);
       if (!history(now).equals(Optional.of(order.history()))) {
@@ -63,8 +63,8 @@ public final class OrderIntake {
     return describe(now);
   }
 
-  private Optional<String> objectionTo(FoundingOrder order, Standing now) {
-    if (order.protocol() > Versions.SPOKEN.newest()) {
+  private Optional<String> objectionTo(FoundingOrder order, ReplicaStatus now) {
+    if (order.protocol() > ProtocolVersions.SPOKEN.newest()) {
       return Optional.of("the order is from a later release");
     }
     return files.founderWithPin().objectionTo(order, now.applied(), hasRun);
@@ -86,11 +86,11 @@ public final class OrderIntake {
     }
   }
 
-  private static Optional<HistoryId> history(Standing now) {
+  private static Optional<HistoryId> history(ReplicaStatus now) {
     return Optional.ofNullable(now.ancestry()).map(Ancestry::id);
   }
 
-  private FoundReply describe(Standing now) {
+  private FoundReply describe(ReplicaStatus now) {
     FoundReply.Builder reply = FoundReply.newBuilder().setDisk(files.label().id());
     history(now).ifPresent(id -> reply.setHistory(id.hex()));
     if (history(now).isEmpty() && now.applied().seqno() > 0) {

@@ -6,6 +6,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.OrderIntake;
 import io.tidemark.server.front.admission.Admission;
@@ -17,18 +18,17 @@ import io.tidemark.server.front.http.HttpApi;
 import io.tidemark.server.front.operation.FeedTicker;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
+import io.tidemark.server.front.operation.RequestCounts;
 import io.tidemark.server.front.operation.Revoker;
 import io.tidemark.server.front.operation.Sources;
-import io.tidemark.server.front.operation.Tally;
 import io.tidemark.server.front.port.ClientPort;
-import io.tidemark.server.front.request.Gate;
+import io.tidemark.server.front.request.CallInterceptor;
 import io.tidemark.server.front.request.Mailbox;
 import io.tidemark.server.front.request.PooledWrites;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.metrics.PendingAge;
 import io.tidemark.server.metrics.Probes;
 import io.tidemark.server.peer.Peers;
-import io.tidemark.server.replica.ReplicaService;
 import io.tidemark.wire.v1.Leadership;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +78,7 @@ public final class Front implements AutoCloseable {
 
   private Front(Parts parts) {
     NodeConfig.Listen listen = parts.config().get().listen();
-    var tally = new Tally(parts.registry());
+    var tally = new RequestCounts(parts.registry());
     replica = parts.sources().replica();
     feedTicker = new FeedTicker(parts.sources().log(), System.nanoTime());
     admission = new Admission(replica.proposer());
@@ -109,11 +109,11 @@ public final class Front implements AutoCloseable {
     sessions = new Sessions(parts.config(), replica, operations, parts.sources().revocations());
 
     var pooled =
-        new PooledWrites(replica::standing, new FileDisk(parts.config().get().data()), saver);
-    var gate = new Gate(parts.tls(), admission, operations::check, pooled);
+        new PooledWrites(replica::replicaStatus, new FileDisk(parts.config().get().data()), saver);
+    var interceptor = new CallInterceptor(parts.tls(), admission, operations::check, pooled);
     ServerBuilder server = ClientPort.builder(listen.client(), parts.tls(), loops);
-    new GrpcApi(operations, sessions).addTo(server, gate);
-    new HttpApi(operations, replica).addTo(server, gate);
+    new GrpcApi(operations, sessions).addTo(server, interceptor);
+    new HttpApi(operations, replica).addTo(server, interceptor);
     clientPort = server.build();
     operationsPort =
         new Probes(statuses::status, () -> parts.tls().identity().expiry(), parts.registry())
@@ -129,7 +129,7 @@ public final class Front implements AutoCloseable {
       front.every(Duration.ofMillis(250), revoker::refresh);
       front.every(
           FeedTicker.PERIOD,
-          () -> front.feedTicker.tick(front.replica.standing(), System.nanoTime()));
+          () -> front.feedTicker.tick(front.replica.replicaStatus(), System.nanoTime()));
       front.every(Duration.ofMillis(250), front.sessions::refresh);
       front.every(Duration.ofMillis(100), front.sessions::pushSignedHeads);
       front.every(Duration.ofSeconds(1), front.statuses::sampleDisk);

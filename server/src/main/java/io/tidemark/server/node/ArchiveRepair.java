@@ -10,7 +10,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
-import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,14 +5,22 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.replica.Replica;
+import io.tidemark.replica.lead.JitWarmUp;
+import io.tidemark.replica.propose.Proposer;
+import io.tidemark.replica.service.LocalReplicaService;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.start.StartDecision;
+import io.tidemark.replica.time.AdvanceTime;
+import io.tidemark.replica.time.MajorityClock;
+import io.tidemark.server.app.CallQuarantine;
 import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.app.JarLibrary;
-import io.tidemark.server.app.Suspects;
 import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.OrderIntake;
@@ -30,23 +38,15 @@ import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.server.peer.Peers;
-import io.tidemark.server.peer.Versions;
-import io.tidemark.server.replica.Proposer;
-import io.tidemark.server.replica.Reception;
-import io.tidemark.server.replica.Rehearsal;
-import io.tidemark.server.replica.Replica;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.start.StartDecision;
-import io.tidemark.server.time.AdvanceTime;
-import io.tidemark.server.time.MajorityClock;
+import io.tidemark.server.peer.ProtocolVersions;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.engine.rocks.UnusableState;
 import io.tidemark.store.history.History;
-import io.tidemark.store.txn.Preparer;
-import io.tidemark.store.txn.RunningClock;
 import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.time.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
@@ -108,9 +108,9 @@ final class Assembly implements AutoCloseable {
       var store = new Store(storage.engine(), WindowLimits.defaults());
       var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       var procedureMeters = new ProcedureMeters(meters);
-      var suspects = new Suspects(dataFolder, InstantSource.system());
+      var quarantine = new CallQuarantine(dataFolder, InstantSource.system());
       var monitor =
-          new CallMonitor(System::nanoTime, procedureMeters::bindRuns, suspects::refuseIfSuspect);
+          new CallMonitor(System::nanoTime, procedureMeters::bindRuns, quarantine::refuseIfSuspect);
       List<Application> builtIn = new ArrayList<>(applications.builtIn().applications());
       builtIn.add(new HotKeysQuery(monitor.hotKeys()));
       builtIn.add(new AdvanceTime(clock.ledger()));
@@ -152,26 +152,26 @@ final class Assembly implements AutoCloseable {
       var installation = new Installation(storage, store, core, disks.betweenDrains());
       repair = new Repair(config, storage, transfers, installation);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
-      var signing = new HeadSigning(signer, () -> replica.standing().head());
+      var signing = new HeadSigning(signer, () -> replica.replicaStatus().head());
       own(new DutyLoop("signer", signing::step, onFailure)).start();
       own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
       own(new Sealing(config, clock, store, replica, catalog, archive, onFailure));
-      archive.start(replica, () -> Revocations.rowsAt(replica.standing().committed(), store));
+      archive.start(replica, () -> Revocations.rowsAt(replica.replicaStatus().committed(), store));
       var deploying =
           own(
               new Deploying(
                   config.name(),
                   () -> this.config.memberNames(),
                   catalog,
-                  suspects,
+                  quarantine,
                   store,
                   replica,
                   peers,
                   onFailure));
       own(
           new CallWatcher(
-              monitor, suspects, running, preparer.timeLimit(), deploying::tellPeers, onFailure));
-      var reader = archive.log(() -> replica.standing().terms());
+              monitor, quarantine, running, preparer.timeLimit(), deploying::tellPeers, onFailure));
+      var reader = archive.log(() -> replica.replicaStatus().terms());
       var sources =
           new Sources(
               replica,
@@ -187,11 +187,12 @@ final class Assembly implements AutoCloseable {
               clock,
               archive);
       var orders =
-          new OrderIntake(config, storage.founding(), storage.hasRun(), replica::standing, reopen);
+          new OrderIntake(
+              config, storage.founding(), storage.hasRun(), replica::replicaStatus, reopen);
       var heads =
           new Heads(
               new ShownHeads(replica, new HeadVerifier(config.cluster(), tls::trusted, revoked)),
-              new GivenHeads(replica::standing, leadersHash, signing));
+              new GivenHeads(replica::replicaStatus, leadersHash, signing));
       Startup.awaitArmeria();
       own(
           Front.start(
@@ -214,7 +215,7 @@ final class Assembly implements AutoCloseable {
   Optional<Opening> stepRepair() {
     keptRevocations.save();
     keptPins.save();
-    keptCallers.save(replica.standing().hasLease(BootClock.nowNanos()));
+    keptCallers.save(replica.replicaStatus().hasLease(BootClock.nowNanos()));
     sharedPins.tell(config.peers());
     return repair.step(replica, !config.peers().isEmpty());
   }
@@ -227,7 +228,7 @@ final class Assembly implements AutoCloseable {
 
   /** Hands leadership over if this node has it, so that stopping it costs no election. */
   private void stepAside() {
-    if (replica.standing().leading()) {
+    if (replica.replicaStatus().leading()) {
       try {
         LOG.info("Handed over to {}", replica.transferLeadership(null).get(5, TimeUnit.SECONDS));
       } catch (ExecutionException | TimeoutException e) {
@@ -254,18 +255,18 @@ final class Assembly implements AutoCloseable {
         transfers.logNeededAfter(), repair.logNeededAfter(), history.oldestPinnedSeqno());
   }
 
-  private Settings settings(NodeTls tls) {
-    return Settings.of(
+  private ConsensusSettings settings(NodeTls tls) {
+    return ConsensusSettings.of(
         config.cluster(),
         new NodeId(config.name(), tls.identity().generation()),
         config.self().region(),
-        Versions.SPOKEN.newest(),
+        ProtocolVersions.SPOKEN.newest(),
         Membership.founders(config.memberNames()),
         storage.founding().label().founding());
   }
 
   private ReplicaService startReplica(
-      Settings settings,
+      ConsensusSettings settings,
       Preparer preparer,
       Store store,
       CoreThread core,
@@ -278,7 +279,7 @@ final class Assembly implements AutoCloseable {
                 config.name(),
                 peers,
                 core,
-                new Rehearsal(store, preparer),
+                new JitWarmUp(store, preparer),
                 leadersHash,
                 onFailure));
     var environment =
@@ -306,8 +307,8 @@ final class Assembly implements AutoCloseable {
     long boot = new SecureRandom().nextLong();
     var proposer =
         new Proposer(replica, store, preparer, core, proposing, BootClock::nowNanos, boot);
-    var reception = new Reception(replica, store, proposer, core, BootClock::nowNanos);
-    proposing.start(proposer, () -> replica.standing().committedHead());
+    var service = new LocalReplicaService(replica, store, proposer, core, BootClock::nowNanos);
+    proposing.start(proposer, () -> replica.replicaStatus().committedHead());
     core.afterStep(() -> members = replica.membership());
     disks.start();
     keepLogbook(replica, core, onFailure);
@@ -316,7 +317,7 @@ final class Assembly implements AutoCloseable {
     if (storage.decision() instanceof StartDecision.Resume) {
       core.start();
     }
-    return reception;
+    return service;
   }
 
   /** The last head that this machine noted is a floor like any other. */
@@ -324,7 +325,7 @@ final class Assembly implements AutoCloseable {
     Logbook logbook = storage.logbook();
     logbook.head().ifPresent(head -> replica.show(head, config.name(), ""));
     Supplier<Optional<Logbook.Note>> held =
-        () -> Logbook.heldIn(storage.log().log(), replica.standing().head());
+        () -> Logbook.heldIn(storage.log().log(), replica.replicaStatus().head());
     LogbookKeeper keeper = own(new LogbookKeeper(logbook, held, onFailure));
     core.afterStep(keeper::look);
     keeper.start();

@@ -3,8 +3,8 @@ package io.tidemark.server.node;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.log.disk.DiskFullException;
-import io.tidemark.server.app.Suspects;
-import io.tidemark.store.txn.RunningClock;
+import io.tidemark.server.app.CallQuarantine;
+import io.tidemark.store.txn.time.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
 import java.io.UncheckedIOException;
@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Looks at the running procedures a hundred times a second. One that takes much memory becomes a
- * {@linkplain Suspects suspect}, and a rerun or query that is overdue is interrupted. The proposer
- * does that for first runs.
+ * {@linkplain CallQuarantine suspect}, and a rerun or query that is overdue is interrupted. The
+ * proposer does that for first runs.
  */
 final class CallWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CallWatcher.class);
@@ -35,7 +35,7 @@ final class CallWatcher implements AutoCloseable {
 
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private final CallMonitor monitor;
-  private final Suspects suspects;
+  private final CallQuarantine quarantine;
   private final RunningClock clock;
   private final Duration timeLimit;
   private final Runnable tellPeers;
@@ -45,13 +45,13 @@ final class CallWatcher implements AutoCloseable {
 
   CallWatcher(
       CallMonitor monitor,
-      Suspects suspects,
+      CallQuarantine quarantine,
       RunningClock clock,
       Duration timeLimit,
       Runnable tellPeers,
       Consumer<Throwable> onFailure) {
     this.monitor = monitor;
-    this.suspects = suspects;
+    this.quarantine = quarantine;
     this.clock = clock;
     this.timeLimit = timeLimit;
     this.tellPeers = tellPeers;
@@ -89,14 +89,14 @@ final class CallWatcher implements AutoCloseable {
   }
 
   private void suspect(Set<String> greedy) {
-    if (suspects.setRunning(greedy)) {
+    if (quarantine.setRunning(greedy)) {
       tellPeers.run();
       if (!greedy.isEmpty()) {
         warn("These calls have each allocated over {} MiB: {}", MUCH_BYTES >> 20, greedy);
       }
     }
     try {
-      suspects.save();
+      quarantine.save();
     } catch (UncheckedIOException | DiskFullException e) {
       warn("The calls that may kill a node cannot be saved: {}", e.toString());
     }

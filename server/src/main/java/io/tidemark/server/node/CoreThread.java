@@ -1,7 +1,7 @@
 package io.tidemark.server.node;
 
-import io.tidemark.server.replica.Core;
-import io.tidemark.server.replica.Replica;
+import io.tidemark.replica.Replica;
+import io.tidemark.replica.service.Core;
 import io.tidemark.store.os.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,19 +2,19 @@ package io.tidemark.server.node;
 
 import com.google.common.collect.Maps;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.Report;
 import io.tidemark.server.app.ApplicationStatuses;
+import io.tidemark.server.app.CallQuarantine;
 import io.tidemark.server.app.Deployer;
-import io.tidemark.server.app.Suspects;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Report;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.app.Deployment;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.wire.v1.ApplicationStatus;
 import io.tidemark.wire.v1.Peer;
@@ -34,7 +34,7 @@ final class Deploying implements AutoCloseable {
   private final String self;
   private final Supplier<List<String>> members;
   private final DeployedCatalogs catalogs;
-  private final Suspects suspects;
+  private final CallQuarantine quarantine;
   private final Store store;
   private final DutyLoop loop;
   private final Deployer deployer;
@@ -48,7 +48,7 @@ final class Deploying implements AutoCloseable {
       String self,
       Supplier<List<String>> members,
       DeployedCatalogs catalogs,
-      Suspects suspects,
+      CallQuarantine quarantine,
       Store store,
       ReplicaService replica,
       Peers peers,
@@ -58,7 +58,7 @@ final class Deploying implements AutoCloseable {
     this.voters = members.get();
     this.replica = replica;
     this.catalogs = catalogs;
-    this.suspects = suspects;
+    this.quarantine = quarantine;
     this.store = store;
     loop = new DutyLoop("deployer", this::check, onFailure);
     deployer = new Deployer(self, store, catalogs, replica, loop::wake, BootClock.nowNanos());
@@ -79,15 +79,15 @@ final class Deploying implements AutoCloseable {
 
   private void hear(String peer, Peer.Applications said) {
     var held = Maps.transformValues(said.getHeldMap(), each -> List.copyOf(each.getHashesList()));
-    suspects.hear(peer, said.getSuspectsMap());
-    deployer.hear(peer, new Holdings(said.getListedMap(), held), BootClock.nowNanos());
+    quarantine.hear(peer, said.getSuspectsMap());
+    deployer.hear(peer, new HeldVersions(said.getListedMap(), held), BootClock.nowNanos());
   }
 
   /** Any thread. */
   synchronized void tellPeers() {
-    Holdings own = catalogs.library().holdings();
+    HeldVersions own = catalogs.library().holdings();
     var message =
-        Peer.Applications.newBuilder().putAllListed(own.listed()).putAllSuspects(suspects.own());
+        Peer.Applications.newBuilder().putAllListed(own.listed()).putAllSuspects(quarantine.own());
     own.held()
         .forEach(
             (name, hashes) ->

@@ -1,7 +1,7 @@
 package io.tidemark.server.node;
 
 import io.tidemark.log.Log;
-import io.tidemark.server.replica.Replica;
+import io.tidemark.replica.Replica;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Scheduler;
@@ -23,7 +23,7 @@ final class DiskThreads implements AutoCloseable {
   private static final long FULL_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Storage storage;
-  private final Room room;
+  private final DiskSpaceGuard spaceGuard;
   private final Store store;
   private final CoreThread core;
   private final LongSupplier transfersNeedAfter;
@@ -45,7 +45,7 @@ final class DiskThreads implements AutoCloseable {
       LongSupplier archiveNeedsAfter,
       Consumer<Throwable> onFailure) {
     this.storage = storage;
-    this.room = new Room(storage);
+    this.spaceGuard = new DiskSpaceGuard(storage);
     this.store = store;
     this.core = core;
     this.archiveNeedsAfter = archiveNeedsAfter;
@@ -86,7 +86,7 @@ final class DiskThreads implements AutoCloseable {
   }
 
   private long writeLog() {
-    if (room.isLeftToTheEngine(System.nanoTime())) {
+    if (spaceGuard.isLeftToTheEngine(System.nanoTime())) {
       return FULL_RETRY_NANOS;
     }
     return switch (storage.log().writer().step()) {
@@ -122,7 +122,8 @@ final class DiskThreads implements AutoCloseable {
       engineFull = false;
       return more ? 0 : Math.max(0, DRAIN_NANOS - (System.nanoTime() - startNanos));
     } catch (EngineException e) {
-      if (Mishap.of(e) != Mishap.DISK_FULL || room.isMissedByTheEngine(startNanos)) {
+      if (FailureKind.of(e) != FailureKind.DISK_FULL
+          || spaceGuard.isMissedByTheEngine(startNanos)) {
         throw e;
       }
       if (!engineFull) {

@@ -2,7 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.disk.Disk;
@@ -17,7 +17,7 @@ import java.util.function.LongFunction;
  * ID, which is too little for a log that has lost that entry to go on from.
  */
 final class FlushedPosition {
-  private static final Envelope FORMAT = new Envelope("TMFP", 1, "flushed position");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMFP", 1, "flushed position");
 
   private final MetaFile<LogPosition> file;
   private TxId saved = TxId.ZERO;

@@ -2,7 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
-import io.tidemark.server.replica.CheckpointInstall;
+import io.tidemark.replica.CheckpointInstall;
 import io.tidemark.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;

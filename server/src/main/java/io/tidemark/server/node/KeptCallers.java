@@ -1,6 +1,6 @@
 package io.tidemark.server.node;
 
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.meta.MetaFile;
@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /** The machines that were turned away, so that a roll call still awaits them after a restart. */
 final class KeptCallers {
   private static final Logger LOG = LoggerFactory.getLogger(KeptCallers.class);
-  private static final Envelope FORMAT = new Envelope("TMCA", 1, "list of callers");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMCA", 1, "list of callers");
 
   /** Stands for whoever a damaged file named. It never answers, so no roll call ends. */
   static final NodeId FORGOTTEN = new NodeId("forgotten-callers", 0);

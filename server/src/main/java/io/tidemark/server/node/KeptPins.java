@@ -1,7 +1,7 @@
 package io.tidemark.server.node;
 
 import io.tidemark.api.TxId;
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.meta.MetaFile;
 import io.tidemark.log.meta.Stored;
@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** The pins on disk, or a start would reclaim an audit's version before it is pinned again. */
 final class KeptPins {
-  private static final Envelope FORMAT = new Envelope("TMPN", 1, "list of pins");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMPN", 1, "list of pins");
   private static final Logger LOG = LoggerFactory.getLogger(KeptPins.class);
 
   private final MetaFile<Set<OwnedPin>> file;

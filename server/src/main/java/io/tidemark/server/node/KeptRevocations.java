@@ -1,6 +1,6 @@
 package io.tidemark.server.node;
 
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.log.meta.MetaFile;
@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** A copy of the revocations outside the state, since a node that has lost that still votes. */
 final class KeptRevocations {
-  private static final Envelope FORMAT = new Envelope("TMRV", 1, "list of revocations");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMRV", 1, "list of revocations");
   private static final Logger LOG = LoggerFactory.getLogger(KeptRevocations.class);
 
   private final MetaFile<Set<String>> file;

@@ -1,12 +1,12 @@
 package io.tidemark.server.node;
 
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.store.Catalog;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,9 +28,9 @@ final class LoggedRevocations {
     long end = steps.isEmpty() ? log.log().last().seqno() : steps.getFirst().seqno();
     var serials = new HashSet<String>();
     for (long seqno = engine.seqno(); seqno < end; ) {
-      List<Entry> entries = log.reader().read(seqno, READ_BYTES);
-      for (Entry entry : entries) {
-        if (entry.kind() == Entry.Kind.DATA && entry.lastSeqno() <= end) {
+      List<LogEntry> entries = log.reader().read(seqno, READ_BYTES);
+      for (LogEntry entry : entries) {
+        if (entry.kind() == LogEntry.Kind.DATA && entry.lastSeqno() <= end) {
           collect(entry, revoked, serials);
         }
       }
@@ -39,8 +39,8 @@ final class LoggedRevocations {
     return Set.copyOf(serials);
   }
 
-  private static void collect(Entry entry, Space revoked, Set<String> serials) {
-    var batch = new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload());
+  private static void collect(LogEntry entry, Space revoked, Set<String> serials) {
+    var batch = new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload());
     for (var writes = new BatchReader().open(batch); writes.next(); ) {
       byte[] key = writes.copyKey();
       if (revoked.contains(key)) {

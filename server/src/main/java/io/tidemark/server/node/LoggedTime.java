@@ -1,10 +1,10 @@
 package io.tidemark.server.node;
 
 import io.tidemark.log.DamagedLogException;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.SegmentedLog;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 
 /** When the last transaction of a log that has just been opened was made. */
 final class LoggedTime {
@@ -18,9 +18,9 @@ final class LoggedTime {
     long seqno = log.log().last().seqno();
     try {
       for (int i = 0; i < MOST_ENTRIES && seqno > log.reader().base().seqno(); i++) {
-        Entry entry = log.reader().read(seqno - 1, 1).getFirst();
-        if (entry.kind() == Entry.Kind.DATA) {
-          var batch = new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload());
+        LogEntry entry = log.reader().read(seqno - 1, 1).getFirst();
+        if (entry.kind() == LogEntry.Kind.DATA) {
+          var batch = new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload());
           return new BatchReader().open(batch).wallMillis();
         }
         seqno = entry.firstSeqno() - 1;

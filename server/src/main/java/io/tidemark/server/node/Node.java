@@ -1,9 +1,10 @@
 package io.tidemark.server.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.log.Compression;
 import io.tidemark.log.DataFolder;
-import io.tidemark.log.Packing;
 import io.tidemark.log.Witness;
+import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.app.BuiltIn;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.config.ConfigException;
@@ -11,7 +12,6 @@ import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.NodeFounding;
 import io.tidemark.server.identity.NodeTls;
-import io.tidemark.server.time.MajorityClock;
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node. A supervisor thread takes up changed certificates and addresses, and starts the node's
- * parts afresh after a repair, a founding order, or a {@link Mishap} of the disk. Any other failure
- * halts the process at once: what is on disk is always fit for a crash, and what is in memory can
- * no longer be trusted.
+ * parts afresh after a repair, a founding order, or a {@link FailureKind} of the disk. Any other
+ * failure halts the process at once: what is on disk is always fit for a crash, and what is in
+ * memory can no longer be trusted.
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -75,7 +75,7 @@ public final class Node implements AutoCloseable {
 
   /** Makes this process a node, which serves once its peers have confirmed it. */
   public static Node start(Path configFile) throws IOException {
-    Packing.load();
+    Compression.load();
     var node = openOnceThereIsSpace(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> node.failed(failure));
     node.supervisor.start();
@@ -89,7 +89,7 @@ public final class Node implements AutoCloseable {
       try {
         return new Node(configFile);
       } catch (IOException | RuntimeException e) {
-        if (Mishap.of(e) != Mishap.DISK_FULL) {
+        if (FailureKind.of(e) != FailureKind.DISK_FULL) {
           throw e;
         }
         if (!told) {
@@ -104,7 +104,7 @@ public final class Node implements AutoCloseable {
     try {
       return DataFolder.open(config.data(), config.lineage(), config.name());
     } catch (UncheckedIOException e) {
-      if (Mishap.of(e) == Mishap.DISK_FULL
+      if (FailureKind.of(e) == FailureKind.DISK_FULL
           || (Files.isDirectory(config.data()) && Files.isWritable(config.data()))) {
         throw e;
       }
@@ -134,7 +134,7 @@ public final class Node implements AutoCloseable {
   private Assembly assemble(Opening opening) throws IOException {
     var clock = new MajorityClock(InstantSource.system(), BootClock::nowNanos);
     var parts =
-        new Salvage.Parts() {
+        new StartupRecovery.Parts() {
           @Override
           public Storage open(boolean withState) {
             var founding = new NodeFounding(configFile, config, folder);
@@ -154,7 +154,7 @@ public final class Node implements AutoCloseable {
                 Node.this::failed);
           }
         };
-    return new Salvage(folder, witness, !config.peers().isEmpty(), parts).assemble(opening);
+    return new StartupRecovery(folder, witness, !config.peers().isEmpty(), parts).assemble(opening);
   }
 
   private void reopenSoon() {
@@ -164,14 +164,14 @@ public final class Node implements AutoCloseable {
 
   /** Takes whatever has ended one of the node's threads. */
   private void failed(Throwable failure) {
-    Mishap mishap = Mishap.of(failure);
+    FailureKind kind = FailureKind.of(failure);
     // What follows from an earlier failure goes with the parts that are about to be closed.
-    if (mishap == Mishap.BROKEN && (due.get() == null || failure instanceof Error)) {
+    if (kind == FailureKind.BROKEN && (due.get() == null || failure instanceof Error)) {
       halt(failure);
     }
     LOG.error("The node opens its storage again: {}", failure.toString());
     due.compareAndSet(
-        null, mishap == Mishap.STATE_DAMAGED ? Opening.WITHOUT_STATE : Opening.AS_IT_IS);
+        null, kind == FailureKind.STATE_DAMAGED ? Opening.WITHOUT_STATE : Opening.AS_IT_IS);
     supervisor.wake();
   }
 
@@ -202,7 +202,7 @@ public final class Node implements AutoCloseable {
     try {
       assembly = assemble(opening);
     } catch (IOException | RuntimeException e) {
-      if (Mishap.of(e) != Mishap.DISK_FULL) {
+      if (FailureKind.of(e) != FailureKind.DISK_FULL) {
         halt(e);
       }
       if (running != null) {

@@ -2,26 +2,26 @@ package io.tidemark.server.node;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.consensus.Host;
 import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.DamagedLogException;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.WitnessState;
+import io.tidemark.replica.host.Environment;
+import io.tidemark.replica.host.RepairObstacle;
+import io.tidemark.replica.message.Delegated;
+import io.tidemark.replica.message.ReadIndex;
+import io.tidemark.replica.message.Sequenced;
 import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.peer.ConsensusLanes;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
-import io.tidemark.server.replica.Delegated;
-import io.tidemark.server.replica.Environment;
-import io.tidemark.server.replica.ReadIndex;
-import io.tidemark.server.replica.RepairObstacle;
-import io.tidemark.server.replica.Sequenced;
 import io.tidemark.wire.v1.Peer;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -140,12 +140,12 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   public void readLog(Host.LogRead read) {
     logReads.execute(
         () -> {
-          List<Entry> entries = entriesFor(read);
+          List<LogEntry> entries = entriesFor(read);
           core.post(replica -> replica.logRead(read, entries));
         });
   }
 
-  private List<Entry> entriesFor(Host.LogRead read) {
+  private List<LogEntry> entriesFor(Host.LogRead read) {
     try {
       return storage.log().reader().read(read.afterSeqno(), read.maxBytes());
     } catch (TrimmedException e) {

@@ -2,17 +2,17 @@ package io.tidemark.server.node;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
+import io.tidemark.replica.lead.JitWarmUp;
+import io.tidemark.replica.lead.Proposal;
+import io.tidemark.replica.lead.ProposalCodec;
+import io.tidemark.replica.message.Delegated;
+import io.tidemark.replica.message.Sequenced;
+import io.tidemark.replica.propose.Proposer;
+import io.tidemark.replica.propose.Runner;
 import io.tidemark.server.heads.LeadersHash;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
-import io.tidemark.server.replica.Delegated;
-import io.tidemark.server.replica.Proposal;
-import io.tidemark.server.replica.ProposalCodec;
-import io.tidemark.server.replica.Proposer;
-import io.tidemark.server.replica.Rehearsal;
-import io.tidemark.server.replica.Runner;
-import io.tidemark.server.replica.Sequenced;
 import io.tidemark.server.thread.Workers;
 import io.tidemark.store.os.Scheduler;
 import io.tidemark.wire.v1.PeerProposal;
@@ -49,7 +49,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   private final CoreThread core;
   private final CompletableFuture<Proposer> proposer = new CompletableFuture<>();
   private final DutyLoop timer;
-  private final Rehearsal rehearsal;
+  private final JitWarmUp warmUp;
   private final DutyLoop rehearsing;
   private final Workers executors;
   private final Messages<PeerProposal> proposals;
@@ -59,12 +59,12 @@ final class Proposing implements Proposer.Host, AutoCloseable {
       String self,
       Peers peers,
       CoreThread core,
-      Rehearsal rehearsal,
+      JitWarmUp warmUp,
       LeadersHash leadersHash,
       Consumer<Throwable> onFailure) {
-    this.rehearsal = rehearsal;
+    this.warmUp = warmUp;
     this.leadersHash = leadersHash;
-    rehearsing = new DutyLoop("rehearsal", rehearsal::rehearse, onFailure);
+    rehearsing = new DutyLoop("rehearsal", warmUp::rehearse, onFailure);
     this.self = self;
     this.core = core;
     timer = new DutyLoop("proposer", () -> proposer.join().advance(), onFailure);
@@ -117,7 +117,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
       core.postSoon(replica -> replica.receive(self, proposal));
     } else {
       proposals.send(leader, ProposalCodec.encode(proposal));
-      rehearsal.observe(proposal);
+      warmUp.observe(proposal);
     }
   }
 

@@ -5,13 +5,13 @@ import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.host.RepairObstacle;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.Report;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.replica.RepairObstacle;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Report;
 import io.tidemark.server.transfer.Transfers;
-import io.tidemark.store.engine.rocks.db.Checkpoints;
-import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.files.Checkpoints;
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -117,7 +117,7 @@ final class Repair implements Transfers.Installer {
     }
     long flushed = Math.max(1, storage.engine().flushed().seqno());
     fetchedThrough = Math.max(flushed, storage.log().reader().base().seqno());
-    String leader = Objects.requireNonNullElse(replica.standing().leader(), self);
+    String leader = Objects.requireNonNullElse(replica.replicaStatus().leader(), self);
     transfers.copyNeeded(leader, fetchedThrough, this);
     return Optional.empty();
   }
@@ -221,7 +221,7 @@ final class Repair implements Transfers.Installer {
     if (!isEnough && storage.hasState()) {
       wantsRoom = true;
     } else if (!isEnough) {
-      Salvage.deleteState(storage.folder());
+      StartupRecovery.deleteState(storage.folder());
     }
   }
 

@@ -9,18 +9,18 @@ import io.tidemark.log.Logbook;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Witness;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.replica.start.DiskEvidence.FolderFacts;
+import io.tidemark.replica.start.DiskEvidence.MachineFacts;
+import io.tidemark.replica.start.DiskEvidence.StateFacts;
+import io.tidemark.replica.start.Start;
+import io.tidemark.replica.start.StartDecision;
+import io.tidemark.replica.start.StartDecision.Refuse;
+import io.tidemark.replica.start.StartDecision.Rejoin;
+import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.NodeFounding;
-import io.tidemark.server.replica.start.DiskEvidence.FolderFacts;
-import io.tidemark.server.replica.start.DiskEvidence.MachineFacts;
-import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
-import io.tidemark.server.replica.start.Start;
-import io.tidemark.server.replica.start.StartDecision;
-import io.tidemark.server.replica.start.StartDecision.Refuse;
-import io.tidemark.server.replica.start.StartDecision.Rejoin;
-import io.tidemark.server.time.MajorityClock;
 import io.tidemark.server.transfer.InstalledPosition;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
@@ -145,7 +145,7 @@ record Storage(
     }
   }
 
-  /** {@link Mishap} sorts these, and {@link Salvage} applies the remedy. */
+  /** {@link FailureKind} sorts these, and {@link StartupRecovery} applies the remedy. */
   private static RuntimeException failureFor(Refuse refusal, Path folder) {
     return switch (refusal.fault()) {
       case STATE -> new EngineException(EngineException.Kind.DAMAGED, refusal.reason(), null);

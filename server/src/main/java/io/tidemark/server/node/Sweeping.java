@@ -3,10 +3,10 @@ package io.tidemark.server.node;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.time.MajorityClock;
-import io.tidemark.server.time.Sweeper;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.time.MajorityClock;
+import io.tidemark.replica.time.Sweeper;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
@@ -60,9 +60,12 @@ final class Sweeping implements AutoCloseable {
     if (restUntilNanos - startNanos > 0) {
       return restUntilNanos - startNanos;
     }
-    Standing standing = replica.standing();
+    ReplicaStatus replicaStatus = replica.replicaStatus();
     OptionalLong now = clock.supportedMillis();
-    if (sweeper.isWaiting() || now.isEmpty() || !standing.serving() || !standing.leading()) {
+    if (sweeper.isWaiting()
+        || now.isEmpty()
+        || !replicaStatus.serving()
+        || !replicaStatus.leading()) {
       return BETWEEN_ROUNDS_NANOS;
     }
     boolean more = step(Instant.ofEpochMilli(now.getAsLong()));

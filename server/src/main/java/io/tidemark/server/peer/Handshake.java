@@ -67,15 +67,16 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_GREETING_BYTES = 1024;
   private static final int MAX_UNFLUSHED_MESSAGES = 64;
 
-  private final Doorman doorman;
+  private final PeerAuthenticator authenticator;
   private final SslHandler tls;
   private final @Nullable Greeting request;
   private final Check check;
   private final CompletableFuture<Connection> result = new CompletableFuture<>();
   private @Nullable Identity identity;
 
-  private Handshake(Doorman doorman, SslHandler tls, @Nullable Greeting request, Check check) {
-    this.doorman = doorman;
+  private Handshake(
+      PeerAuthenticator authenticator, SslHandler tls, @Nullable Greeting request, Check check) {
+    this.authenticator = authenticator;
     this.tls = tls;
     this.request = request;
     this.check = check;
@@ -89,10 +90,11 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   static CompletableFuture<Connection> begin(
       Channel channel,
       SslContext context,
-      Doorman doorman,
+      PeerAuthenticator authenticator,
       @Nullable Greeting request,
       Check check) {
-    var handshake = new Handshake(doorman, context.newHandler(channel.alloc()), request, check);
+    var handshake =
+        new Handshake(authenticator, context.newHandler(channel.alloc()), request, check);
     var result = handshake.result;
     var timeout =
         channel
@@ -129,7 +131,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         result.completeExceptionally(done.cause());
         return;
       }
-      identity = doorman.identify(tls.engine().getSession());
+      identity = authenticator.identify(tls.engine().getSession());
       if (request != null) {
         send(context.channel(), request);
       }
@@ -146,9 +148,9 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     String peer = identity.principal().name();
     try {
       Greeting theirs = Greeting.parseFrom(frame.nioBuffer());
-      int version = doorman.agreeWith(theirs);
+      int version = authenticator.agreeWith(theirs);
       check.require(new NodeId(peer, identity.generation()), theirs.getProcess());
-      OpenLane open = doorman.lane(request == null ? theirs : request);
+      OpenLane open = authenticator.lane(request == null ? theirs : request);
       moveToLane(
           channel, open, new Connection(channel, identity, theirs, version, open, request != null));
     } catch (IOException e) {
@@ -181,7 +183,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     }
     channel.pipeline().addLast(connection);
     if (request == null) {
-      send(channel, doorman.greeting(lane.name(), connection.stream()));
+      send(channel, authenticator.greeting(lane.name(), connection.stream()));
     }
     channel.pipeline().replace(OneFrame.class, null, frames(lane.maxMessageBytes()));
     result.complete(connection);

@@ -1,6 +1,6 @@
 package io.tidemark.server.peer;
 
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 
 /**
  * A kind of traffic with connections and a thread of its own, so that no other can hold it up. Each
@@ -11,7 +11,7 @@ public enum Lane {
   /** Small and urgent messages. */
   CONTROL(4, 1, 64 << 10, 1 << 20),
   /** Log entries. */
-  BULK(12, 4, Entry.MAX_PAYLOAD_BYTES + (64 << 10), 6 << 20),
+  BULK(12, 4, LogEntry.MAX_PAYLOAD_BYTES + (64 << 10), 6 << 20),
   /** Proposals on their way to the leader, and its answers. */
   FORWARD(8, 2, 32 << 20, 8 << 20),
   /** Requests with one reply each. */

@@ -50,7 +50,7 @@ final class Link {
   private final String peer;
   private final Sockets sockets;
   private final NodeTls tls;
-  private final Doorman doorman;
+  private final PeerAuthenticator authenticator;
   private final Consumer<NodeId> onAnswer;
   private final Map<Lane, List<Stream>> streams = new EnumMap<>(Lane.class);
   private final Map<Lane, AtomicInteger> turns = new EnumMap<>(Lane.class);
@@ -92,7 +92,7 @@ final class Link {
       NodeConfig.Member peer,
       Sockets sockets,
       NodeTls tls,
-      Doorman doorman,
+      PeerAuthenticator authenticator,
       Consumer<NodeId> onAnswer) {
     this.peer = peer.name();
     address = peer.peer();
@@ -100,7 +100,7 @@ final class Link {
     far = !self.region().equals(peer.region());
     this.sockets = sockets;
     this.tls = tls;
-    this.doorman = doorman;
+    this.authenticator = authenticator;
     this.onAnswer = onAnswer;
     for (Lane lane : Lane.values()) {
       turns.put(lane, new AtomicInteger());
@@ -250,7 +250,8 @@ final class Link {
     Map<String, Boolean> standing = new HashMap<>();
     for (Connection connection : open()) {
       var identity = connection.identity();
-      if (!standing.computeIfAbsent(identity.serial(), _ -> doorman.isInGoodStanding(identity))) {
+      if (!standing.computeIfAbsent(
+          identity.serial(), _ -> authenticator.isInGoodStanding(identity))) {
         connection.close();
       }
     }
@@ -291,13 +292,14 @@ final class Link {
     }
     stream.dialling = true;
     long dropsBefore = drops;
-    var request = doorman.greeting(stream.lane.name(), stream.index);
+    var request = authenticator.greeting(stream.lane.name(), stream.index);
     var _ =
         sockets
             .connect(address)
             .thenCompose(
                 channel ->
-                    Handshake.begin(channel, tls.toPeers(), doorman, request, this::requirePeer))
+                    Handshake.begin(
+                        channel, tls.toPeers(), authenticator, request, this::requirePeer))
             .whenCompleteAsync(
                 (connection, failure) -> {
                   stream.dialling = false;

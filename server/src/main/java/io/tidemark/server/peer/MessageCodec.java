@@ -26,7 +26,7 @@ import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
 import io.tidemark.consensus.message.Proofs;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.wire.v1.Peer;
@@ -343,9 +343,9 @@ public final class MessageCodec {
         new NodeId(m.getName(), m.getGeneration()), natural(m.getBoot()), natural(m.getHeld()));
   }
 
-  private static List<Peer.Entry> encode(List<Entry> entries) {
+  private static List<Peer.Entry> encode(List<LogEntry> entries) {
     var out = new ArrayList<Peer.Entry>(entries.size());
-    for (Entry entry : entries) {
+    for (LogEntry entry : entries) {
       out.add(
           Peer.Entry.newBuilder()
               .setTerm(entry.term())
@@ -359,19 +359,19 @@ public final class MessageCodec {
     return out;
   }
 
-  private static List<Entry> decode(List<Peer.Entry> in) {
-    var entries = new ArrayList<Entry>(in.size());
+  private static List<LogEntry> decode(List<Peer.Entry> in) {
+    var entries = new ArrayList<LogEntry>(in.size());
     for (Peer.Entry m : in) {
       var entry =
-          Entry.unpack(
+          LogEntry.unpack(
               natural(m.getTerm()),
               natural(m.getFirstSeqno()),
               m.getCount(),
-              Entry.Kind.fromCode(m.getKind()),
+              LogEntry.Kind.fromCode(m.getKind()),
               m.getPacked().toByteArray());
       require(entry.checksum() == m.getChecksum(), "an entry that fails its checksum");
       if (!entries.isEmpty()) {
-        Entry before = entries.getLast();
+        LogEntry before = entries.getLast();
         require(
             entry.firstSeqno() == before.lastSeqno() + 1 && entry.term() >= before.term(),
             "entries that do not follow each other");

@@ -49,7 +49,7 @@ public final class Peers implements AutoCloseable {
   private final Set<NodeId> unlistedCallers = ConcurrentHashMap.newKeySet();
   private final NodeConfig config;
   private final NodeTls tls;
-  private final Doorman doorman;
+  private final PeerAuthenticator authenticator;
   private volatile Set<NodeId> configured = Set.of();
 
   // The set-up thread's.
@@ -63,10 +63,10 @@ public final class Peers implements AutoCloseable {
    *     called on the set-up thread, so it must be quick
    */
   public Peers(NodeConfig config, NodeTls tls, Predicate<Identity> revoked) throws IOException {
-    this(config, tls, revoked, Versions.SPOKEN);
+    this(config, tls, revoked, ProtocolVersions.SPOKEN);
   }
 
-  Peers(NodeConfig config, NodeTls tls, Predicate<Identity> revoked, Versions versions)
+  Peers(NodeConfig config, NodeTls tls, Predicate<Identity> revoked, ProtocolVersions versions)
       throws IOException {
     this.config = config;
     this.tls = tls;
@@ -78,7 +78,8 @@ public final class Peers implements AutoCloseable {
         lane(Lane.CALLS).serve(topic, (from, frame) -> Calls.refuse(from, topic, frame));
       }
     }
-    this.doorman = new Doorman(tls, revoked, versions, config.incarnation(), lanes.values());
+    this.authenticator =
+        new PeerAuthenticator(tls, revoked, versions, config.incarnation(), lanes.values());
     takeUp(config);
     try {
       sockets.listen(config.listen().peer(), this::accept);
@@ -200,7 +201,8 @@ public final class Peers implements AutoCloseable {
       left.remove(peer.name());
       links
           .computeIfAbsent(
-              peer.name(), name -> new Link(config.self(), peer, sockets, tls, doorman, this::meet))
+              peer.name(),
+              name -> new Link(config.self(), peer, sockets, tls, authenticator, this::meet))
           .moveTo(peer.peer());
     }
     left.forEach(name -> Objects.requireNonNull(links.remove(name)).close());
@@ -225,7 +227,7 @@ public final class Peers implements AutoCloseable {
     handshakes++;
     String from = ((InetSocketAddress) channel.remoteAddress()).getHostString();
     var _ =
-        Handshake.begin(channel, tls.forPeers(), doorman, null, this::requireMember)
+        Handshake.begin(channel, tls.forPeers(), authenticator, null, this::requireMember)
             .whenCompleteAsync(
                 (connection, failure) -> {
                   handshakes--;

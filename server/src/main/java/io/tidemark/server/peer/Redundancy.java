@@ -2,7 +2,7 @@ package io.tidemark.server.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tidemark.log.Packing;
+import io.tidemark.log.Compression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,7 +24,7 @@ final class Redundancy {
   private long process;
 
   void send(List<Connection> connections, boolean far, Topic topic, byte[] message) {
-    byte[] packed = Packing.pack(message);
+    byte[] packed = Compression.pack(message);
     ByteBuf frame = Connection.newFrame(topic, HEADER_BYTES + packed.length);
     frame.writeLong(lastNumber.incrementAndGet());
     frame.writeBoolean(arrivals.isLossy(System.nanoTime())).writeBytes(packed);
@@ -48,7 +48,7 @@ final class Redundancy {
     long number = frame.readLong();
     twiceWanted = frame.readBoolean();
     return arrivals.add(number, System.nanoTime())
-        ? Packing.unpack(ByteBufUtil.getBytes(frame), Lane.FORWARD.maxMessageBytes())
+        ? Compression.unpack(ByteBufUtil.getBytes(frame), Lane.FORWARD.maxMessageBytes())
         : null;
   }
 }

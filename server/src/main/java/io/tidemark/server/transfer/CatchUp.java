@@ -43,7 +43,7 @@ final class CatchUp {
   synchronized void step(long ownSeqno) {
     if (active) {
       active = ownSeqno < goalSeqno;
-      long wanted = active ? ownSeqno : Request.Hold.NOTHING;
+      long wanted = active ? ownSeqno : TransferCall.Hold.NOTHING;
       if (wanted != heldSeqno) {
         heldSeqno = wanted;
         repeatUntilNanos = System.nanoTime() + REPEAT.toNanos();

@@ -1,6 +1,6 @@
 package io.tidemark.server.transfer;
 
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.store.engine.StateFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 record Chunk(int file, long offset) {
   static final int MAX_DATA_BYTES = 1 << 20;
 
-  private static final Envelope FORMAT = new Envelope("TMCH", 1, "checkpoint chunk");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMCH", 1, "checkpoint chunk");
   private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES + Long.BYTES;
 
   /** The pieces of the wanted files, in order. */

@@ -118,14 +118,14 @@ final class Fetcher {
             .filter(earlier -> earlier.position().seqno() >= throughSeqno)
             .map(Manifest::id)
             .orElse(0L);
-    var manifest = Manifest.decode(neighbours.ask(source, new Request.Offer(resumeId)).get());
+    var manifest = Manifest.decode(neighbours.ask(source, new TransferCall.Offer(resumeId)).get());
     LogPosition position = manifest.position();
     try {
       installer.vet(position, isLeader || manifest.id() == resumeId);
       foreign.remove(source);
     } catch (IOException e) {
       foreign.add(source);
-      var _ = neighbours.ask(source, new Request.Done());
+      var _ = neighbours.ask(source, new TransferCall.Done());
       unfinishedSource = null;
       throw e;
     }
@@ -152,7 +152,7 @@ final class Fetcher {
     download(source, incoming, incoming::write);
     unfinishedSource = null;
 
-    var _ = neighbours.ask(source, new Request.Done());
+    var _ = neighbours.ask(source, new TransferCall.Done());
     // An install may wait for a stalled disk for longer than a hold lasts.
     Thread holder = Thread.startVirtualThread(() -> holdUntilInterrupted(position.seqno()));
     try {
@@ -174,8 +174,8 @@ final class Fetcher {
   }
 
   private void waitForRoom(String source, long shortfallBytes) throws InterruptedException {
-    var _ = neighbours.ask(source, new Request.Done());
-    neighbours.hold(Request.Hold.NOTHING);
+    var _ = neighbours.ask(source, new TransferCall.Done());
+    neighbours.hold(TransferCall.Hold.NOTHING);
     LOG.error(
         "This node cannot catch up yet: a checkpoint needs {} more bytes in {}. If its own state"
             + " takes that much, it gives that up once all other members are up",
@@ -206,7 +206,8 @@ final class Fetcher {
     while (missing.hasNext() || !asked.isEmpty()) {
       while (missing.hasNext() && asked.size() < CHUNKS_IN_FLIGHT) {
         Chunk chunk = missing.next();
-        asked.add(new Asked(chunk, neighbours.ask(source, new Request.Read(manifest.id(), chunk))));
+        asked.add(
+            new Asked(chunk, neighbours.ask(source, new TransferCall.Read(manifest.id(), chunk))));
       }
       if (manifest.position().seqno() < neededSeqno) {
         throw new IOException(
@@ -216,7 +217,7 @@ final class Fetcher {
       try {
         sink.take(oldest.chunk(), oldest.reply().get());
       } catch (Incoming.DamagedFileException e) {
-        var _ = neighbours.ask(source, new Request.Doubt(oldest.chunk().file()));
+        var _ = neighbours.ask(source, new TransferCall.Doubt(oldest.chunk().file()));
         throw e;
       }
       int bytes = oldest.chunk().dataBytes(manifest);

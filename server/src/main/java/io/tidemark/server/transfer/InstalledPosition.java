@@ -1,6 +1,6 @@
 package io.tidemark.server.transfer;
 
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.log.meta.MetaFile;
@@ -13,7 +13,7 @@ import java.util.Optional;
  * engine and resetting the log, the next start resets the log to it.
  */
 public final class InstalledPosition {
-  private static final Envelope FORMAT = new Envelope("TMIP", 1, 2, "installed position");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMIP", 1, 2, "installed position");
 
   private InstalledPosition() {}
 

@@ -2,7 +2,7 @@ package io.tidemark.server.transfer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.LogPosition;
 import io.tidemark.store.engine.StateFile;
 import java.io.IOException;
@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * @param position where the log goes on
  */
 record Manifest(long id, LogPosition position, List<StateFile> files) {
-  private static final Envelope FORMAT = new Envelope("TMCP", 2, "checkpoint");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMCP", 2, "checkpoint");
   private static final Pattern PLAIN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
 
   Manifest {

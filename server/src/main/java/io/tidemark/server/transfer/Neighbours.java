@@ -42,14 +42,14 @@ final class Neighbours {
   }
 
   /** Fails with a {@link CallFailedException}. */
-  CompletableFuture<byte[]> ask(String peer, Request request) {
+  CompletableFuture<byte[]> ask(String peer, TransferCall request) {
     return calls.call(peer, request.encode(), DEADLINE);
   }
 
   /** Asks everyone to keep the log after {@code seqno}, since any of them may lead by then. */
   void hold(long seqno) {
     for (NodeConfig.Member member : config.get().peers()) {
-      var _ = calls.call(member.name(), new Request.Hold(seqno).encode(), BRIEF_DEADLINE);
+      var _ = calls.call(member.name(), new TransferCall.Hold(seqno).encode(), BRIEF_DEADLINE);
     }
   }
 
@@ -84,17 +84,20 @@ final class Neighbours {
   }
 
   /** The remains of the members that answer. It waits for no more once one of them will do. */
-  List<PeerRemains> survey(Predicate<PeerRemains> willDo) throws InterruptedException {
+  List<PeerDamagedState> survey(Predicate<PeerDamagedState> willDo) throws InterruptedException {
     List<NodeConfig.Member> peers = config.get().peers();
-    BlockingQueue<Optional<PeerRemains>> answers = new LinkedBlockingQueue<>();
+    BlockingQueue<Optional<PeerDamagedState>> answers = new LinkedBlockingQueue<>();
     for (NodeConfig.Member peer : peers) {
       var _ =
           calls
-              .call(peer.name(), new Request.Survey().encode(), BRIEF_DEADLINE.multipliedBy(TRIES))
-              .thenApply(reply -> PeerRemains.surveyed(this, peer.name(), reply))
+              .call(
+                  peer.name(),
+                  new TransferCall.Survey().encode(),
+                  BRIEF_DEADLINE.multipliedBy(TRIES))
+              .thenApply(reply -> PeerDamagedState.surveyed(this, peer.name(), reply))
               .whenComplete((remains, _) -> answers.add(Optional.ofNullable(remains)));
     }
-    List<PeerRemains> found = new ArrayList<>();
+    List<PeerDamagedState> found = new ArrayList<>();
     for (int left = peers.size(); left > 0 && found.stream().noneMatch(willDo); left--) {
       answers.take().ifPresent(found::add);
     }
@@ -139,7 +142,7 @@ final class Neighbours {
   private CompletableFuture<Optional<Answer>> askPosition(NodeConfig.Member member) {
     long sent = System.nanoTime();
     return calls
-        .call(member.name(), new Request.Position().encode(), BRIEF_DEADLINE)
+        .call(member.name(), new TransferCall.Position().encode(), BRIEF_DEADLINE)
         .thenApply(Longs::fromByteArray)
         .thenApply(reached -> Optional.of(new Answer(member, reached, System.nanoTime() - sent)))
         .exceptionally(_ -> Optional.empty());

@@ -8,8 +8,8 @@ import io.tidemark.log.LogReader;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
+import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.Engine;
-import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.engine.rocks.UnusableState;
 import java.io.IOException;
@@ -78,10 +78,10 @@ public final class Transfers implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("transfer-", 1).daemon().factory());
 
   private final AtomicBoolean fetching = new AtomicBoolean();
-  private final Source source;
+  private final TransferSource source;
   private final Fetcher fetcher;
   private final CatchUp catchUp;
-  private final Piecing piecing;
+  private final RangeRepairDriver repairDriver;
   private final Engine engine;
   private final @Nullable UnusableState unusable;
 
@@ -97,13 +97,13 @@ public final class Transfers implements AutoCloseable {
       @Nullable UnusableState unusable,
       LogReader log) {
     this.unusable = unusable;
-    Remains remains = unusable != null ? unusable : engine.remains();
+    DamagedState damagedState = unusable != null ? unusable : engine.damagedState();
     var folders = new Folders(config.get().data());
     source =
-        new Source(
+        new TransferSource(
             folders,
             engine,
-            remains,
+            damagedState,
             log,
             new Pacer(BYTES_PER_SECOND, Chunk.MAX_DATA_BYTES, Duration.ofMinutes(1)));
     var calls = peers.openCalls(Topic.TRANSFER, this::serve);
@@ -111,7 +111,7 @@ public final class Transfers implements AutoCloseable {
     this.engine = engine;
     catchUp = new CatchUp(folders, neighbours);
     fetcher = new Fetcher(folders, neighbours, catchUp);
-    piecing = new Piecing(folders, neighbours, remains, log);
+    repairDriver = new RangeRepairDriver(folders, neighbours, damagedState, log);
     if (Incoming.manifestIn(folders).stream()
         .anyMatch(left -> left.position().seqno() <= engine.position().seqno())) {
       Incoming.discard(folders);
@@ -122,7 +122,7 @@ public final class Transfers implements AutoCloseable {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return source.serve(peer, Request.decode(request));
+            return source.serve(peer, TransferCall.decode(request));
           } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
           }
@@ -174,12 +174,12 @@ public final class Transfers implements AutoCloseable {
   private void repair(String leader, long throughSeqno, Installer installer)
       throws InterruptedException {
     fetcher.forgetInstall();
-    Piecing.Finding finding = piecing.attempt(installer, fetcher.foreign());
-    if (finding != Piecing.Finding.PUT_TOGETHER) {
+    RangeRepairDriver.Finding finding = repairDriver.attempt(installer, fetcher.foreign());
+    if (finding != RangeRepairDriver.Finding.PUT_TOGETHER) {
       // A peer that was too slow for the survey may still give a checkpoint.
       fetcher.attempt(leader, throughSeqno, installer);
     }
-    if (finding == Piecing.Finding.NO_HELP) {
+    if (finding == RangeRepairDriver.Finding.NO_HELP) {
       installer.noPeerCanHelp();
     }
   }
@@ -196,7 +196,7 @@ public final class Transfers implements AutoCloseable {
     if (unusable != null) {
       unusable.rest();
     }
-    return Math.min(source.sweep(System.nanoTime()), piecing.logNeededAfter());
+    return Math.min(source.sweep(System.nanoTime()), repairDriver.logNeededAfter());
   }
 
   @Override

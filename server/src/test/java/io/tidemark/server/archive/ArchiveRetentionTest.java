@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.transfer.Restoration;
@@ -229,11 +229,11 @@ class ArchiveRetentionTest {
         .isInstanceOfSatisfying(
             TidemarkException.class, e -> assertThat(e.version()).contains(edge.position()));
     assertThat(readFromTheStart(edge.millis() + 1))
-        .map(Entry::lastId)
+        .map(LogEntry::lastId)
         .containsExactly(edge.position());
   }
 
-  private List<Entry> readFromTheStart(long sinceMillis) throws IOException {
+  private List<LogEntry> readFromTheStart(long sinceMillis) throws IOException {
     var reading = new Reading(false, true, sinceMillis);
     return new ArchiveReader(new ArchivedLog(archive, _ -> {}), cluster.retention(), reading)
         .read(cluster.terms(), 0, 1000);

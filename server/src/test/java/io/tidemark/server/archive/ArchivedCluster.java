@@ -6,20 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.replica.Batches;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.heads.HeadSigner;
-import io.tidemark.server.replica.Batches;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,7 +62,7 @@ final class ArchivedCluster {
 
   private final Random random;
   private final Path scratch;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<LogEntry> entries = new ArrayList<>();
   private final @Nullable Duration retention;
   private LogPosition end;
 
@@ -85,8 +85,9 @@ final class ArchivedCluster {
     }
   }
 
-  Retention retention() {
-    return new Retention(archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis));
+  ArchiveRetention retention() {
+    return new ArchiveRetention(
+        archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis));
   }
 
   /** Does what {@code restore --take-over} does. */
@@ -102,7 +103,7 @@ final class ArchivedCluster {
 
   /** Commits an entry of a few transactions. The nodes learn of it when they next run. */
   void commit() {
-    Entry entry = entry(term, end.seqno() + 1);
+    LogEntry entry = entry(term, end.seqno() + 1);
     entries.add(entry);
     end = end.after(entry);
     committed.apply(List.of(Batches.of(entry)));
@@ -123,7 +124,7 @@ final class ArchivedCluster {
     assertThat(nodes).allMatch(Node::isSettled);
   }
 
-  private Entry entry(long ofTerm, long firstSeqno) {
+  private LogEntry entry(long ofTerm, long firstSeqno) {
     var writer = new BatchWriter();
     if (keepsDatesInOrder) {
       writer.beginDated(ofTerm, firstSeqno, millis, true);
@@ -142,8 +143,8 @@ final class ArchivedCluster {
       }
       writer.endTransaction();
     }
-    Batch batch = writer.seal();
-    return new Entry(ofTerm, firstSeqno, batch.count(), Entry.Kind.DATA, batch.payload());
+    TxBatch batch = writer.seal();
+    return new LogEntry(ofTerm, firstSeqno, batch.count(), LogEntry.Kind.DATA, batch.payload());
   }
 
   final class Node implements Archiver.Host {
@@ -185,7 +186,7 @@ final class ArchivedCluster {
       if (tail.last().seqno() > engine.position().seqno()) {
         tail.truncateAfter(engine.position().seqno());
       }
-      for (Entry entry :
+      for (LogEntry entry :
           entries.stream().filter(e -> e.firstSeqno() > tail.last().seqno()).limit(most).toList()) {
         tail.append(entry);
         engine.apply(List.of(Batches.of(entry)));
@@ -224,9 +225,9 @@ final class ArchivedCluster {
     }
 
     @Override
-    public Standing standing() {
+    public ReplicaStatus replicaStatus() {
       TxId at = engine.position();
-      return new Standing(
+      return new ReplicaStatus(
           term,
           "n2",
           turn == 2 && at.equals(end.id()),
@@ -265,7 +266,7 @@ final class ArchivedCluster {
 
     @Override
     public long givenUpThrough() throws IOException {
-      return retention().givenUpThrough(standing().terms());
+      return retention().givenUpThrough(replicaStatus().terms());
     }
   }
 }

@@ -7,7 +7,7 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
-import io.tidemark.server.replica.Batches;
+import io.tidemark.replica.Batches;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
-import io.tidemark.server.replica.Batches;
+import io.tidemark.replica.Batches;
 import io.tidemark.server.transfer.Restoration;
-import io.tidemark.store.data.BatchReader;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
@@ -216,7 +216,7 @@ class UnbrokenLogTest {
 
   private UnbrokenLog unbroken(Engine state, @Nullable Duration kept) {
     var retention =
-        new Retention(cluster.archive, kept, () -> Instant.ofEpochMilli(cluster.millis));
+        new ArchiveRetention(cluster.archive, kept, () -> Instant.ofEpochMilli(cluster.millis));
     return new UnbrokenLog(
         cluster.archive,
         retention,
@@ -244,8 +244,8 @@ class UnbrokenLogTest {
     Map<Bytes, Bytes> archived = new TreeMap<>();
     var log = new ArchivedLog(cluster.archive, _ -> {});
     for (long seqno = 0; seqno < last(); ) {
-      List<Entry> entries = log.readAppends(cluster.terms(), seqno, 1000);
-      for (Entry entry : entries) {
+      List<LogEntry> entries = log.readAppends(cluster.terms(), seqno, 1000);
+      for (LogEntry entry : entries) {
         for (var rows = new BatchReader().open(Batches.of(entry)); rows.next(); ) {
           if (record.contains(rows.keyArray())) {
             byte[] value = Objects.requireNonNull(rows.copyValue());

@@ -7,9 +7,9 @@ import io.tidemark.consensus.Overview;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
-import io.tidemark.server.replica.Report;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.replica.start.Readiness;
+import io.tidemark.replica.start.Readiness;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.status.Report;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -48,7 +48,7 @@ class RepairTest {
   private static Report report(Set<String> unconfirmed, boolean stalled) {
     TxId zero = TxId.ZERO;
     return new Report(
-        new Standing(1, "a", false, true, zero, zero, TermHistory.EMPTY, zero, 0),
+        new ReplicaStatus(1, "a", false, true, zero, zero, TermHistory.EMPTY, zero, 0),
         "follower",
         zero,
         true,

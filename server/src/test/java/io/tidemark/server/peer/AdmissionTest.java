@@ -34,8 +34,8 @@ class AdmissionTest {
   private static final String HUNG_UP = "hung up";
   private static final Greeting CONTROL =
       Greeting.newBuilder()
-          .setOldestVersion(Versions.SPOKEN.oldest())
-          .setNewestVersion(Versions.SPOKEN.newest())
+          .setOldestVersion(ProtocolVersions.SPOKEN.oldest())
+          .setNewestVersion(ProtocolVersions.SPOKEN.newest())
           .setLane("CONTROL")
           .build();
 

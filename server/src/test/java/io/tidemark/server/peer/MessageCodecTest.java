@@ -30,8 +30,8 @@ import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
 import io.tidemark.consensus.message.Proofs;
-import io.tidemark.log.Entry;
 import io.tidemark.log.Floor;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.wire.v1.Peer;
@@ -57,10 +57,10 @@ class MessageCodecTest {
           new Epoch(EPOCH.history(), 1005),
           List.of("2e"));
   private static final List<Sighting> SEEN = List.of(new Sighting(new NodeId("west-1", 1), 9, 38));
-  private static final List<Entry> ENTRIES =
+  private static final List<LogEntry> ENTRIES =
       List.of(
-          new Entry(3, 41, 9, Entry.Kind.DATA, new byte[] {1, 2, 3}),
-          new Entry(5, 50, 1, Entry.Kind.LEADER, new byte[0]));
+          new LogEntry(3, 41, 9, LogEntry.Kind.DATA, new byte[] {1, 2, 3}),
+          new LogEntry(5, 50, 1, LogEntry.Kind.LEADER, new byte[0]));
   private static final List<Message> SAMPLES =
       List.of(
           new Append(FROM, 5, 30, ENTRIES),

@@ -10,7 +10,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Proofs;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.consensus.message.Route.Hop;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.CallFailedException.Fate;
 import io.tidemark.wire.v1.Peer;
@@ -54,7 +54,8 @@ class PeersTest {
   private static Message.Append append(int seqno, int bytes) {
     byte[] payload = new byte[bytes];
     new Random(seqno).nextBytes(payload);
-    return new Message.Append(A, 1, 0, List.of(new Entry(1, seqno, 1, Entry.Kind.DATA, payload)));
+    return new Message.Append(
+        A, 1, 0, List.of(new LogEntry(1, seqno, 1, LogEntry.Kind.DATA, payload)));
   }
 
   private static void awaitLink(Peers from, String to, Lane lane) {
@@ -219,9 +220,9 @@ class PeersTest {
 
   @Test
   void nodesOfTwoReleasesSpeakTheNewestVersionThatTheyShare() throws Exception {
-    Peers a = network.start(network.config("a"), new Versions(4, 5));
-    Peers b = network.start(network.config("b"), new Versions(4, 4));
-    Peers c = network.start(network.config("c"), new Versions(4, 5));
+    Peers a = network.start(network.config("a"), new ProtocolVersions(4, 5));
+    Peers b = network.start(network.config("b"), new ProtocolVersions(4, 4));
+    Peers c = network.start(network.config("c"), new ProtocolVersions(4, 5));
     ConsensusLanes lanes = a.openConsensus(_ -> {});
     b.openConsensus(atB::add);
     c.openConsensus(_ -> {});

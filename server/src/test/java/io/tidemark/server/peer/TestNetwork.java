@@ -115,10 +115,10 @@ public final class TestNetwork implements AutoCloseable {
   }
 
   Peers start(NodeConfig config) throws IOException {
-    return start(config, Versions.SPOKEN);
+    return start(config, ProtocolVersions.SPOKEN);
   }
 
-  Peers start(NodeConfig config, Versions versions) throws IOException {
+  Peers start(NodeConfig config, ProtocolVersions versions) throws IOException {
     certified(config.name());
     started.add(
         new Peers(

@@ -2,14 +2,14 @@ package io.tidemark.server.transfer;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.log.DataFolder;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.history.StateDigest;
@@ -38,8 +38,8 @@ final class Machine implements AutoCloseable {
       writer.begin(term, seqno, 0);
       writer.insert(new Space(Family.LARGE, "t").key(Bytes.utf8("a/" + seqno)), value);
       writer.endTransaction();
-      Batch batch = writer.seal();
-      log.log().append(new Entry(term, seqno, 1, Entry.Kind.DATA, batch.payload()));
+      TxBatch batch = writer.seal();
+      log.log().append(new LogEntry(term, seqno, 1, LogEntry.Kind.DATA, batch.payload()));
       engine.apply(List.of(batch));
     }
     log.writer().step();

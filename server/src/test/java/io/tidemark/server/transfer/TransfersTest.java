@@ -13,7 +13,7 @@ import io.tidemark.server.peer.Lane;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.TestNetwork;
 import io.tidemark.server.peer.Topic;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.StateFile;
 import java.io.IOException;
@@ -129,12 +129,12 @@ class TransfersTest {
   @Test
   void aNeighbourThatMissesOneQuestionIsStillPreferredToAnotherRegion() throws IOException {
     start("e1", machine("e1").commit(2, 20));
-    Source near = sourceOn(machine("w1").commit(2, 15));
+    TransferSource near = sourceOn(machine("w1").commit(2, 15));
     var questions = new AtomicInteger();
     answerAs(
         "w1",
         request -> {
-          if (request instanceof Request.Position && questions.incrementAndGet() == 1) {
+          if (request instanceof TransferCall.Position && questions.incrementAndGet() == 1) {
             throw new IOException("not now");
           }
           return near.serve("w2", request);
@@ -269,9 +269,9 @@ class TransfersTest {
         "e1",
         request -> {
           byte[] reply = source.serve("w2", request);
-          if (request instanceof Request.Offer) {
+          if (request instanceof TransferCall.Offer) {
             offered.complete(Manifest.decode(reply));
-          } else if (request instanceof Request.Read(_, Chunk chunk)
+          } else if (request instanceof TransferCall.Read(_, Chunk chunk)
               && reads.add(chunk, 1) == 0
               && chunk.equals(secondOfLastLargeFile(offered.join()))) {
             reply[1000] ^= 1;
@@ -366,7 +366,7 @@ class TransfersTest {
   @Test
   void aCopyThatTheLogHasLeftBehindGoesOnFromTheFilesThatANewerOneShares() throws IOException {
     Machine giver = machine("e1").commit(1, 100);
-    Source source = sourceOn(giver);
+    TransferSource source = sourceOn(giver);
     Member behind = start("w2", machine("w2"));
     Set<String> fetchedAgain = ConcurrentHashMap.newKeySet();
     var offered = new CompletableFuture<Manifest>();
@@ -374,19 +374,19 @@ class TransfersTest {
         "e1",
         request -> {
           byte[] reply = source.serve("w2", request);
-          if (request instanceof Request.Offer) {
+          if (request instanceof TransferCall.Offer) {
             offered.complete(Manifest.decode(reply));
-          } else if (request instanceof Request.Read(_, Chunk chunk)) {
+          } else if (request instanceof TransferCall.Read(_, Chunk chunk)) {
             fetchedAgain.add(chunk.fileIn(offered.join()).name());
           }
           return reply;
         });
     await("e1 is connected", () -> behind.peers.isConnected("e1", Lane.CALLS));
-    var first = Manifest.decode(source.serve("w2", new Request.Offer(0)));
+    var first = Manifest.decode(source.serve("w2", new TransferCall.Offer(0)));
     var begun = new Incoming(new Folders(behind.machine.data.path()), first);
     for (Iterator<Chunk> chunks = begun.missing(); chunks.hasNext(); ) {
       Chunk chunk = chunks.next();
-      begun.write(chunk, source.serve("w2", new Request.Read(first.id(), chunk)));
+      begun.write(chunk, source.serve("w2", new TransferCall.Read(first.id(), chunk)));
     }
     giver.commit(2, 5);
 
@@ -417,7 +417,7 @@ class TransfersTest {
           () ->
               behind.transfers.logNeededAfter() > 0 && leader.transfers.logNeededAfter() == seqno);
       behind.machine.engine.apply(
-          List.of(new Batch(2, behind.machine.engine.position().seqno() + 1, 5, new byte[0])));
+          List.of(new TxBatch(2, behind.machine.engine.position().seqno() + 1, 5, new byte[0])));
     }
   }
 
@@ -434,8 +434,8 @@ class TransfersTest {
   @Test
   void anAbandonedTransferLetsGoOfItsCheckpointAndTheLog() throws IOException {
     Machine giver = machine("e1").commit(1, 3);
-    Source source = sourceOn(giver);
-    source.serve("w2", new Request.Offer(0));
+    TransferSource source = sourceOn(giver);
+    source.serve("w2", new TransferCall.Offer(0));
     assertThat(source.sweep(System.nanoTime())).isEqualTo(3);
 
     long later = System.nanoTime() + Duration.ofMinutes(11).toNanos();
@@ -445,12 +445,12 @@ class TransfersTest {
 
   @Test
   void theLogIsHeldForAsLongAsTheCheckpointIsBeingInstalled() throws IOException {
-    Source source = sourceOn(machine("e1").commit(1, 3));
+    TransferSource source = sourceOn(machine("e1").commit(1, 3));
     var holds = new AtomicInteger();
     answerAs(
         "e1",
         request -> {
-          holds.addAndGet(request.equals(new Request.Hold(3)) ? 1 : 0);
+          holds.addAndGet(request.equals(new TransferCall.Hold(3)) ? 1 : 0);
           return source.serve("w2", request);
         });
     Member behind = startBehind("e1");
@@ -470,15 +470,15 @@ class TransfersTest {
   @Test
   void aReplicaThatCannotMakeEnoughRoomDeletesNothingAndHoldsNobodysLog() throws IOException {
     Machine giver = machine("e1").commit(1, 3);
-    Source source = sourceOn(giver);
+    TransferSource source = sourceOn(giver);
     var huge = List.of(new StateFile("huge", 1L << 60, 0));
     byte[] offer = new Manifest(1, giver.log.reader().positionAt(3), huge).encode();
-    List<Request> asked = new CopyOnWriteArrayList<>();
+    List<TransferCall> asked = new CopyOnWriteArrayList<>();
     answerAs(
         "e1",
         request -> {
           asked.add(request);
-          return request instanceof Request.Offer ? offer : source.serve("w2", request);
+          return request instanceof TransferCall.Offer ? offer : source.serve("w2", request);
         });
     Member behind = startBehind("e1");
     var roomsMade = new AtomicInteger();
@@ -504,7 +504,7 @@ class TransfersTest {
         "it gives the checkpoint back",
         () -> {
           behind.transfers.checkpointNeeded("e1", 2, installer);
-          return asked.contains(new Request.Done());
+          return asked.contains(new TransferCall.Done());
         });
 
     assertThat(roomsMade).hasValue(0);
@@ -513,7 +513,7 @@ class TransfersTest {
   }
 
   private interface Answers {
-    byte[] to(Request request) throws IOException;
+    byte[] to(TransferCall request) throws IOException;
   }
 
   @CanIgnoreReturnValue
@@ -523,7 +523,7 @@ class TransfersTest {
         Topic.TRANSFER,
         (_, request) -> {
           try {
-            return CompletableFuture.completedFuture(answers.to(Request.decode(request)));
+            return CompletableFuture.completedFuture(answers.to(TransferCall.decode(request)));
           } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
           }
@@ -531,11 +531,11 @@ class TransfersTest {
     return peers;
   }
 
-  private static Source sourceOn(Machine machine) {
-    return new Source(
+  private static TransferSource sourceOn(Machine machine) {
+    return new TransferSource(
         new Folders(machine.data.path()),
         machine.engine,
-        machine.engine.remains(),
+        machine.engine.damagedState(),
         machine.log.reader(),
         new Pacer(1L << 40, 0, Duration.ZERO));
   }

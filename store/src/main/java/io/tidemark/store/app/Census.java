@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isComplete whether all have
  * @param isSettled whether all have, or a majority has and the others have long been silent
  */
-public record Census(List<Holdings> heard, boolean isComplete, boolean isSettled) {
+public record Census(List<HeldVersions> heard, boolean isComplete, boolean isSettled) {
   /** The version that all who were heard list, which may be none. Null if they differ. */
   public @Nullable String unanimous(String application) {
     Set<String> versions =

@@ -15,7 +15,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Versioned;
-import io.tidemark.store.window.Settings;
+import io.tidemark.store.window.SettingsCache;
 import io.tidemark.store.window.StoredKey;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class DeployedCatalogs implements Catalogs {
       Map<String, Declaration> declarations) {}
 
   /** The state at the head, for as long as no setting is written or rolled back. */
-  private record Head(Settings settings, State state) {}
+  private record Head(SettingsCache settings, State state) {}
 
   private final Store store;
   private final Library library;
@@ -136,7 +136,7 @@ public final class DeployedCatalogs implements Catalogs {
 
   private State stateAtHead() {
     Head known = head;
-    Settings settings = store.window().view().settings();
+    SettingsCache settings = store.window().view().settings();
     if (known == null || !known.settings().equals(settings)) {
       // The snapshot is no older than those settings. If it is newer, the next call looks again.
       try (Snapshot snapshot = store.snapshot()) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /** A growing array that bytes and variable-length integers are appended to. */
 public final class ByteWriter {
-  static final VarHandle LONG =
+  public static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private static final int LONGEST_NUMBER = 10;

@@ -26,11 +26,11 @@ public record Envelope(
     return packedId.isEmpty() ? null : RequestId.unpack(packedId);
   }
 
-  static int codeOf(Role role) {
+  public static int codeOf(Role role) {
     return ROLES.indexOf(role) + 1;
   }
 
-  static Role roleOf(int code) {
+  public static Role roleOf(int code) {
     if (code < 1 || code > ROLES.size()) {
       throw new FormatException("a transaction's caller has the unknown role " + code);
     }

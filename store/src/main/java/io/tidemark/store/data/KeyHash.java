@@ -23,7 +23,7 @@ public final class KeyHash {
   }
 
   /** For a key of one word. It differs from the hash of the same bytes in an array. */
-  static long of(long word) {
+  public static long of(long word) {
     return mix(SEED ^ word);
   }
 

@@ -42,7 +42,7 @@ public final class RequestKeys {
     return of(name, 0, name.length, packedId.array(), 0, packedId.length());
   }
 
-  static byte[] of(
+  public static byte[] of(
       byte[] caller, int callerOffset, int callerLength, byte[] id, int idOffset, int idLength) {
     long[] hash = MurmurHash3.hash128x64(id, idOffset, idLength, 0);
     long millis = RequestId.packedDateMillis(id, idOffset, idLength);

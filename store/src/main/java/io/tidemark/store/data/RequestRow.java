@@ -38,7 +38,7 @@ public record RequestRow(Bytes value) {
             encode(role, envelope.fingerprint(), verdict, body.array(), 0, body.length(), seqno)));
   }
 
-  static byte[] encode(
+  public static byte[] encode(
       int role, long fingerprint, Verdict verdict, byte[] body, int from, int length, long seqno) {
     boolean apart = length > LONGEST_BODY;
     ByteBuffer value = ByteBuffer.allocate(HEAD_BYTES + (apart ? Long.BYTES : length));

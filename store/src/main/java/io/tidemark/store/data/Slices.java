@@ -3,29 +3,29 @@ package io.tidemark.store.data;
 import java.util.Arrays;
 
 /** Numbered stretches of a payload: the key prefixes or the names that it has spelt out. */
-final class Slices {
+public final class Slices {
   private int[] offsets = new int[16];
   private int[] lengths = new int[16];
   private int count;
 
-  void clear() {
+  public void clear() {
     count = 0;
   }
 
-  int count() {
+  public int count() {
     return count;
   }
 
-  int offset(int index) {
+  public int offset(int index) {
     return offsets[index];
   }
 
-  int length(int index) {
+  public int length(int index) {
     return lengths[index];
   }
 
   /** Checks an index that was read. If it is the next unused one, reads the bytes that it adds. */
-  int resolve(long index, ByteReader in) {
+  public int resolve(long index, ByteReader in) {
     if (index < 0 || index > count) {
       throw new FormatException("a batch uses a table or a name before it spells it out");
     }

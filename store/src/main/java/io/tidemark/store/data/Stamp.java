@@ -37,11 +37,11 @@ public final class Stamp {
     return stamped;
   }
 
-  static int number(byte[] array, int end) {
+  public static int number(byte[] array, int end) {
     return ByteBuffer.wrap(array).getChar(end - Character.BYTES);
   }
 
-  static void put(byte[] array, int offset, long seqno, int number) {
+  public static void put(byte[] array, int offset, long seqno, int number) {
     array[offset] = RecordKey.MARK;
     ByteWriter.LONG.set(array, offset + 1, seqno);
     array[offset + BYTES - 2] = (byte) (number >>> Byte.SIZE);

@@ -13,14 +13,15 @@ public enum Verdict {
 
   private static final Verdict[] ALL = values();
 
-  static Verdict ofCode(int code) {
+  public static Verdict ofCode(int code) {
     if (code < 1 || code > ALL.length) {
       throw new FormatException("a transaction has the unknown verdict " + code);
     }
     return ALL[code - 1];
   }
 
-  @SuppressWarnings("EnumOrdinal") // The order is part of the stored format.
+  @SuppressWarnings("EnumOrdinal")
+  public // The order is part of the stored format.
   int code() {
     return ordinal() + 1;
   }

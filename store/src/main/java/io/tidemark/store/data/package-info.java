@@ -2,10 +2,8 @@
  * What every layer of the store agrees on: keys, versioned values and the replicated batch format.
  *
  * <p>A stored key is a plain array that starts with its {@link io.tidemark.store.data.Space}, so
- * one unsigned comparison orders all tables. The leader turns write sets into a payload with {@link
- * io.tidemark.store.data.BatchWriter}, and every replica walks it with {@link
- * io.tidemark.store.data.BatchReader}. Neither allocates per write, and each belongs to one thread.
- * Arrays that are handed over are never changed afterwards.
+ * one unsigned comparison orders all tables. Arrays that are handed over are never changed
+ * afterwards.
  */
 @NullMarked
 package io.tidemark.store.data;

@@ -2,11 +2,11 @@ package io.tidemark.store.embedded;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.txn.Outcome;
-import io.tidemark.store.txn.Prepared;
-import io.tidemark.store.txn.Rerun;
-import io.tidemark.store.txn.Sequencer;
+import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.txn.execute.Prepared;
+import io.tidemark.store.txn.sequence.Sequencer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -107,7 +107,7 @@ final class LocalWriter {
 
   private final class Delivery implements Sequencer.Output<Reply> {
     @Override
-    public void append(Batch batch) {}
+    public void append(TxBatch batch) {}
 
     @Override
     public void outcome(Reply reply, Outcome outcome) {

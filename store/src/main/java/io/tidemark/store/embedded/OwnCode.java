@@ -9,7 +9,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.ApplicationVersion;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Library;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +38,8 @@ record OwnCode(String version, ApplicationVersion code) implements Library {
   }
 
   @Override
-  public Holdings holdings() {
-    return new Holdings(Map.of(NAME, version), Map.of(NAME, List.of(version)));
+  public HeldVersions holdings() {
+    return new HeldVersions(Map.of(NAME, version), Map.of(NAME, List.of(version)));
   }
 
   @Override

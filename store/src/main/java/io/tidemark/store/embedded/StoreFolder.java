@@ -6,9 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
-import io.tidemark.store.engine.rocks.db.Checkpoints;
-import io.tidemark.store.engine.rocks.db.Failures;
-import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.db.EngineFailures;
+import io.tidemark.store.engine.rocks.files.Checkpoints;
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -63,7 +63,7 @@ final class StoreFolder implements AutoCloseable {
         throw e;
       }
     } catch (IOException e) {
-      throw Failures.of(e, root);
+      throw EngineFailures.of(e, root);
     }
   }
 
@@ -104,7 +104,7 @@ final class StoreFolder implements AutoCloseable {
       Files.move(draft, root.resolve(COMMITTED), StandardCopyOption.ATOMIC_MOVE);
       recorded = position;
     } catch (IOException e) {
-      throw Failures.of(e, root);
+      throw EngineFailures.of(e, root);
     }
   }
 
@@ -113,7 +113,7 @@ final class StoreFolder implements AutoCloseable {
     try {
       lock.close();
     } catch (IOException e) {
-      throw Failures.of(e, root);
+      throw EngineFailures.of(e, root);
     } finally {
       OPEN_HERE.remove(identity, lock);
     }

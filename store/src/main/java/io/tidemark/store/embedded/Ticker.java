@@ -1,6 +1,6 @@
 package io.tidemark.store.embedded;
 
-import io.tidemark.store.txn.RunningClock;
+import io.tidemark.store.txn.time.RunningClock;
 import java.util.concurrent.locks.LockSupport;
 
 /**

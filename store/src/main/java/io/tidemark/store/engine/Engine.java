@@ -1,7 +1,7 @@
 package io.tidemark.store.engine;
 
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -18,7 +18,7 @@ public interface Engine extends AutoCloseable {
    * a batch. After {@link EngineException.Kind#DISK_FULL}, repeat the call once there is space:
    * batches that did get in are skipped.
    */
-  void apply(List<Batch> batches);
+  void apply(List<TxBatch> batches);
 
   /** Does a slice of upkeep, such as reclaiming. Call it every second or so, busy or idle. */
   void maintain();

@@ -2,10 +2,10 @@ package io.tidemark.store.engine;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 public final class MemoryEngine implements Engine {
   private static final String CHECKPOINT_FILE = "batches";
 
-  private final List<Batch> applied = new ArrayList<>();
+  private final List<TxBatch> applied = new ArrayList<>();
   private volatile MemoryView latest = MemoryView.empty();
   private volatile TxId flushed = TxId.ZERO;
   private volatile boolean full;
@@ -40,7 +40,7 @@ public final class MemoryEngine implements Engine {
   }
 
   /** The flushed state, as a checkpoint that needs no folder. */
-  public synchronized List<Batch> durableBatches() {
+  public synchronized List<TxBatch> durableBatches() {
     return applied.stream().filter(batch -> batch.lastSeqno() <= flushed.seqno()).toList();
   }
 
@@ -50,13 +50,13 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public synchronized void apply(List<Batch> batches) {
+  public synchronized void apply(List<TxBatch> batches) {
     if (full) {
       throw new EngineException(EngineException.Kind.DISK_FULL, "the disk is full", null);
     }
     MemoryView view = latest;
     BatchReader reader = new BatchReader();
-    for (Batch batch : batches) {
+    for (TxBatch batch : batches) {
       long expected = view.position().seqno() + 1;
       Check.that(batch.firstSeqno() == expected, "batches follow", batch.firstSeqno(), expected);
       for (reader.open(batch); reader.next(); ) {
@@ -115,7 +115,7 @@ public final class MemoryEngine implements Engine {
   @Override
   public synchronized TxId checkpoint(Path folder) {
     ByteWriter out = new ByteWriter(1024);
-    for (Batch batch : applied) {
+    for (TxBatch batch : applied) {
       out.putNumber(batch.term()).putNumber(batch.firstSeqno()).putNumber(batch.count());
       out.putSized(batch.payload(), 0, batch.payload().length);
     }
@@ -137,17 +137,17 @@ public final class MemoryEngine implements Engine {
     } catch (IOException e) {
       throw new EngineException(EngineException.Kind.FAILED, "cannot read " + folder, e);
     }
-    List<Batch> batches = new ArrayList<>();
+    List<TxBatch> batches = new ArrayList<>();
     while (in.remaining() > 0) {
       batches.add(
-          new Batch(
+          new TxBatch(
               in.getNumber(), in.getNumber(), (int) in.getNumber(), in.getBytes(in.getLength())));
     }
     return replaceWith(batches);
   }
 
   /** Becomes the state that another engine's {@link #durableBatches} describe. */
-  public synchronized TxId replaceWith(List<Batch> batches) {
+  public synchronized TxId replaceWith(List<TxBatch> batches) {
     latest.retire();
     latest = MemoryView.empty();
     applied.clear();

@@ -16,8 +16,10 @@ public sealed interface Operation {
   record Call(String procedure, Bytes arguments) implements Operation {}
 
   /**
-   * A request that another replica has run, from {@link Shipping#putRun}. Its outcome is {@link
-   * Preparer#RUN_IT_HERE} if it cannot be validated here. Only nodes may send it.
+   * A request that another replica has run, from {@link
+   * io.tidemark.store.txn.execute.WriteCodec#putRun}. Its outcome is {@link
+   * io.tidemark.store.txn.execute.Preparer#RUN_IT_HERE} if it cannot be validated here. Only nodes
+   * may send it.
    */
   record Shipped(Bytes run) implements Operation {}
 

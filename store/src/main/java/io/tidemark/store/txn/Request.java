@@ -34,7 +34,7 @@ public record Request(
   }
 
   /** Whether its caller is outside the process, and so may be revoked or be told too much. */
-  boolean isFromClient() {
+  public boolean isFromClient() {
     return !serial.isEmpty();
   }
 }

@@ -2,8 +2,8 @@ package io.tidemark.store.txn;
 
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalog;
-import io.tidemark.store.RuleReader;
 import io.tidemark.store.StoredReader;
+import io.tidemark.store.rights.RuleReader;
 import io.tidemark.store.window.StoredKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * The times that a {@link Preparer} goes by.
+ * The times that a {@link io.tidemark.store.txn.execute.Preparer} goes by.
  *
  * @param requestRetention how old a dated request ID, or a stated first attempt, may be
  * @param timeLimit how long one run of a procedure may take

@@ -9,7 +9,7 @@
  *       only, starts no thread and is given its clock.
  * </ol>
  *
- * <p>A procedure that lost a race waits in one of the {@code Lines}, and then goes back to an
+ * <p>A procedure that lost a race waits in one of the {@code WaitQueues}, and then goes back to an
  * executor in a {@code Rerun}, with the keys that it read reserved. Transactions are serializable
  * in ID order whatever is reserved: reservations only decide who waits. Start with {@link
  * io.tidemark.store.txn.Request}.

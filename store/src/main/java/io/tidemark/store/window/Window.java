@@ -2,11 +2,11 @@ package io.tidemark.store.window;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Stamp;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.data.batch.BatchReader;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ public final class Window {
   private TxId committed;
   private List<TxId> termStarts;
   private Lineage lineage = new Lineage();
-  private Settings settings;
+  private SettingsCache settings;
   private long writtenSeqno;
   private long latestMillis;
   private long dateMillis;
@@ -53,7 +53,7 @@ public final class Window {
     this.head = position;
     this.committed = position;
     this.termStarts = List.of(position);
-    this.settings = new Settings(position.seqno());
+    this.settings = new SettingsCache(position.seqno());
     this.view = new WindowView(versions, head, committed, termStarts, lineage, settings);
   }
 
@@ -62,7 +62,7 @@ public final class Window {
   }
 
   /** Appends the writes of a batch that another node sealed. {@link #advance} shows them. */
-  public void write(Batch batch) {
+  public void write(TxBatch batch) {
     Check.that(writtenSeqno <= head.seqno(), "no batch is open", writtenSeqno, head.seqno());
     requireNext(batch);
     for (reader.open(batch); reader.next(); ) {
@@ -129,7 +129,7 @@ public final class Window {
   }
 
   /** Moves the head to the end of a batch whose writes have all been appended. */
-  public void advance(Batch batch) {
+  public void advance(TxBatch batch) {
     requireNext(batch);
     linkStaged();
     if (batch.term() != head.term()) {
@@ -193,7 +193,7 @@ public final class Window {
       dateMillis = 0;
     }
     if (settings.since() > position.seqno()) {
-      settings = new Settings(position.seqno());
+      settings = new SettingsCache(position.seqno());
     }
     if (position.seqno() < head.seqno()) {
       lineage = lineage.endAt(position.seqno());
@@ -215,7 +215,7 @@ public final class Window {
     growing = null;
     writtenSeqno = 0;
     dateMillis = 0;
-    settings = new Settings(position.seqno());
+    settings = new SettingsCache(position.seqno());
     head = position;
     committed = position;
     termStarts = List.of(position);
@@ -249,8 +249,8 @@ public final class Window {
   }
 
   private void noteSetting(long seqno, byte[] key, int length) {
-    if (Settings.covers(key, length)) {
-      settings = new Settings(seqno);
+    if (SettingsCache.covers(key, length)) {
+      settings = new SettingsCache(seqno);
     }
   }
 
@@ -284,7 +284,7 @@ public final class Window {
     return termStarts.stream().skip(first);
   }
 
-  private void requireNext(Batch batch) {
+  private void requireNext(TxBatch batch) {
     Check.that(
         batch.firstSeqno() == head.seqno() + 1,
         "a batch follows the head",

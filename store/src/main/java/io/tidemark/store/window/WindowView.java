@@ -19,7 +19,7 @@ public final class WindowView {
   private final TxId committed;
   private final List<TxId> termStarts;
   private final Lineage lineage;
-  private final Settings settings;
+  private final SettingsCache settings;
 
   WindowView(
       Versions versions,
@@ -27,7 +27,7 @@ public final class WindowView {
       TxId committed,
       List<TxId> termStarts,
       Lineage lineage,
-      Settings settings) {
+      SettingsCache settings) {
     this.versions = versions;
     this.head = head;
     this.committed = committed;
@@ -44,7 +44,7 @@ public final class WindowView {
         position,
         List.of(position),
         new Lineage(),
-        new Settings(position.seqno()));
+        new SettingsCache(position.seqno()));
   }
 
   /** What a key holds after the write that a lookup found: null if that was a deletion. */
@@ -72,7 +72,7 @@ public final class WindowView {
   }
 
   /** The settings as they are from their last write up to the head. */
-  public Settings settings() {
+  public SettingsCache settings() {
     return settings;
   }
 

@@ -1,12 +1,12 @@
 package io.tidemark.store.bench;
 
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.txn.Outcome;
-import io.tidemark.store.txn.Prepared;
 import io.tidemark.store.txn.Request;
-import io.tidemark.store.txn.Rerun;
-import io.tidemark.store.txn.Sequencer;
+import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.txn.execute.Prepared;
+import io.tidemark.store.txn.sequence.Sequencer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -147,7 +147,7 @@ public final class RaceBench implements Sequencer.Output<RaceBench.Job> {
   }
 
   @Override
-  public void append(Batch batch) {
+  public void append(TxBatch batch) {
     rig.replicate(batch);
   }
 

@@ -5,11 +5,11 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.TxId;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
-import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +42,7 @@ final class Rig implements AutoCloseable {
   }
 
   /** Moves the watermark as replication would, now that this batch is applied. */
-  void replicate(Batch batch) {
+  void replicate(TxBatch batch) {
     pending.add(batch.last());
     while (pending.getFirst().seqno() < batch.lastSeqno() - WATERMARK_LAG) {
       store.commit(pending.removeFirst());

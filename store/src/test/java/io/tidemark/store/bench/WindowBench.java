@@ -5,12 +5,12 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TxId;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.txn.Outcome;
-import io.tidemark.store.txn.Prepared;
 import io.tidemark.store.txn.Request;
-import io.tidemark.store.txn.Rerun;
-import io.tidemark.store.txn.Sequencer;
+import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.txn.execute.Prepared;
+import io.tidemark.store.txn.sequence.Sequencer;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ public final class WindowBench implements Sequencer.Output<Void> {
   private static final int ROUND = 50;
 
   private final Rig leader;
-  private final List<Batch> sealed = new ArrayList<>();
+  private final List<TxBatch> sealed = new ArrayList<>();
   private Meter executor = new Meter();
   private Meter sequencing = new Meter();
   private Sequencer<Void> sequencer;
@@ -64,7 +64,7 @@ public final class WindowBench implements Sequencer.Output<Void> {
       while (leader.store.usage().versions() > 40_000) {
         LockSupport.parkNanos(1_000_000);
       }
-      Batch batch = round();
+      TxBatch batch = round();
       leader.replicate(batch);
       applying.time(() -> follower.store.apply(batch));
       follower.replicate(batch);
@@ -79,7 +79,7 @@ public final class WindowBench implements Sequencer.Output<Void> {
         collectingMillis + collectionMillis());
   }
 
-  private Batch round() {
+  private TxBatch round() {
     List<Request> requests = Stream.generate(leader.traffic::transfer).limit(ROUND).toList();
     List<Prepared<Void>> prepared = new ArrayList<>();
     executor.time(
@@ -146,7 +146,7 @@ public final class WindowBench implements Sequencer.Output<Void> {
   }
 
   @Override
-  public void append(Batch batch) {
+  public void append(TxBatch batch) {
     sealed.add(batch);
   }
 

@@ -6,9 +6,9 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Order;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +29,7 @@ class WindowTest {
     for (int seqno = 1; seqno <= 5; seqno++) {
       window.write(1, seqno, seqno % 2 == 1 ? odd : even, new byte[] {(byte) seqno});
     }
-    window.advance(new Batch(1, 1, 5, new byte[0]));
+    window.advance(new TxBatch(1, 1, 5, new byte[0]));
     WindowView view = window.view();
 
     assertThat(view.find(even, 0, 5).seqno()).isEqualTo(4);

@@ -60,7 +60,8 @@ final class Aftermath {
    * @param isNoticed whether the nodes that run have had evidence of the loss from their start
    */
   void settle(boolean isNoticed, Backup backup) {
-    boolean hadStopped = cluster.nodes().stream().anyMatch(node -> node.standing().stop() != null);
+    boolean hadStopped =
+        cluster.nodes().stream().anyMatch(node -> node.replicaStatus().stop() != null);
     cluster.heal(cluster.machines());
     boolean hasHolder = isNoticed && someDiskHasEveryCommit();
     world.run(Duration.ofNanos(world.millis(10, 4000)));
@@ -138,7 +139,7 @@ final class Aftermath {
     for (int seconds = 0; seconds < 8 && !allServe(); seconds++) {
       world.run(ofSeconds(1));
       for (Node node : cluster.nodes()) {
-        Stop stop = node.standing().stop();
+        Stop stop = node.replicaStatus().stop();
         if (stop != null && stop.kind() == Stop.Kind.GIVEN_UP) {
           node.machine().toTheDataOnly(Machine::wipe);
           node.machine().start();
@@ -152,7 +153,7 @@ final class Aftermath {
   private void requireNotInvalid(List<TxId> lost) {
     for (Node node : cluster.nodes()) {
       for (TxId id : lost) {
-        boolean denied = node.standing().finalStatus(id) == TxStatus.INVALID;
+        boolean denied = node.replicaStatus().finalStatus(id) == TxStatus.INVALID;
         Violation.unless(!denied, Rule.STATUS_MOVES_FORWARD, node, "calls the lost", id, "Invalid");
       }
     }
@@ -187,7 +188,7 @@ final class Aftermath {
   }
 
   private boolean allServe() {
-    return cluster.nodes().stream().allMatch(node -> node.standing().serving())
+    return cluster.nodes().stream().allMatch(node -> node.replicaStatus().serving())
         && !cluster.leaders().isEmpty();
   }
 
@@ -195,7 +196,7 @@ final class Aftermath {
   private boolean hasStopped() {
     List<Stop.Kind> stops =
         cluster.nodes().stream()
-            .map(node -> node.standing().stop())
+            .map(node -> node.replicaStatus().stop())
             .filter(Objects::nonNull)
             .map(Stop::kind)
             .toList();

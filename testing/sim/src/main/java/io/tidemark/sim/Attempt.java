@@ -4,8 +4,8 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.sim.Violation.Rule;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
@@ -146,8 +146,9 @@ final class Attempt implements Write {
     boolean wasInvalid = history.status(named, watermarkAtStart) == TxStatus.INVALID;
     Violation.unless(!wasInvalid, Rule.INVALID_IS_GONE, node, "answers", move, "with", named);
     if (told != TxStatus.INVALID && wait != Wait.FINAL_AHEAD_OF_READS) {
-      Standing standing = node.standing();
-      TxId readable = told == TxStatus.PENDING ? standing.applied() : standing.committed();
+      ReplicaStatus replicaStatus = node.replicaStatus();
+      TxId readable =
+          told == TxStatus.PENDING ? replicaStatus.applied() : replicaStatus.committed();
       boolean included = history.version(readable).includes(named);
       Violation.unless(included, Rule.OWN_WRITES, node, "answers", named, "at", readable);
     }

@@ -6,17 +6,17 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.Vote;
-import io.tidemark.server.replica.founding.FoundingOrder;
+import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.sim.Branches.Point;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** One node's committed state, from which the whole cluster can be restored. */
-record Backup(List<Batch> state, TermHistory terms, Point end) {
+record Backup(List<TxBatch> state, TermHistory terms, Point end) {
   /** Backs up a node that serves. */
   static Backup of(Node node, Branches branches) {
     node.storage().store().drain();

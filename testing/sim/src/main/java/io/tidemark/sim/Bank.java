@@ -15,11 +15,11 @@ import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
-import io.tidemark.log.Entry;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
+import io.tidemark.log.LogEntry;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
@@ -225,9 +225,9 @@ final class Bank implements Application {
   }
 
   /** The number of the move that each transaction of a log entry made, by sequence number. */
-  static Map<Long, Integer> movesIn(Entry entry) {
+  static Map<Long, Integer> movesIn(LogEntry entry) {
     var moves = new TreeMap<Long, Integer>();
-    var batch = new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload());
+    var batch = new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload());
     for (var reader = new BatchReader().open(batch); reader.nextTransaction(); ) {
       var names = new ArrayList<Bytes>();
       Optional.ofNullable(reader.envelope()).map(Envelope::requestId).ifPresent(names::add);
@@ -246,10 +246,10 @@ final class Bank implements Application {
   }
 
   /** Whether a transaction of a log entry is this application's, and not another's or a seal. */
-  static boolean isMove(Entry entry, TxId id) {
+  static boolean isMove(LogEntry entry, TxId id) {
     var reader =
         new BatchReader()
-            .open(new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
+            .open(new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
     while (reader.nextTransaction() && reader.seqno() < id.seqno()) {
       // Goes to that transaction.
     }

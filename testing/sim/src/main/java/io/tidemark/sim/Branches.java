@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
-import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +40,7 @@ final class Branches {
     Log log = node.storage().log();
     Point last = at(log, log.last().seqno());
     if (!parents.containsKey(last)) {
-      for (Entry entry : log.entriesAfter(log.memoryBase(), Integer.MAX_VALUE)) {
+      for (LogEntry entry : log.entriesAfter(log.memoryBase(), Integer.MAX_VALUE)) {
         add(at(log, entry.lastSeqno()), at(log, entry.firstSeqno() - 1));
       }
     }

@@ -5,7 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.Environment;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
@@ -105,10 +105,10 @@ final class ClientLine implements Environment.Connection {
     push(ServerMessage.newBuilder().setWelcome(Welcome.newBuilder().setNode(to.toString())));
     to.afterStep(
         () -> {
-          String leader = to.reception().hasLease() ? to.standing().leader() : null;
+          String leader = to.service().hasLease() ? to.replicaStatus().leader() : null;
           Leadership now =
               Leadership.newBuilder()
-                  .setTerm(to.standing().term())
+                  .setTerm(to.replicaStatus().term())
                   .setLeader(Objects.requireNonNullElse(leader, ""))
                   .build();
           if (!closed && !now.equals(announced)) {
@@ -134,7 +134,7 @@ final class ClientLine implements Environment.Connection {
     if (request.hasTx()) {
       TxId id = Wire.txId(request.getTx().getTxid());
       var _ =
-          to.reception()
+          to.service()
               .whenFinal(id)
               .thenAccept(
                   status ->
@@ -150,7 +150,7 @@ final class ClientLine implements Environment.Connection {
             cluster, to, move, pending ? Write.Wait.PENDING : Write.Wait.FINAL_AHEAD_OF_READS);
     attempts.add(attempt);
     clients.attempts().add(attempt);
-    to.reception().submit(List.of(new Replying(attempt, reply, Wire.writeCost(request))));
+    to.service().submit(List.of(new Replying(attempt, reply, Wire.writeCost(request))));
   }
 
   private static TxReply.Builder tx(TxId id, TxStatus status) {

@@ -1,8 +1,8 @@
 package io.tidemark.sim;
 
 import io.tidemark.api.TxId;
-import io.tidemark.server.replica.View;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.replica.read.ReadView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * status polls.
  */
 final class Clients {
-  private static final List<View> VIEWS = List.of(View.values());
+  private static final List<ReadView> VIEWS = List.of(ReadView.values());
 
   private static final List<Write.Wait> WAITS = List.of(Write.Wait.values());
 
@@ -101,7 +101,7 @@ final class Clients {
     List<Attempt> batch =
         moves.stream().map(move -> new Attempt(cluster, node, move, wait)).toList();
     attempts.addAll(batch);
-    node.now(() -> node.reception().submit(batch));
+    node.now(() -> node.service().submit(batch));
     return batch;
   }
 

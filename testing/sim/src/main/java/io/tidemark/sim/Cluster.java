@@ -2,12 +2,12 @@ package io.tidemark.sim;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.consensus.Host;
+import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
-import io.tidemark.server.replica.founding.FoundingOrder;
+import io.tidemark.replica.founding.FoundingOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -188,8 +188,8 @@ final class Cluster {
   /** The nodes that believe that they lead, the latest last. */
   List<Node> leaders() {
     List<Node> leaders = nodes();
-    leaders.removeIf(node -> !node.standing().leading());
-    leaders.sort(Comparator.comparingLong(node -> node.standing().term()));
+    leaders.removeIf(node -> !node.replicaStatus().leading());
+    leaders.sort(Comparator.comparingLong(node -> node.replicaStatus().term()));
     return leaders;
   }
 

@@ -4,10 +4,10 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.WitnessState;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.sim.Violation.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks after every step what each node <em>would</em> answer, whether or not a client is asking:
- * a published standing is as good as an answer, since any thread may be about to send one from it.
+ * a published replica status is as good as an answer, since any thread may be about to send one
+ * from it.
  */
 final class Contract {
   /** How far one machine's process has been looked at, and what all of its processes served. */
@@ -63,7 +64,7 @@ final class Contract {
     if (ignored.contains(node.machine())) {
       return;
     }
-    Standing standing = node.standing();
+    ReplicaStatus replicaStatus = node.replicaStatus();
     Seen before = seen.computeIfAbsent(node.machine(), _ -> new Seen());
     if (!node.equals(before.node)) {
       before.node = node;
@@ -75,10 +76,10 @@ final class Contract {
     boolean readmitted = before.startedOutside && node.machine().witness() != null;
     Violation.unless(!readmitted, Rule.LEFT_FOR_GOOD, node, "is confirmed");
     readLog(node, before);
-    if (standing.leading() && !node.equals(leaders.get(standing.term()))) {
+    if (replicaStatus.leading() && !node.equals(leaders.get(replicaStatus.term()))) {
       checkElection(node);
     }
-    TxId committed = standing.committed();
+    TxId committed = replicaStatus.committed();
     if (!committed.equals(before.committed)) {
       boolean rose = committed.seqno() > before.committed.seqno();
       Violation.unless(rose, Rule.COMMITTED_FOR_GOOD, node, "falls back to", committed);
@@ -87,14 +88,14 @@ final class Contract {
         cluster.nodes().forEach(this::checkStanding);
       }
     }
-    if (standing.serving()) {
+    if (replicaStatus.serving()) {
       boolean kept = committed.seqno() >= before.served.seqno();
       Violation.unless(kept, Rule.WATERMARK_FALLS, node, committed, "after", before.served);
       before.served = committed;
     }
     // A roll call may truly find that the nodes which answer lack a commit. It served nothing
     // anyway.
-    Stop stop = standing.stop();
+    Stop stop = replicaStatus.stop();
     if (isSound && stop != null) {
       boolean onlyWaits =
           stop.kind() == Stop.Kind.MISSING && node.replica().report().role().equals("unconfirmed");
@@ -106,15 +107,15 @@ final class Contract {
 
   /** A new leader dooms whatever its log lacks, so by now no earlier lease may cover that. */
   private void checkElection(Node elected) {
-    long term = elected.standing().term();
+    long term = elected.replicaStatus().term();
     Node rival = leaders.put(term, elected);
     Violation.unless(rival == null, Rule.UNIQUE_IDS, rival, "and", elected, "lead term", term);
     History.Version head = history.version(elected.storage().log().last());
     for (Node node : cluster.nodes()) {
-      Standing standing = node.standing();
-      TxId applied = standing.applied();
-      if (standing.term() < term
-          && standing.mayShow(applied, node.machine().clock())
+      ReplicaStatus replicaStatus = node.replicaStatus();
+      TxId applied = replicaStatus.applied();
+      if (replicaStatus.term() < term
+          && replicaStatus.mayShow(applied, node.machine().clock())
           && history.status(applied) != TxStatus.COMMITTED) {
         Violation.unless(
             head.includes(applied),
@@ -136,7 +137,7 @@ final class Contract {
       long seqno = before.last.seqno();
       boolean kept = seqno <= log.last().seqno() && log.terms().termAt(seqno) == before.last.term();
       seqno = Math.max(kept ? seqno : durable.seqno(), log.memoryBase());
-      for (Entry entry : log.entriesAfter(seqno, Integer.MAX_VALUE)) {
+      for (LogEntry entry : log.entriesAfter(seqno, Integer.MAX_VALUE)) {
         long previous = entry.firstSeqno() - 1;
         history.appended(entry, new TxId(log.terms().termAt(previous), previous));
       }
@@ -151,16 +152,16 @@ final class Contract {
   }
 
   private void checkStanding(Node node) {
-    Standing standing = node.standing();
+    ReplicaStatus replicaStatus = node.replicaStatus();
     long now = node.machine().clock();
-    TxId applied = standing.applied();
-    if (history.status(applied) == TxStatus.INVALID && standing.mayShow(applied, now)) {
+    TxId applied = replicaStatus.applied();
+    if (history.status(applied) == TxStatus.INVALID && replicaStatus.mayShow(applied, now)) {
       throw new Violation(Rule.INVALID_IS_GONE, node + " would show " + applied);
     }
     TxId watermark = history.watermark();
-    if (standing.leading() && !watermark.equals(standing.committed())) {
+    if (replicaStatus.leading() && !watermark.equals(replicaStatus.committed())) {
       try {
-        TxStatus status = standing.status(watermark, now);
+        TxStatus status = replicaStatus.status(watermark, now);
         Violation.unless(status == null, Rule.STATUS_MOVES_FORWARD, node, watermark, status);
       } catch (TidemarkException notIssued) {
         throw new Violation(Rule.STATUS_MOVES_FORWARD, node + " would deny " + watermark);

@@ -1,10 +1,10 @@
 package io.tidemark.sim;
 
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
-import io.tidemark.server.replica.Batches;
+import io.tidemark.log.LogEntry;
+import io.tidemark.replica.Batches;
 import io.tidemark.sim.Violation.Rule;
-import io.tidemark.store.data.BatchReader;
+import io.tidemark.store.data.batch.BatchReader;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,7 +15,7 @@ final class Dates {
 
   private final BatchReader reader = new BatchReader();
 
-  void appended(Entry entry, TxId previous) {
+  void appended(LogEntry entry, TxId previous) {
     long before = latestMillis.getOrDefault(previous, 0L);
     long date = before;
     if (reader.open(Batches.of(entry)).nextTransaction() && reader.envelope() != null) {

@@ -3,14 +3,14 @@ package io.tidemark.sim;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.app.Deployer;
 import io.tidemark.store.app.DeployedCatalogs;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import java.util.List;
 
 /** Runs a node's real {@link Deployer}, with events in place of its thread. */
 final class Deploying {
   private final Cluster cluster;
   private final Node node;
-  private final Holdings holdings;
+  private final HeldVersions holdings;
   private final Deployer deployer;
 
   Deploying(Cluster cluster, Node node, DeployedCatalogs catalogs) {
@@ -22,13 +22,13 @@ final class Deploying {
             node.machine().name(),
             node.storage().store(),
             catalogs,
-            node.reception(),
+            node.service(),
             () -> node.later(World.MS, this::check),
             node.machine().clock());
     node.later(0, this::tick);
   }
 
-  void hear(Machine from, Holdings theirs) {
+  void hear(Machine from, HeldVersions theirs) {
     deployer.hear(from.name(), theirs, node.machine().clock());
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.sim;
 
-import io.tidemark.consensus.MemberChange;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
+import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.sim.HeadKeepers.Signed;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.tidemark.sim;
 
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.history.Verdict;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.sim.Branches.Point;
 import io.tidemark.sim.Violation.Rule;
 import java.util.HashMap;
@@ -51,17 +51,17 @@ final class HeadContract implements HeadKeepers.Judge {
   }
 
   @Override
-  public void answered(Node node, Head head, Verdict verdict) {
+  public void answered(Node node, Head head, HeadVerdict verdict) {
     Point watermark = branches.committedOn(node);
     Point proved = Point.of(head);
-    Standing standing = node.standing();
+    ReplicaStatus replicaStatus = node.replicaStatus();
     boolean right =
         switch (verdict) {
           case CONTAINED, TOO_OLD ->
               branches.includes(watermark, proved)
-                  && standing.finalStatus(head.id()) == TxStatus.COMMITTED;
-          case AHEAD -> standing.finalStatus(head.id()) != TxStatus.INVALID;
-          case CONTRADICTED -> branches.conflict(watermark, proved) && !standing.trusted();
+                  && replicaStatus.finalStatus(head.id()) == TxStatus.COMMITTED;
+          case AHEAD -> replicaStatus.finalStatus(head.id()) != TxStatus.INVALID;
+          case CONTRADICTED -> branches.conflict(watermark, proved) && !replicaStatus.trusted();
           case GIVEN_UP -> !branches.includes(watermark, proved) && precedesBreak(head, node);
           case FOREIGN -> false;
         };
@@ -80,17 +80,17 @@ final class HeadContract implements HeadKeepers.Judge {
       own.forEach(head -> checkCommit(node, commit, head));
       knownToAll.forEach(head -> checkCommit(node, commit, head));
     }
-    Standing standing = node.standing();
-    if (standing.hasLease(node.machine().clock())) {
-      boolean isLatest = own.stream().allMatch(head -> head.id().term() <= standing.term());
+    ReplicaStatus replicaStatus = node.replicaStatus();
+    if (replicaStatus.hasLease(node.machine().clock())) {
+      boolean isLatest = own.stream().allMatch(head -> head.id().term() <= replicaStatus.term());
       Violation.unless(isLatest, Rule.LEASE_OUTLIVES_TERM, node, "has seen a later term's head");
     }
-    if (!standing.trusted()) {
+    if (!replicaStatus.trusted()) {
       answering.remove(node);
     } else if (answering.add(node)) {
       own.forEach(head -> checkService(node, watermark, head));
     }
-    Stop stop = standing.stop();
+    Stop stop = replicaStatus.stop();
     if (stop != null) {
       boolean hasCause =
           stop.kind() == Stop.Kind.MISSING
@@ -101,7 +101,7 @@ final class HeadContract implements HeadKeepers.Judge {
   }
 
   private void checkService(Node node, Point watermark, Head head) {
-    long breakTerm = node.standing().terms().truncateAfter(watermark.id().seqno()).breakTerm();
+    long breakTerm = node.replicaStatus().terms().truncateAfter(watermark.id().seqno()).breakTerm();
     boolean fits = head.id().term() < breakTerm || !branches.conflict(watermark, Point.of(head));
     Violation.unless(fits, Rule.HEAD_CONTRADICTED, node, "serves", watermark, "despite", head);
   }

@@ -1,7 +1,7 @@
 package io.tidemark.sim;
 
 import io.tidemark.api.history.Head;
-import io.tidemark.consensus.history.Verdict;
+import io.tidemark.consensus.history.HeadVerdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ final class HeadKeepers {
   interface Judge {
     default void shown(Node node, Head head) {}
 
-    void answered(Node node, Head head, Verdict verdict);
+    void answered(Node node, Head head, HeadVerdict verdict);
   }
 
   private final Cluster cluster;
@@ -51,8 +51,8 @@ final class HeadKeepers {
             cluster.contract().judge(() -> requireNoDispute(node, head, verdict)));
   }
 
-  private static void requireNoDispute(Node node, Head head, Verdict verdict) {
-    boolean agrees = verdict.isHeld() || verdict == Verdict.AHEAD;
+  private static void requireNoDispute(Node node, Head head, HeadVerdict verdict) {
+    boolean agrees = verdict.isHeld() || verdict == HeadVerdict.AHEAD;
     Violation.unless(agrees, Violation.Rule.FALSE_STOP, node, "finds", head, verdict);
   }
 
@@ -82,7 +82,7 @@ final class HeadKeepers {
   }
 
   void keepHeadOf(Node node) {
-    Head head = node.standing().head();
+    Head head = node.replicaStatus().head();
     if (head != null) {
       kept.add(new Signed(head, node.machine()));
     }
@@ -95,13 +95,13 @@ final class HeadKeepers {
           world.trace(node, "is shown the head " + head.id());
           judge.shown(node, head);
           var _ =
-              node.reception()
+              node.service()
                   .show(head, signed.signer().name(), signed.signer().serial())
                   .thenAccept(verdict -> hear(node, head, verdict));
         });
   }
 
-  private void hear(Node node, Head head, Verdict verdict) {
+  private void hear(Node node, Head head, HeadVerdict verdict) {
     world.tally().count("head " + verdict);
     try {
       judge.answered(node, head, verdict);

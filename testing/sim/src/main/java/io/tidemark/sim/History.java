@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.sim.Violation.Rule;
@@ -27,17 +27,17 @@ final class History {
   static final class Version {
     private final TxId id;
     private final @Nullable Version parent;
-    private final @Nullable Entry entry;
+    private final @Nullable LogEntry entry;
     private Bank.@Nullable Move move;
     private Bank.@Nullable State state;
     private int syncedBy;
     private @Nullable Membership members;
 
-    private Version(TxId id, @Nullable Version parent, @Nullable Entry entry) {
+    private Version(TxId id, @Nullable Version parent, @Nullable LogEntry entry) {
       this.id = id;
       this.parent = parent;
       this.entry = entry;
-      if (entry != null && entry.kind() == Entry.Kind.MEMBERS) {
+      if (entry != null && entry.kind() == LogEntry.Kind.MEMBERS) {
         members = Membership.decode(ByteBuffer.wrap(entry.payload()));
       } else if (parent != null) {
         members = parent.members;
@@ -66,7 +66,7 @@ final class History {
       for (Version next : unknown) {
         boolean data =
             next.entry != null
-                && next.entry.kind() == Entry.Kind.DATA
+                && next.entry.kind() == LogEntry.Kind.DATA
                 && (next.move != null || Bank.isMove(next.entry, next.id));
         Violation.unless(!data || next.move != null, Rule.ONCE_ONLY, next.id, "answers no request");
         if (next.move != null) {
@@ -192,7 +192,7 @@ final class History {
   }
 
   /** Takes note of an entry that follows {@code previous} in some node's log. */
-  void appended(Entry entry, TxId previous) {
+  void appended(LogEntry entry, TxId previous) {
     Version known = versions.get(new TxId(entry.term(), entry.firstSeqno()));
     if (known != null) {
       boolean same = Objects.equals(entry, known.entry) && known.parent().id.equals(previous);
@@ -206,10 +206,10 @@ final class History {
       Violation.unless(versions.put(parent.id, parent) == null, Rule.UNIQUE_IDS, parent.id);
       issued.add(parent.id);
     }
-    if (entry.kind() == Entry.Kind.DATA) {
+    if (entry.kind() == LogEntry.Kind.DATA) {
       Bank.movesIn(entry).forEach((seqno, move) -> executed(new TxId(entry.term(), seqno), move));
     }
-    if (entry.kind() == Entry.Kind.MEMBERS) {
+    if (entry.kind() == LogEntry.Kind.MEMBERS) {
       memberChanges.add(parent);
     }
     if (entry.term() != previous.term()) {

@@ -1,8 +1,8 @@
 package io.tidemark.sim;
 
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.sim.Violation.Rule;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,26 +42,27 @@ final class Leases {
 
   /** A follower's lease ends no later than the one that it was cut from. */
   void check(Node node) {
-    Standing standing = node.standing();
-    if (!standing.leading()
+    ReplicaStatus replicaStatus = node.replicaStatus();
+    if (!replicaStatus.leading()
         && !node.machine().isTooSlow()
-        && standing.hasLease(node.machine().clock())) {
-      long end = node.machine().trueTimeAt(standing.leaseEndNanos());
-      long granted = grantedUntil.getOrDefault(standing.term(), Long.MIN_VALUE);
+        && replicaStatus.hasLease(node.machine().clock())) {
+      long end = node.machine().trueTimeAt(replicaStatus.leaseEndNanos());
+      long granted = grantedUntil.getOrDefault(replicaStatus.term(), Long.MIN_VALUE);
       Violation.unless(end <= granted, Rule.DRIFT_MARGIN, node, "leases to", end, "of", granted);
     }
   }
 
   private void onHeartbeat(Machine leader, Message.Heartbeat beat) {
-    long end = leader.trueTimeAt(beat.round() + Settings.DEFAULT_LEASE.toNanos());
+    long end = leader.trueTimeAt(beat.round() + ConsensusSettings.DEFAULT_LEASE.toNanos());
     if (!leader.isTooSlow()) { // Such a leader takes less than a whole lease from a round.
       roundEnds.put(new Round(beat.term(), beat.round()), end);
     }
-    // A leader whose window trails its log grants from a lease that its standing does not show.
-    Standing standing = leader.running().standing();
-    boolean shown = standing.leading() && standing.hasLease(leader.clock());
+    // A leader whose window trails its log grants from a lease that its replica status does not
+    // show.
+    ReplicaStatus replicaStatus = leader.running().replicaStatus();
+    boolean shown = replicaStatus.leading() && replicaStatus.hasLease(leader.clock());
     grantedUntil.merge(
-        beat.term(), shown ? leader.trueTimeAt(standing.leaseEndNanos()) : end, Math::max);
+        beat.term(), shown ? leader.trueTimeAt(replicaStatus.leaseEndNanos()) : end, Math::max);
   }
 
   /** A member neither votes nor stands while a lease that it backed may run. */

@@ -1,7 +1,7 @@
 package io.tidemark.sim;
 
-import io.tidemark.server.time.LedgerClock;
-import io.tidemark.store.txn.Preparer;
+import io.tidemark.replica.time.LedgerClock;
+import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
 
 /**

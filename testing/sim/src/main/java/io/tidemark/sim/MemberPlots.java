@@ -1,7 +1,7 @@
 package io.tidemark.sim;
 
 import io.tidemark.consensus.message.Message;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -171,7 +171,7 @@ final class MemberPlots {
   private static boolean listsSoManyVoters(Message message, int voters) {
     return message instanceof Message.Append append
         && append.entries().stream()
-            .filter(entry -> entry.kind() == Entry.Kind.MEMBERS)
+            .filter(entry -> entry.kind() == LogEntry.Kind.MEMBERS)
             .anyMatch(
                 e -> Membership.decode(ByteBuffer.wrap(e.payload())).voters().size() == voters);
   }

@@ -193,7 +193,7 @@ final class Nemesis {
   }
 
   void transfer(Node leader, Machine to) {
-    var _ = leader.reception().transferLeadership(to.name());
+    var _ = leader.service().transferLeadership(to.name());
   }
 
   void bothWays(List<Machine> side, Consumer<Network.Link> change) {

@@ -1,13 +1,13 @@
 package io.tidemark.sim;
 
 import io.tidemark.consensus.message.Message;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
+import io.tidemark.replica.lead.Proposal;
+import io.tidemark.replica.lead.ProposalCodec;
+import io.tidemark.replica.message.ReadIndex;
+import io.tidemark.replica.message.Sequenced;
 import io.tidemark.server.peer.MessageCodec;
-import io.tidemark.server.replica.Proposal;
-import io.tidemark.server.replica.ProposalCodec;
-import io.tidemark.server.replica.ReadIndex;
-import io.tidemark.server.replica.Sequenced;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -183,12 +183,12 @@ final class Network {
         () -> {
           Node node = to.node();
           if (node != null) {
-            node.now(() -> node.reception().proposer().receive(sent));
+            node.now(() -> node.service().proposer().receive(sent));
           }
         });
   }
 
-  void send(Machine from, Machine to, Holdings holdings) {
+  void send(Machine from, Machine to, HeldVersions holdings) {
     carry(
         link(from, to),
         0,
@@ -224,7 +224,7 @@ final class Network {
   static int unpackedBytes(Message message) {
     int bytes = MessageCodec.encode(message).getSerializedSize();
     if (message instanceof Message.Bulk bulk) {
-      for (Entry entry : bulk.entries()) {
+      for (LogEntry entry : bulk.entries()) {
         bytes += entry.payload().length - entry.packed().length;
       }
     }

@@ -1,31 +1,31 @@
 package io.tidemark.sim;
 
-import io.tidemark.consensus.Host;
-import io.tidemark.consensus.Settings;
 import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.host.ConsensusSettings;
+import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
-import io.tidemark.server.replica.Core;
-import io.tidemark.server.replica.Delegated;
-import io.tidemark.server.replica.Environment;
-import io.tidemark.server.replica.Proposal;
-import io.tidemark.server.replica.Proposer;
-import io.tidemark.server.replica.ReadIndex;
-import io.tidemark.server.replica.Reception;
-import io.tidemark.server.replica.Replica;
-import io.tidemark.server.replica.Sequenced;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.time.LedgerClock;
+import io.tidemark.replica.Replica;
+import io.tidemark.replica.host.Environment;
+import io.tidemark.replica.lead.Proposal;
+import io.tidemark.replica.message.Delegated;
+import io.tidemark.replica.message.ReadIndex;
+import io.tidemark.replica.message.Sequenced;
+import io.tidemark.replica.propose.Proposer;
+import io.tidemark.replica.service.Core;
+import io.tidemark.replica.service.LocalReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.time.LedgerClock;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.DeployedCatalogs;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Library;
-import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -51,7 +51,7 @@ final class Node implements Core {
   private final Storage storage;
   private final LedgerClock ledgerClock;
   private final Replica replica;
-  private final Reception reception;
+  private final LocalReplicaService service;
   private final Proposer proposer;
   private final @Nullable Deploying deploying;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
@@ -75,14 +75,14 @@ final class Node implements Core {
     storage = new Storage(cluster, machine, this);
     configured = cluster.configured();
     var settings =
-        new Settings(
+        new ConsensusSettings(
             Cluster.ID,
             machine.id(),
             Profile.regionOf(machine.name()),
             machine.protocol(),
             Membership.founders(configured.stream().map(NodeId::name).toList()),
             machine.folder().label().founding(),
-            Settings.DEFAULT_LEASE,
+            ConsensusSettings.DEFAULT_LEASE,
             profile.inFlightBytes(),
             profile.hubs());
     var clocks = TransactionOptions.DEFAULT.withClocks(machine::wallClock, machine::clock);
@@ -114,7 +114,7 @@ final class Node implements Core {
             proposing,
             machine::clock,
             world.random().nextLong());
-    reception = new Reception(replica, storage.store(), proposer, this, machine::clock);
+    service = new LocalReplicaService(replica, storage.store(), proposer, this, machine::clock);
     afterStep(proposer::noticeStanding);
     deploying = deployed == null ? null : new Deploying(cluster, this, deployed);
     proposing.wake();
@@ -125,7 +125,7 @@ final class Node implements Core {
     return machine;
   }
 
-  void hear(Machine from, Holdings holdings) {
+  void hear(Machine from, HeldVersions holdings) {
     if (deploying != null) {
       deploying.hear(from, holdings);
     }
@@ -139,12 +139,12 @@ final class Node implements Core {
     return replica;
   }
 
-  Reception reception() {
-    return reception;
+  LocalReplicaService service() {
+    return service;
   }
 
-  Standing standing() {
-    return replica.standing();
+  ReplicaStatus replicaStatus() {
+    return replica.replicaStatus();
   }
 
   boolean alive() {

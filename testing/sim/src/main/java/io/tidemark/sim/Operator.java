@@ -1,7 +1,7 @@
 package io.tidemark.sim;
 
-import io.tidemark.consensus.MemberChange;
-import io.tidemark.consensus.MemberChange.Kind;
+import io.tidemark.consensus.membership.MemberChange;
+import io.tidemark.consensus.membership.MemberChange.Kind;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.util.List;
@@ -27,7 +27,7 @@ final class Operator {
 
   /** Asks one node, on its own thread. */
   static CompletableFuture<Membership> ask(Node node, Kind kind, String name) {
-    return node.reception().changeMembers(new MemberChange(kind, name));
+    return node.service().changeMembers(new MemberChange(kind, name));
   }
 
   void replace(Machine machine) {

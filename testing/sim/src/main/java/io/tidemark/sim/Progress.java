@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.log.Membership;
-import io.tidemark.server.replica.View;
+import io.tidemark.replica.read.ReadView;
 import io.tidemark.sim.Violation.Rule;
 import io.tidemark.store.Snapshot;
 import java.time.Duration;
@@ -69,12 +69,12 @@ final class Progress {
     Bank.State expected = history.version(history.watermark()).state();
     for (Machine member : cluster.members()) {
       Node node = member.running();
-      try (Snapshot snapshot = node.reception().open(View.COMMITTED, null)) {
+      try (Snapshot snapshot = node.service().open(ReadView.COMMITTED, null)) {
         Bank.State state = Bank.read(snapshot);
         Violation.unless(state.equals(expected), Rule.READS_ONE_VERSION, node, state, expected);
       }
       for (TxId id : history.issued().stream().filter(history::isIssued).toList()) {
-        TxStatus status = node.standing().finalStatus(id);
+        TxStatus status = node.replicaStatus().finalStatus(id);
         boolean right = status == history.status(id);
         Violation.unless(right, Rule.STATUS_MOVES_FORWARD, node, id, status);
       }
@@ -99,8 +99,10 @@ final class Progress {
     List<Machine> members = cluster.members();
     return members.stream().allMatch(member -> member.node() != null)
         && members.stream()
-            .map(member -> member.running().standing())
-            .allMatch(standing -> standing.serving() && standing.committed().equals(watermark))
+            .map(member -> member.running().replicaStatus())
+            .allMatch(
+                replicaStatus ->
+                    replicaStatus.serving() && replicaStatus.committed().equals(watermark))
         && history.issued().stream().allMatch(id -> history.status(id) != TxStatus.PENDING);
   }
 
@@ -133,7 +135,7 @@ final class Progress {
       if (world.now() > deadline) {
         var details = new StringBuilder(failure);
         for (Node node : cluster.nodes()) {
-          details.append("\n  ").append(node).append(' ').append(node.standing());
+          details.append("\n  ").append(node).append(' ').append(node.replicaStatus());
           details.append("\n    ").append(node.replica().report().limitedBy());
         }
         throw new Violation(Rule.PROGRESS, details.toString());

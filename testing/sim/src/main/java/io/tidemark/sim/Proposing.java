@@ -1,8 +1,8 @@
 package io.tidemark.sim;
 
-import io.tidemark.server.replica.Proposal;
-import io.tidemark.server.replica.Proposer;
-import io.tidemark.server.replica.Runner;
+import io.tidemark.replica.lead.Proposal;
+import io.tidemark.replica.propose.Proposer;
+import io.tidemark.replica.propose.Runner;
 import io.tidemark.sim.Violation.Rule;
 
 /** The threads and links around one process's real proposer, as events. */
@@ -100,6 +100,6 @@ final class Proposing implements Proposer.Host {
   }
 
   private Proposer proposer() {
-    return node.reception().proposer();
+    return node.service().proposer();
   }
 }

@@ -4,7 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.View;
+import io.tidemark.replica.read.ReadView;
 import io.tidemark.sim.Violation.Rule;
 import io.tidemark.store.Snapshot;
 import java.util.concurrent.CompletableFuture;
@@ -36,17 +36,16 @@ final class Question {
   static Question status(Cluster cluster, Node node, TxId id) {
     var question = new Question(cluster, node);
     boolean issued = cluster.history().isIssued(id);
-    node.now(
-        () -> question.then(node.reception().status(id), s -> question.told(id, s), id, issued));
+    node.now(() -> question.then(node.service().status(id), s -> question.told(id, s), id, issued));
     return question;
   }
 
-  static Question read(Cluster cluster, Node node, View view, @Nullable TxId after) {
+  static Question read(Cluster cluster, Node node, ReadView view, @Nullable TxId after) {
     var question = new Question(cluster, node);
     node.now(
         () ->
             question.then(
-                node.reception().prepareRead(view, after),
+                node.service().prepareRead(view, after),
                 _ -> question.open(view, after),
                 after,
                 after == null || cluster.history().isIssued(after)));
@@ -104,10 +103,10 @@ final class Question {
     world.tally().count("status " + told);
   }
 
-  private void open(View view, @Nullable TxId after) {
+  private void open(ReadView view, @Nullable TxId after) {
     Snapshot snapshot;
     try {
-      snapshot = node.reception().open(view, after);
+      snapshot = node.service().open(view, after);
     } catch (TidemarkException refused) {
       failedInStore(refused);
       return;
@@ -115,7 +114,7 @@ final class Question {
     soon(() -> read(snapshot, view, after));
   }
 
-  private void read(Snapshot snapshot, View view, @Nullable TxId after) {
+  private void read(Snapshot snapshot, ReadView view, @Nullable TxId after) {
     Bank.State state;
     try (snapshot) {
       state = Bank.read(snapshot);
@@ -126,10 +125,10 @@ final class Question {
     soon(() -> vouch(snapshot.version(), state, view, after));
   }
 
-  private void vouch(TxId seen, Bank.State state, View view, @Nullable TxId after) {
+  private void vouch(TxId seen, Bank.State state, ReadView view, @Nullable TxId after) {
     boolean committed;
     try {
-      committed = node.reception().vouch(seen);
+      committed = node.service().vouch(seen);
     } catch (TidemarkException refused) {
       failed(refused, seen, true);
       return;
@@ -138,9 +137,9 @@ final class Question {
     Violation.unless(state.equals(expected), Rule.READS_ONE_VERSION, node, seen, state, expected);
     TxStatus truth = history.status(seen);
     Violation.unless(truth != TxStatus.INVALID, Rule.INVALID_IS_GONE, node, "shows", seen);
-    boolean claimed = committed || view != View.CURRENT;
+    boolean claimed = committed || view != ReadView.CURRENT;
     Violation.unless(!claimed || truth == TxStatus.COMMITTED, Rule.COMMITTED_READS, node, seen);
-    boolean fresh = view != View.LINEARIZABLE || seen.seqno() >= watermarkAtStart.seqno();
+    boolean fresh = view != ReadView.LINEARIZABLE || seen.seqno() >= watermarkAtStart.seqno();
     Violation.unless(fresh, Rule.COMMITTED_READS, node, seen, "lacks", watermarkAtStart);
     boolean own = after == null || history.version(seen).includes(after);
     Violation.unless(own, Rule.OWN_WRITES, node, "shows", seen, "without", after);

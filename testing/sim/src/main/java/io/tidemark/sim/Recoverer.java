@@ -3,7 +3,7 @@ package io.tidemark.sim;
 import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.rejoin.RecoveryPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +47,7 @@ final class Recoverer {
     Set<String> all = cluster.machines().stream().map(Machine::name).collect(toSet());
     for (Node node : cluster.nodes()) {
       CompletableFuture<Optional<RecoveryPlan>> answer =
-          node.reception().recover(all, List.copyOf(named), node.machine().wallClock());
+          node.service().recover(all, List.copyOf(named), node.machine().wallClock());
       boolean answered = world.runUntil(answer::isDone, Duration.ofSeconds(5));
       Violation.unless(answered, Violation.Rule.PROGRESS, node, "does not answer recover");
       if (answer.isCompletedExceptionally()) {

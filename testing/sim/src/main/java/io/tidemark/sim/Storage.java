@@ -1,10 +1,10 @@
 package io.tidemark.sim;
 
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.Host;
+import io.tidemark.consensus.host.Host;
 import io.tidemark.log.DamagedLogException;
-import io.tidemark.log.Entry;
 import io.tidemark.log.Log;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.LogWriter;
@@ -13,16 +13,16 @@ import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.log.meta.Stored;
-import io.tidemark.server.replica.CheckpointInstall;
-import io.tidemark.server.replica.founding.Founder;
-import io.tidemark.server.replica.start.DiskEvidence.FolderFacts;
-import io.tidemark.server.replica.start.DiskEvidence.MachineFacts;
-import io.tidemark.server.replica.start.DiskEvidence.StateFacts;
-import io.tidemark.server.replica.start.Start;
-import io.tidemark.server.replica.start.StartDecision;
-import io.tidemark.server.replica.start.StartDecision.Refuse;
+import io.tidemark.replica.CheckpointInstall;
+import io.tidemark.replica.founding.Founder;
+import io.tidemark.replica.start.DiskEvidence.FolderFacts;
+import io.tidemark.replica.start.DiskEvidence.MachineFacts;
+import io.tidemark.replica.start.DiskEvidence.StateFacts;
+import io.tidemark.replica.start.Start;
+import io.tidemark.replica.start.StartDecision;
+import io.tidemark.replica.start.StartDecision.Refuse;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -184,7 +184,7 @@ final class Storage {
         world.millis(0.1, 20) + machine.readNanos(),
         () -> {
           try {
-            List<Entry> entries = files.reader().read(read.afterSeqno(), read.maxBytes());
+            List<LogEntry> entries = files.reader().read(read.afterSeqno(), read.maxBytes());
             world.tally().count("log read from disk");
             node.later(world.millis(0.1, 20), () -> node.deliver(r -> r.logRead(read, entries)));
           } catch (TrimmedException | DamagedLogException unreadable) {
@@ -195,9 +195,9 @@ final class Storage {
   }
 
   private void drain() {
-    Logbook.heldIn(log(), node.standing().head()).ifPresent(machine.logbook()::note);
+    Logbook.heldIn(log(), node.replicaStatus().head()).ifPresent(machine.logbook()::note);
     if (!hasState) {
-      String leader = Objects.requireNonNullElse(node.standing().leader(), machine.name());
+      String leader = Objects.requireNonNullElse(node.replicaStatus().leader(), machine.name());
       fetchCheckpoint(leader, files.reader().base().seqno());
     } else if (!machine.engineStalled() && !replacing) {
       store.drain();
@@ -235,13 +235,13 @@ final class Storage {
     if (!node.replica().mayTake(position, source.machine.name().equals(followed))) {
       return;
     }
-    List<Batch> state = source.engine().durableBatches();
+    List<TxBatch> state = source.engine().durableBatches();
     fetching = true;
     node.later(world.millis(10, 600), () -> install(state, position));
   }
 
   /** As a real node does, it starts again on the copy, and replays its log from there. */
-  private void takeInPlaceOfLostState(List<Batch> state, LogPosition position) {
+  private void takeInPlaceOfLostState(List<TxBatch> state, LogPosition position) {
     fetching = false;
     if (!machine.engineStalled()
         && position.seqno() >= files.reader().base().seqno()
@@ -253,7 +253,7 @@ final class Storage {
     }
   }
 
-  private void install(List<Batch> state, LogPosition position) {
+  private void install(List<TxBatch> state, LogPosition position) {
     if (!hasState) {
       takeInPlaceOfLostState(state, position);
       return;

@@ -3,8 +3,8 @@ package io.tidemark.sim;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import java.util.List;
@@ -15,7 +15,7 @@ record UnjudgedWrite(Request request, CompletableFuture<TxId> committed) impleme
   /** Completes with the write's ID once it is Committed, and fails on any other answer. */
   static CompletableFuture<TxId> commit(Node node, Request request) {
     var write = new UnjudgedWrite(request, new CompletableFuture<>());
-    node.now(() -> node.reception().submit(List.of(write)));
+    node.now(() -> node.service().submit(List.of(write)));
     return write.committed;
   }
 
@@ -24,7 +24,7 @@ record UnjudgedWrite(Request request, CompletableFuture<TxId> committed) impleme
     if (status == TxStatus.COMMITTED) {
       committed.complete(outcome.id());
     } else {
-      committed.completeExceptionally(Standing.rolledBack(outcome.id()));
+      committed.completeExceptionally(ReplicaStatus.rolledBack(outcome.id()));
     }
   }
 

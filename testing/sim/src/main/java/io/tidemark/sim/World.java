@@ -1,6 +1,6 @@
 package io.tidemark.sim;
 
-import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -15,11 +15,11 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.app.ApplicationVersion;
 import io.tidemark.store.app.Deployment;
-import io.tidemark.store.app.Holdings;
+import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Library;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
@@ -72,8 +72,8 @@ class ApplicationUpgradeTest {
 
   private record Jars(String listed, List<String> held) implements Library {
     @Override
-    public Holdings holdings() {
-      return new Holdings(Map.of("app", listed), Map.of("app", held));
+    public HeldVersions holdings() {
+      return new HeldVersions(Map.of("app", listed), Map.of("app", held));
     }
 
     @Override
@@ -124,7 +124,7 @@ class ApplicationUpgradeTest {
   private void callNowAndThen() {
     Node node = s.world.pick(s.cluster.machines()).node();
     if (node != null) {
-      node.now(() -> node.reception().submit(List.of(new Call())));
+      node.now(() -> node.service().submit(List.of(new Call())));
     }
     s.world.after(s.world.millis(5, 40), this::callNowAndThen);
   }
@@ -134,7 +134,7 @@ class ApplicationUpgradeTest {
       machine.kill();
       machine.install(jars);
       machine.start();
-      s.await("it to serve", () -> machine.running().standing().serving());
+      s.await("it to serve", () -> machine.running().replicaStatus().serving());
     }
     for (int fault = 0; fault < 2; fault++) {
       s.run(ofMillis(s.world.random().nextInt(150)));
@@ -147,7 +147,7 @@ class ApplicationUpgradeTest {
       s.cluster.heal(s.cluster.machines());
       s.await(
           "all to serve",
-          () -> s.cluster.nodes().stream().allMatch(node -> node.standing().serving()));
+          () -> s.cluster.nodes().stream().allMatch(node -> node.replicaStatus().serving()));
     }
     s.await(
         "the version to be active",

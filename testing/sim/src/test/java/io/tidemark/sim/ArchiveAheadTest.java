@@ -39,7 +39,8 @@ class ArchiveAheadTest {
     s.run(ofSeconds(1));
 
     assertThat(commitsThrough(leader)).isFalse();
-    assertThat(s.cluster.nodes()).allMatch(node -> node.standing().applied().equals(last.id()));
+    assertThat(s.cluster.nodes())
+        .allMatch(node -> node.replicaStatus().applied().equals(last.id()));
   }
 
   @Test
@@ -47,8 +48,8 @@ class ArchiveAheadTest {
     s.allBut(unaware).forEach(machine -> machine.setArchive(ahead));
     s.run(ofSeconds(20));
 
-    assertThat(unaware.running().standing().serving()).isFalse();
-    assertThat(unaware.running().standing().term()).isEqualTo(last.id().term());
+    assertThat(unaware.running().replicaStatus().serving()).isFalse();
+    assertThat(unaware.running().replicaStatus().term()).isEqualTo(last.id().term());
     assertThat(commitsThrough(unaware)).isFalse();
   }
 
@@ -59,13 +60,13 @@ class ArchiveAheadTest {
 
     assertThat(commitsThrough(leader)).isFalse();
     assertThat(s.cluster.nodes())
-        .allMatch(node -> node.standing().stop().kind() == Stop.Kind.FORKED);
+        .allMatch(node -> node.replicaStatus().stop().kind() == Stop.Kind.FORKED);
   }
 
   @Test
   void theFindingOutlastsItsAuthorAndTheLeadersRetirement() {
     onlyTheThirdFindsItAheadAndStops();
-    leader.running().reception().retire();
+    leader.running().service().retire();
     s.run(ofSeconds(2));
 
     assertThat(commitsThrough(unaware)).isFalse();
@@ -94,7 +95,7 @@ class ArchiveAheadTest {
     third.setArchive(ahead);
     s.run(ofSeconds(1));
     third.kill();
-    leader.running().reception().retire();
+    leader.running().service().retire();
     s.run(ofSeconds(10));
 
     assertThat(commitsThrough(unaware)).isFalse();
@@ -104,7 +105,7 @@ class ArchiveAheadTest {
   void aFollowerThatWasToldServesNothingAndSaysWhatIsMissing() {
     onlyTheThirdFindsItAheadAndStops();
 
-    assertThat(unaware.running().standing().serving()).isFalse();
+    assertThat(unaware.running().replicaStatus().serving()).isFalse();
     assertThat(s.limitedBy(unaware)).contains(lost + " (held by the archive)");
   }
 
@@ -139,7 +140,7 @@ class ArchiveAheadTest {
     s.isolate(leader);
     leader.setArchive(holding(s.commitAndSign(s.leaderAmong(s.allBut(leader)))));
     s.run(ofSeconds(10));
-    assertThat(leader.running().standing().stop()).isNull();
+    assertThat(leader.running().replicaStatus().stop()).isNull();
     s.cluster.heal(all);
     s.run(ofSeconds(5));
 
@@ -153,7 +154,7 @@ class ArchiveAheadTest {
     s.run(ofSeconds(1));
 
     assertThat(commitsThrough(leader)).isTrue();
-    assertThat(third.running().standing().stop()).isNull();
+    assertThat(third.running().replicaStatus().stop()).isNull();
   }
 
   @Test
@@ -163,7 +164,7 @@ class ArchiveAheadTest {
     s.commit(s.leader());
     leader.start();
 
-    s.await("it serves", () -> leader.running().standing().serving());
+    s.await("it serves", () -> leader.running().replicaStatus().serving());
   }
 
   @Test

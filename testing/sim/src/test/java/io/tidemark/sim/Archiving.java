@@ -7,13 +7,13 @@ import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.archive.AtOnce;
 import io.tidemark.server.archive.ObjectStore;
 import io.tidemark.server.archive.StateCopier;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -103,7 +103,7 @@ final class Archiving implements ObjectStore {
 
     private void step() {
       try {
-        if (standing().serving()) {
+        if (replicaStatus().serving()) {
           archiver.step();
           copier.step();
         }
@@ -116,8 +116,8 @@ final class Archiving implements ObjectStore {
     }
 
     @Override
-    public Standing standing() {
-      return node.standing();
+    public ReplicaStatus replicaStatus() {
+      return node.replicaStatus();
     }
 
     @Override

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,10 +28,10 @@ class ClockDriftTest {
     long cutAt = s.world.now();
     TxId doomed = s.write(old).id();
 
-    assertThat(old.trueTimeAt(old.running().standing().leaseEndNanos()) - cutAt)
+    assertThat(old.trueTimeAt(old.running().replicaStatus().leaseEndNanos()) - cutAt)
         .isBetween(1L, PROMISE_NANOS);
     assertThat(s.status(s.leaderAmong(s.allBut(old)), doomed).answer()).isEqualTo(TxStatus.INVALID);
-    assertThat(old.running().standing().status(doomed, old.clock())).isNull();
+    assertThat(old.running().replicaStatus().status(doomed, old.clock())).isNull();
   }
 
   @ParameterizedTest
@@ -40,15 +40,15 @@ class ClockDriftTest {
     var s = new Scenario(3);
     Machine old = s.leader();
     Machine slow = s.allBut(old).getFirst();
-    var _ = old.running().reception().transferLeadership(old.name());
+    var _ = old.running().service().transferLeadership(old.name());
     s.cluster.machines().forEach(machine -> machine.setClockRate(1));
     slow.setClockRate(rate);
     s.run(ofSeconds(15));
 
-    var _ = old.running().reception().transferLeadership(slow.name());
+    var _ = old.running().service().transferLeadership(slow.name());
     s.leaderAmong(List.of(slow));
 
-    assertThat(slow.trueTimeAt(slow.running().standing().leaseEndNanos()) - s.world.now())
+    assertThat(slow.trueTimeAt(slow.running().replicaStatus().leaseEndNanos()) - s.world.now())
         .isBetween(1L, PROMISE_NANOS);
   }
 
@@ -64,7 +64,7 @@ class ClockDriftTest {
       slow.kill();
       slow.start();
     }
-    var _ = s.leader().running().reception().transferLeadership(slow.name());
+    var _ = s.leader().running().service().transferLeadership(slow.name());
     s.leaderAmong(List.of(slow));
     slow.setClockRate(0.6);
     s.run(ofSeconds(25));
@@ -74,7 +74,7 @@ class ClockDriftTest {
 
     for (int step = 0; step < 300; step++) {
       s.run(ofMillis(10));
-      assertThat(slow.trueTimeAt(slow.running().standing().leaseEndNanos()) - s.world.now())
+      assertThat(slow.trueTimeAt(slow.running().replicaStatus().leaseEndNanos()) - s.world.now())
           .isBetween(1L, PROMISE_NANOS);
     }
   }
@@ -95,7 +95,7 @@ class ClockDriftTest {
     s.allBut(leader, fast).forEach(Machine::kill);
     s.run(ofSeconds(1));
 
-    assertThat(leader.running().standing().leaseEndNanos() - leader.clock())
+    assertThat(leader.running().replicaStatus().leaseEndNanos() - leader.clock())
         .isGreaterThan(PROMISE_NANOS * 3 / 4);
   }
 
@@ -105,12 +105,13 @@ class ClockDriftTest {
     Machine leader = s.leader();
     Machine slow = s.allBut(leader).getFirst();
     // Its round trips will seem short, which would draw the lead to it.
-    var _ = leader.running().reception().transferLeadership(leader.name());
+    var _ = leader.running().service().transferLeadership(leader.name());
     slow.setClockRate(0.5);
     s.run(ofSeconds(10));
 
-    assertThat(slow.trueTimeAt(slow.running().standing().leaseEndNanos()))
-        .isBetween(s.world.now(), leader.trueTimeAt(leader.running().standing().leaseEndNanos()));
+    assertThat(slow.trueTimeAt(slow.running().replicaStatus().leaseEndNanos()))
+        .isBetween(
+            s.world.now(), leader.trueTimeAt(leader.running().replicaStatus().leaseEndNanos()));
   }
 
   @Test
@@ -120,12 +121,12 @@ class ClockDriftTest {
     s.isolate(old);
     TxId doomed = s.write(old).id();
     // With no message and no tick, this is all that it would ever answer from.
-    Standing standing = old.running().standing();
+    ReplicaStatus replicaStatus = old.running().replicaStatus();
     long stoppedAt = old.clock();
 
     assertThat(s.status(s.leaderAmong(s.allBut(old)), doomed).answer()).isEqualTo(TxStatus.INVALID);
 
-    assertThat(standing.status(doomed, stoppedAt)).isNotEqualTo(TxStatus.PENDING);
+    assertThat(replicaStatus.status(doomed, stoppedAt)).isNotEqualTo(TxStatus.PENDING);
   }
 
   @ParameterizedTest

@@ -3,12 +3,12 @@ package io.tidemark.sim;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.server.time.MajorityClock;
-import io.tidemark.server.time.Sealer;
+import io.tidemark.replica.time.MajorityClock;
+import io.tidemark.replica.time.Sealer;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.period.PeriodKeeper;
-import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -75,7 +75,7 @@ final class Clocks {
         new PeriodKeeper(RETENTION, RETENTION),
         clock,
         node.storage().store(),
-        node.reception());
+        node.service());
   }
 
   private void report(Node node, MajorityClock clock) {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -55,7 +55,7 @@ class ElectionTest {
     s.cluster.machines().forEach(machine -> machine.slowSyncs(200 * World.MS));
     Machine successor = s.allBut(s.leader()).getFirst();
 
-    var moved = s.leader().running().reception().transferLeadership(successor.name());
+    var moved = s.leader().running().service().transferLeadership(successor.name());
 
     s.await("the handover", moved::isDone);
     assertThat(moved).isCompletedWithValue(successor.name());
@@ -146,7 +146,7 @@ class ElectionTest {
 
     s.commit(s.leaderAmong(s.allBut(deaf)));
 
-    assertThat(deaf.running().standing().leading()).isFalse();
+    assertThat(deaf.running().replicaStatus().leading()).isFalse();
   }
 
   @Test
@@ -194,7 +194,7 @@ class ElectionTest {
     var s = new Scenario(5);
     List<Machine> east = s.region("east");
     Machine leader = east.getFirst();
-    var _ = s.leader().running().reception().transferLeadership(leader.name());
+    var _ = s.leader().running().service().transferLeadership(leader.name());
     s.leaderAmong(List.of(leader));
     s.network.between(east, s.cluster.allBut(east), link -> link.throttle(10_000));
     s.clients.start(World.MS / 2);
@@ -203,8 +203,8 @@ class ElectionTest {
         "a deep tail",
         () -> {
           assertThat(Scenario.inOffice(leader)).as("in office").isTrue();
-          var standing = leader.running().standing();
-          return standing.applied().seqno() - standing.committed().seqno() > 3000;
+          var replicaStatus = leader.running().replicaStatus();
+          return replicaStatus.applied().seqno() - replicaStatus.committed().seqno() > 3000;
         });
   }
 
@@ -220,8 +220,8 @@ class ElectionTest {
     s.run(ofSeconds(6));
     s.clients.stop();
     old.kill();
-    s.await("the heir leads", () -> heir.running().standing().leading());
-    long term = heir.running().standing().term();
+    s.await("the heir leads", () -> heir.running().replicaStatus().leading());
+    long term = heir.running().replicaStatus().term();
 
     Duration took = s.await("the heir is in office", () -> Scenario.inOffice(heir));
 
@@ -236,11 +236,11 @@ class ElectionTest {
     s.network.between(List.of(old), s.allBut(old), link -> link.throttle(300));
     s.clients.start(20 * World.MS);
     s.run(ofSeconds(7));
-    TxId applied = old.running().standing().applied();
+    TxId applied = old.running().replicaStatus().applied();
 
     s.run(ofSeconds(5));
 
-    assertThat(old.running().standing().applied()).isEqualTo(applied);
+    assertThat(old.running().replicaStatus().applied()).isEqualTo(applied);
     assertThat(s.limitedBy(old)).contains("backlog");
   }
 
@@ -274,7 +274,7 @@ class ElectionTest {
 
     s.run(ofSeconds(10));
 
-    assertThat(healthy.running().standing().term()).isLessThanOrEqualTo(term + 2);
+    assertThat(healthy.running().replicaStatus().term()).isLessThanOrEqualTo(term + 2);
   }
 
   @Test
@@ -283,13 +283,13 @@ class ElectionTest {
     s.clients.start(5 * World.MS);
     s.run(ofMillis(200));
 
-    var transfer = s.leader().running().reception().transferLeadership("west-2");
+    var transfer = s.leader().running().service().transferLeadership("west-2");
     Duration took = s.await("the transfer", transfer::isDone);
     s.clients.stop();
     s.run(ofSeconds(30));
 
     assertThat(transfer).isCompletedWithValue("west-2");
-    assertThat(took).isLessThan(Settings.DEFAULT_LEASE);
+    assertThat(took).isLessThan(ConsensusSettings.DEFAULT_LEASE);
     assertThat(s.leader()).isEqualTo(s.machine("west-2"));
     assertThat(s.clients.attempts()).noneMatch(attempt -> attempt.status() == TxStatus.INVALID);
   }
@@ -309,9 +309,9 @@ class ElectionTest {
     s.run(ofSeconds(1));
     cold.start();
     TxId last = s.commit(leader);
-    s.await("it to catch up", () -> cold.running().standing().committed().equals(last));
+    s.await("it to catch up", () -> cold.running().replicaStatus().committed().equals(last));
 
-    var transfer = leader.running().reception().transferLeadership(cold.name());
+    var transfer = leader.running().service().transferLeadership(cold.name());
 
     assertThat(s.await("the transfer", transfer::isDone)).isBetween(ofSeconds(2), ofSeconds(4));
     assertThat(transfer).isCompletedWithValue(cold.name());
@@ -324,7 +324,7 @@ class ElectionTest {
       Machine old = s.leader();
       s.commit(old);
       s.run(ofSeconds(1));
-      s.allBut(old).getFirst().running().reception().retire();
+      s.allBut(old).getFirst().running().service().retire();
       old.kill();
 
       assertThat(s.leaderAmong(s.allBut(old))).isEqualTo(s.allBut(old).getLast());
@@ -339,7 +339,7 @@ class ElectionTest {
     s.machine("west-1").kill();
     s.write(leader);
 
-    var _ = leader.running().reception().transferLeadership("west-1");
+    var _ = leader.running().service().transferLeadership("west-1");
     s.run(ofMillis(1200));
 
     assertThat(s.commit(leader).term()).isEqualTo(term);

@@ -4,8 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.history.Verdict;
 import io.tidemark.consensus.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,8 +48,8 @@ class EndOfForkTest {
     s.recover(holder, all, givenUp.id());
     s.run(ofSeconds(3));
 
-    assertThat(s.cluster.nodes()).noneMatch(node -> node.standing().serving());
-    assertThat(holder.running().standing().status(givenUp.id(), 0)).isNull();
+    assertThat(s.cluster.nodes()).noneMatch(node -> node.replicaStatus().serving());
+    assertThat(holder.running().replicaStatus().status(givenUp.id(), 0)).isNull();
   }
 
   @Test
@@ -78,6 +78,6 @@ class EndOfForkTest {
     s.commit(leader);
 
     assertThat(s.verdict(s.show(leader, kept, holder)).isHeld()).isTrue();
-    assertThat(s.verdict(s.show(leader, givenUp, holder))).isEqualTo(Verdict.GIVEN_UP);
+    assertThat(s.verdict(s.show(leader, givenUp, holder))).isEqualTo(HeadVerdict.GIVEN_UP);
   }
 }

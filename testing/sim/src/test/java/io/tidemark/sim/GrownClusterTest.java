@@ -1,6 +1,6 @@
 package io.tidemark.sim;
 
-import static io.tidemark.consensus.MemberChange.Kind.PROMOTE;
+import static io.tidemark.consensus.membership.MemberChange.Kind.PROMOTE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 

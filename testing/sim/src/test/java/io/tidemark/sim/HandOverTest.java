@@ -5,7 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
 import io.tidemark.sim.Bank.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ class HandOverTest {
 
     for (Machine next : s.allBut(s.leader()).reversed()) {
       writeEverywhere(s, attempts, 100);
-      var transfer = s.leader().running().reception().transferLeadership(next.name());
+      var transfer = s.leader().running().service().transferLeadership(next.name());
       while (!transfer.isDone()) {
         writeEverywhere(s, attempts, 1);
       }
@@ -49,9 +49,9 @@ class HandOverTest {
 
     slow.hold();
     writeEverywhere(s, attempts, 5);
-    var _ = old.running().reception().transferLeadership(next.name());
-    long term = third.running().standing().term();
-    s.await("the new term", () -> third.running().standing().committed().term() > term);
+    var _ = old.running().service().transferLeadership(next.name());
+    long term = third.running().replicaStatus().term();
+    s.await("the new term", () -> third.running().replicaStatus().committed().term() > term);
     s.run(ofMillis(500));
     slow.heal();
     s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
@@ -78,7 +78,7 @@ class HandOverTest {
     s.write(s.allBut(old).getLast(), s.clients.newMove().as(false, 0, Kind.PLAIN));
     assertThat(attempts).anyMatch(attempt -> attempt.id() == null);
 
-    var _ = old.running().reception().transferLeadership(s.allBut(old).getFirst().name());
+    var _ = old.running().service().transferLeadership(s.allBut(old).getFirst().name());
     s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
 
     assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
@@ -91,14 +91,14 @@ class HandOverTest {
     var s = new Scenario(5);
     Machine old = s.leader();
     Machine neighbour = neighbourOf(s, old);
-    neighbour.running().reception().retire();
+    neighbour.running().service().retire();
     s.run(ofMillis(100));
 
-    var named = old.running().reception().transferLeadership(neighbour.name());
+    var named = old.running().service().transferLeadership(neighbour.name());
     s.await("a refusal", named::isDone);
     assertThat(named).isCompletedExceptionally();
-    old.running().reception().retire();
-    var transfer = old.running().reception().transferLeadership(null);
+    old.running().service().retire();
+    var transfer = old.running().service().transferLeadership(null);
     s.await("a successor", transfer::isDone);
     assertThat(transfer.join()).isNotEqualTo(neighbour.name());
   }
@@ -109,10 +109,10 @@ class HandOverTest {
     Machine old = s.leader();
     Machine neighbour = neighbourOf(s, old);
     var attempts = new ArrayList<Attempt>();
-    old.running().reception().retire();
-    var _ = old.running().reception().transferLeadership(neighbour.name());
-    s.await("the hand-over", () -> !old.running().standing().leading());
-    neighbour.running().reception().retire();
+    old.running().service().retire();
+    var _ = old.running().service().transferLeadership(neighbour.name());
+    s.await("the hand-over", () -> !old.running().replicaStatus().leading());
+    neighbour.running().service().retire();
 
     writeEverywhere(s, attempts, 200);
 

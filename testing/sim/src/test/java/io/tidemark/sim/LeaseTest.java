@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.View;
+import io.tidemark.replica.read.ReadView;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,15 +20,16 @@ class LeaseTest {
     Machine follower = s.machine(old.name().equals("east-1") ? "east-2" : "east-1");
     s.isolate(old, follower);
     TxId doomed = s.write(old).id();
-    s.await("both show it", () -> follower.running().standing().mayShow(doomed, follower.clock()));
+    s.await(
+        "both show it", () -> follower.running().replicaStatus().mayShow(doomed, follower.clock()));
 
     Machine next = s.leaderAmong(s.allBut(old, follower));
 
     assertThat(s.status(next, doomed).answer()).isEqualTo(TxStatus.INVALID);
     for (Machine cutOff : List.of(old, follower)) {
-      assertThat(s.read(cutOff, View.CURRENT, null).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+      assertThat(s.read(cutOff, ReadView.CURRENT, null).error()).isEqualTo(ErrorCode.UNAVAILABLE);
       assertThat(s.status(cutOff, doomed).error()).isEqualTo(ErrorCode.UNAVAILABLE);
-      assertThat(s.read(cutOff, View.COMMITTED, null).version()).isLessThan(doomed);
+      assertThat(s.read(cutOff, ReadView.COMMITTED, null).version()).isLessThan(doomed);
     }
   }
 
@@ -42,7 +43,7 @@ class LeaseTest {
     s.healAndSettle();
 
     for (Machine machine : s.cluster.machines()) {
-      assertThat(s.read(machine, View.CURRENT, lost).error()).isEqualTo(ErrorCode.ROLLED_BACK);
+      assertThat(s.read(machine, ReadView.CURRENT, lost).error()).isEqualTo(ErrorCode.ROLLED_BACK);
     }
   }
 
@@ -53,7 +54,7 @@ class LeaseTest {
     old.running().pause();
     TxId later = s.commit(s.leaderAmong(s.allBut(old)));
     s.isolate(old);
-    Question read = Question.read(s.cluster, old.running(), View.LINEARIZABLE, null);
+    Question read = Question.read(s.cluster, old.running(), ReadView.LINEARIZABLE, null);
     Question status = Question.status(s.cluster, old.running(), later);
 
     old.running().resume();
@@ -85,7 +86,7 @@ class LeaseTest {
     var s = new Scenario(7);
     TxId id = s.commit(s.leader());
     Machine far = s.machine("west-1");
-    assertThat(far.running().standing().finalStatus(id)).isNull();
+    assertThat(far.running().replicaStatus().finalStatus(id)).isNull();
 
     assertThat(s.status(far, id).answer()).isEqualTo(TxStatus.COMMITTED);
   }
@@ -109,7 +110,7 @@ class LeaseTest {
         s.world.runUntil(
             () ->
                 s.cluster.nodes().stream()
-                    .anyMatch(n -> !n.standing().hasLease(n.machine().clock())),
+                    .anyMatch(n -> !n.replicaStatus().hasLease(n.machine().clock())),
             ofSeconds(5));
 
     assertThat(lapsed).isFalse();

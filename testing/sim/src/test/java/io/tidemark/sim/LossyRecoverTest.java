@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.consensus.RecoveryPlan;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.LogPosition;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,7 +40,7 @@ class LossyRecoverTest {
     s.leader();
     assertThat(s.status(first, id).answer()).isEqualTo(TxStatus.COMMITTED);
 
-    Standing after = recoverFrom(survivor);
+    ReplicaStatus after = recoverFrom(survivor);
 
     assertThatThrownBy(() -> after.status(id, 0)).hasMessageContaining("was lost");
   }
@@ -63,7 +63,7 @@ class LossyRecoverTest {
     TxId id = s.commit(s.leader());
     s.run(ofSeconds(30));
 
-    Standing after = recoverFrom(away);
+    ReplicaStatus after = recoverFrom(away);
 
     assertThatThrownBy(() -> after.status(id, 0)).hasMessageContaining("was lost");
   }
@@ -102,7 +102,7 @@ class LossyRecoverTest {
     s.run(ofSeconds(2));
     s.cluster.setTap((_, _, _) -> true);
 
-    assertThat(s.leader().running().standing().status(id, 0)).isEqualTo(TxStatus.COMMITTED);
+    assertThat(s.leader().running().replicaStatus().status(id, 0)).isEqualTo(TxStatus.COMMITTED);
   }
 
   @Test
@@ -117,17 +117,17 @@ class LossyRecoverTest {
     loseWhatIsOnItsWay();
     s.cluster.heal(followers);
     recover(followers);
-    long term = s.leaderAmong(followers).running().standing().term();
+    long term = s.leaderAmong(followers).running().replicaStatus().term();
 
     s.cluster.heal(s.cluster.machines());
     s.run(ofSeconds(3));
 
     Machine leader = followers.stream().filter(Scenario::inOffice).findFirst().orElseThrow();
-    assertThat(leader.running().standing().term())
+    assertThat(leader.running().replicaStatus().term())
         .as("one hand-over at most")
         .isLessThanOrEqualTo(term + 1);
     assertThat(leader.running().replica().report().failuresSurvivable()).isZero();
-    assertThat(first.running().standing().status(id, 0)).isNull();
+    assertThat(first.running().replicaStatus().status(id, 0)).isNull();
     assertThat(s.limitedBy(first)).contains("needs an empty data folder");
   }
 
@@ -145,7 +145,7 @@ class LossyRecoverTest {
     recover(followers);
     Machine leader = s.leaderAmong(followers);
     Machine other = s.allBut(first, leader).getFirst();
-    LogPosition current = positionOf(leader, leader.running().standing().committed());
+    LogPosition current = positionOf(leader, leader.running().replicaStatus().committed());
 
     assertThat(leader.running().replica().mayTake(givenUp, true)).as("a log that forks").isFalse();
     assertThat(leader.running().replica().mayTake(current, false)).isTrue();
@@ -153,7 +153,7 @@ class LossyRecoverTest {
     other.wipe();
     s.cluster.setTap((_, _, message) -> !(message instanceof Message.Bulk));
     s.cluster.heal(followers);
-    s.await("its leader", () -> other.running().standing().leader() != null);
+    s.await("its leader", () -> other.running().replicaStatus().leader() != null);
     assertThat(other.running().replica().mayTake(givenUp, false)).as("an empty log").isFalse();
     assertThat(other.running().replica().mayTake(current, false)).isTrue();
   }
@@ -166,8 +166,8 @@ class LossyRecoverTest {
     s.await("its sync", () -> first.running().storage().log().durable().equals(id));
     s.await(
         "its arrival",
-        () -> followers.stream().anyMatch(f -> f.running().standing().applied().equals(id)));
-    assertThat(first.running().standing().finalStatus(id)).isNull();
+        () -> followers.stream().anyMatch(f -> f.running().replicaStatus().applied().equals(id)));
+    assertThat(first.running().replicaStatus().finalStatus(id)).isNull();
     first.kill();
     s.cluster.setTap((_, _, _) -> true);
     assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.COMMITTED);
@@ -194,14 +194,14 @@ class LossyRecoverTest {
     return id;
   }
 
-  private Standing recoverFrom(Machine survivor) {
+  private ReplicaStatus recoverFrom(Machine survivor) {
     s.cluster.machines().forEach(s.cluster.contract()::ignore); // It allows no loss.
     s.allBut(survivor).forEach(Machine::wipe);
     s.cluster.machines().forEach(Machine::powerOff);
     loseWhatIsOnItsWay();
     s.cluster.heal(s.cluster.machines());
     recover(s.cluster.machines());
-    return s.leader().running().standing();
+    return s.leader().running().replicaStatus();
   }
 
   private void recover(List<Machine> named) {

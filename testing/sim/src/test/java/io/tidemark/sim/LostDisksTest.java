@@ -12,7 +12,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.SimulatedDisk;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -221,11 +221,13 @@ class LostDisksTest {
 
     var done = s.recover(s.allBut(survivor).getFirst(), List.of()).orElseThrow();
 
-    s.await("all serve", () -> s.cluster.nodes().stream().allMatch(n -> n.standing().serving()));
+    s.await(
+        "all serve", () -> s.cluster.nodes().stream().allMatch(n -> n.replicaStatus().serving()));
     assertThat(done.givenUp()).isEmpty();
     assertThat(done.mayLoseCommits()).isTrue();
     s.assertEverywhere(id, TxStatus.COMMITTED);
-    assertThat(survivor.running().standing().terms().isLost(new TxId(id.term(), id.seqno() + 50)))
+    assertThat(
+            survivor.running().replicaStatus().terms().isLost(new TxId(id.term(), id.seqno() + 50)))
         .isTrue();
   }
 
@@ -237,7 +239,7 @@ class LostDisksTest {
     stranger.wipe();
     var mark = new TxId(5000, 1);
     Machine.Folder folder = stranger.folder();
-    folder.engine().apply(List.of(Batch.empty(mark)));
+    folder.engine().apply(List.of(TxBatch.empty(mark)));
     var terms = TermHistory.EMPTY.afterGap(TermHistory.Gap.RESTORE, mark.term(), mark.seqno());
     stranger.replaceEngine(folder.engine(), new LogPosition(folder.engine().flush(), 0, terms));
 

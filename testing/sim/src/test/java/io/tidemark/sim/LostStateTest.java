@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.log.LogOptions;
-import io.tidemark.server.replica.start.Readiness;
-import io.tidemark.server.replica.start.ReadyCheck;
+import io.tidemark.replica.start.Readiness;
+import io.tidemark.replica.start.ReadyCheck;
 import org.junit.jupiter.api.Test;
 
 class LostStateTest {
@@ -30,7 +30,7 @@ class LostStateTest {
     Readiness readiness = stateless.running().replica().report().readiness();
     assertThat(readiness.passes(ReadyCheck.REJOINED)).isTrue();
     assertThat(readiness.passes(ReadyCheck.STATE)).isFalse();
-    assertThat(stateless.running().standing().serving()).isFalse();
+    assertThat(stateless.running().replicaStatus().serving()).isFalse();
 
     stateless.stallEngine(false);
     s.healAndSettle();

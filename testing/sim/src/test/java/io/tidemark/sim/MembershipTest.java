@@ -1,8 +1,8 @@
 package io.tidemark.sim;
 
-import static io.tidemark.consensus.MemberChange.Kind.PROMOTE;
-import static io.tidemark.consensus.MemberChange.Kind.REMOVE;
-import static io.tidemark.consensus.MemberChange.Kind.REPLACE;
+import static io.tidemark.consensus.membership.MemberChange.Kind.PROMOTE;
+import static io.tidemark.consensus.membership.MemberChange.Kind.REMOVE;
+import static io.tidemark.consensus.membership.MemberChange.Kind.REPLACE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,10 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
-import io.tidemark.server.replica.View;
+import io.tidemark.replica.read.ReadView;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,7 @@ class MembershipTest {
     s.cluster.heal(List.of(b, c));
     s.run(ofSeconds(5));
 
-    assertThat(List.of(b, c)).noneMatch(machine -> machine.running().standing().leading());
+    assertThat(List.of(b, c)).noneMatch(machine -> machine.running().replicaStatus().leading());
     s.healAndSettle();
     assertThat(s.status(b, id).answer()).isEqualTo(TxStatus.COMMITTED);
   }
@@ -85,7 +85,7 @@ class MembershipTest {
   private boolean promotesASuccessor(Message message) {
     return message instanceof Message.Append append
         && append.entries().stream()
-            .filter(entry -> entry.kind() == Entry.Kind.MEMBERS)
+            .filter(entry -> entry.kind() == LogEntry.Kind.MEMBERS)
             .map(entry -> Membership.decode(ByteBuffer.wrap(entry.payload())))
             .anyMatch(members -> members.isVoter(new NodeId(c.name(), 1)));
   }
@@ -119,7 +119,7 @@ class MembershipTest {
   void aNonVoterServesCommittedReadsAndCountsForNothing() {
     Machine auditor = s.add("east-9");
     TxId id = s.commit(a);
-    assertThat(s.read(auditor, View.COMMITTED, id).answered()).isTrue();
+    assertThat(s.read(auditor, ReadView.COMMITTED, id).answered()).isTrue();
     assertThat(s.status(auditor, id).answer()).isEqualTo(TxStatus.COMMITTED);
 
     s.isolate(a, auditor);
@@ -137,7 +137,7 @@ class MembershipTest {
       s.add(name);
       assertThat(s.change(PROMOTE, name)).isCompleted();
     }
-    var moved = s.leader().running().reception().transferLeadership("east-5");
+    var moved = s.leader().running().service().transferLeadership("east-5");
     s.await("the handover", moved::isDone);
     for (Machine founder : List.of(a, b, c)) {
       assertThat(s.change(REMOVE, founder.name())).isCompleted();
@@ -176,7 +176,7 @@ class MembershipTest {
     a.wipe();
     a.start();
 
-    s.await("it serves", () -> a.running().standing().serving());
+    s.await("it serves", () -> a.running().replicaStatus().serving());
   }
 
   @Test

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
-import io.tidemark.consensus.MemberChange;
+import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.consensus.message.Message;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,7 +175,7 @@ class MovedMemberTest {
 
   private static Machine leaderOtherThan(Scenario s, Machine machine) {
     Machine other = s.allBut(machine).getFirst();
-    var _ = s.leader().running().reception().transferLeadership(other.name());
+    var _ = s.leader().running().service().transferLeadership(other.name());
     return s.leaderAmong(List.of(other));
   }
 

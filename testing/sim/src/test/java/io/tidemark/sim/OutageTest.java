@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.known.KnownIssue;
-import io.tidemark.server.replica.View;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.replica.read.ReadView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,10 +62,10 @@ class OutageTest {
     var traffic = new Traffic(s, s.allBut(leader).getLast(), Write.Wait.FINAL);
     behind.kill();
     traffic.run(ofSeconds(4));
-    TxId missed = leader.running().standing().committed();
+    TxId missed = leader.running().replicaStatus().committed();
     behind.start();
     traffic.run(ofMillis(50));
-    assertThat(behind.running().standing().applied()).isLessThan(missed);
+    assertThat(behind.running().replicaStatus().applied()).isLessThan(missed);
 
     leader.kill();
     traffic.run(ofSeconds(3));
@@ -94,7 +94,7 @@ class OutageTest {
     var traffic = new Traffic(s, writer, Write.Wait.FINAL);
 
     for (Machine next : s.allBut(s.leader())) {
-      var transfer = s.leader().running().reception().transferLeadership(next.name());
+      var transfer = s.leader().running().service().transferLeadership(next.name());
       traffic.run(ofSeconds(1));
       assertThat(transfer).isCompletedWithValue(next.name());
     }
@@ -114,7 +114,7 @@ class OutageTest {
         longestGapWhileStarved(
             s -> {
               String next = s.allBut(s.leader()).getFirst().name();
-              var _ = s.leader().running().reception().transferLeadership(next);
+              var _ = s.leader().running().service().transferLeadership(next);
             });
 
     assertThat(gap).isLessThan(ofSeconds(2));
@@ -144,7 +144,9 @@ class OutageTest {
 
     s.run(ofSeconds(60));
 
-    assertThat(s.cluster.nodes()).extracting(node -> node.standing().term()).containsOnly(term);
+    assertThat(s.cluster.nodes())
+        .extracting(node -> node.replicaStatus().term())
+        .containsOnly(term);
   }
 
   private static Duration longestGapWhileStarved(Consumer<Scenario> step) {
@@ -178,12 +180,12 @@ class OutageTest {
     traffic.run(ofSeconds(1));
     follower.kill();
     traffic.run(ofSeconds(2));
-    TxId missed = s.leader().running().standing().committed();
+    TxId missed = s.leader().running().replicaStatus().committed();
 
     follower.start();
     traffic.run(ofSeconds(1));
 
-    assertThat(s.read(follower, View.COMMITTED, null).version()).isGreaterThanOrEqualTo(missed);
+    assertThat(s.read(follower, ReadView.COMMITTED, null).version()).isGreaterThanOrEqualTo(missed);
   }
 
   @Test

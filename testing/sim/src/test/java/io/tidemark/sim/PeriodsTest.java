@@ -7,8 +7,8 @@ import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.Write;
-import io.tidemark.server.time.MajorityClock;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.sim.Violation.Rule;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
@@ -171,7 +171,7 @@ class PeriodsTest {
             note % 2 == 0 ? RequestId.uuid7(clocks.trueMillis(), 0, note) : Bytes.utf8("n" + note);
         requests.add(Diary.request(note, id));
       }
-      node.now(() -> node.reception().submit(List.of(new Sent(note))));
+      node.now(() -> node.service().submit(List.of(new Sent(note))));
     }
 
     private void inspect(Node node) {

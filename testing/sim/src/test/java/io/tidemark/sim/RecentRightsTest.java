@@ -40,7 +40,7 @@ class RecentRightsTest {
     s.commit(leader);
     s.run(ofSeconds(11));
 
-    assertThat(follower.running().reception().hasLease()).isTrue();
+    assertThat(follower.running().service().hasLease()).isTrue();
     assertThat(served(follower)).containsExactly(Role.OPERATOR, Role.ADMIN);
   }
 
@@ -50,7 +50,7 @@ class RecentRightsTest {
     s.commit(leader);
     s.run(ofSeconds(2));
 
-    assertThatThrownBy(follower.running().reception()::requireKeepingUp)
+    assertThatThrownBy(follower.running().service()::requireKeepingUp)
         .hasMessageContaining("far behind");
     assertThat(follower.running().replica().report().writable()).isFalse();
   }
@@ -70,7 +70,7 @@ class RecentRightsTest {
 
   private static boolean serves(Machine machine, Role role) {
     try {
-      machine.running().reception().requireRecentRights(role);
+      machine.running().service().requireRecentRights(role);
       return true;
     } catch (TidemarkException _) {
       return false;

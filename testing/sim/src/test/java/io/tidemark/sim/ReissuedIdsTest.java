@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.history.Verdict;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.Logbook;
@@ -33,9 +33,10 @@ class ReissuedIdsTest {
     while (leader.running().storage().log().base().seqno() <= first.id().seqno()) {
       s.commit(leader);
     }
-    assertThat(leader.running().standing().finalStatus(first.id())).isEqualTo(TxStatus.COMMITTED);
+    assertThat(leader.running().replicaStatus().finalStatus(first.id()))
+        .isEqualTo(TxStatus.COMMITTED);
 
-    assertThat(s.verdict(s.show(leader, first, leader))).isEqualTo(Verdict.CONTRADICTED);
+    assertThat(s.verdict(s.show(leader, first, leader))).isEqualTo(HeadVerdict.CONTRADICTED);
 
     s.run(ofSeconds(1));
     assertThat(s.cluster.machines())
@@ -75,8 +76,8 @@ class ReissuedIdsTest {
       s.commit(alone);
     }
 
-    assertThat(s.verdict(s.show(alone, own, alone))).isEqualTo(Verdict.CONTAINED);
-    assertThat(s.verdict(s.show(alone, other, alone))).isEqualTo(Verdict.CONTRADICTED);
+    assertThat(s.verdict(s.show(alone, own, alone))).isEqualTo(HeadVerdict.CONTAINED);
+    assertThat(s.verdict(s.show(alone, other, alone))).isEqualTo(HeadVerdict.CONTRADICTED);
 
     s.run(ofMillis(500));
     alone.powerOff();
@@ -85,7 +86,7 @@ class ReissuedIdsTest {
     assertThat(s.stopOf(alone).kind()).isEqualTo(Stop.Kind.FORKED);
     s.recover(alone, List.of(alone), own.id());
     s.commit(s.leader());
-    assertThat(s.verdict(s.show(alone, other, alone))).isEqualTo(Verdict.GIVEN_UP);
+    assertThat(s.verdict(s.show(alone, other, alone))).isEqualTo(HeadVerdict.GIVEN_UP);
   }
 
   @Test
@@ -115,7 +116,7 @@ class ReissuedIdsTest {
 
     rival.start();
 
-    assertThat(s.verdict(s.show(rival, head, leader))).isEqualTo(Verdict.CONTAINED);
+    assertThat(s.verdict(s.show(rival, head, leader))).isEqualTo(HeadVerdict.CONTAINED);
     assertThat(all).allMatch(machine -> s.stopOf(machine) == null);
   }
 

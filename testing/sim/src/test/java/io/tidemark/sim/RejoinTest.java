@@ -12,7 +12,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogOptions;
-import io.tidemark.server.replica.View;
+import io.tidemark.replica.read.ReadView;
 import io.tidemark.store.window.WindowLimits;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +38,7 @@ class RejoinTest {
     Machine follower = s.allBut(leader).getFirst();
     follower.stallDisk(true);
     TxId id = s.commit(leader);
-    assertThat(s.read(follower, View.COMMITTED, id).version()).isEqualTo(id);
+    assertThat(s.read(follower, ReadView.COMMITTED, id).version()).isEqualTo(id);
 
     follower.kill();
     follower.stallDisk(false);
@@ -46,8 +46,8 @@ class RejoinTest {
     follower.start();
     s.run(ofSeconds(1));
 
-    assertThat(follower.running().standing().committed()).isLessThan(id);
-    assertThat(s.read(follower, View.COMMITTED, null).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(follower.running().replicaStatus().committed()).isLessThan(id);
+    assertThat(s.read(follower, ReadView.COMMITTED, null).error()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(s.status(follower, id).error()).isEqualTo(ErrorCode.UNAVAILABLE);
     s.healAndSettle();
   }
@@ -237,7 +237,7 @@ class RejoinTest {
     s.run(ofSeconds(20));
 
     empty.start();
-    s.await("it serves", () -> empty.running().standing().serving());
+    s.await("it serves", () -> empty.running().replicaStatus().serving());
     s.run(ofSeconds(3));
 
     assertThat(s.count("checkpoint installed")).isEqualTo(1);
@@ -324,7 +324,7 @@ class RejoinTest {
     TxId id = commitAndRestartAlone(s, survivor);
 
     assertThat(s.status(survivor, id).answer()).isEqualTo(TxStatus.COMMITTED);
-    assertThat(survivor.running().reception().vouch(id)).isTrue();
+    assertThat(survivor.running().service().vouch(id)).isTrue();
   }
 
   @Test
@@ -334,7 +334,7 @@ class RejoinTest {
     Machine survivor = s.leader();
     TxId id = commitAndRestartAlone(s, survivor);
 
-    Question read = s.read(survivor, View.COMMITTED, null);
+    Question read = s.read(survivor, ReadView.COMMITTED, null);
 
     assertThat(read.error()).isNull();
     assertThat(read.version()).isGreaterThanOrEqualTo(id);
@@ -348,7 +348,7 @@ class RejoinTest {
     Machine.Image first = moved.moveToSpare(false);
     s.healAndSettle();
     TxId id = s.commit(s.leader());
-    s.await("the spare to show it", () -> moved.running().standing().committed().equals(id));
+    s.await("the spare to show it", () -> moved.running().replicaStatus().committed().equals(id));
     s.cluster.machines().forEach(Machine::kill);
     s.run(ofSeconds(1));
 
@@ -356,8 +356,8 @@ class RejoinTest {
     moved.start();
     s.run(ofSeconds(10));
 
-    assertThat(moved.running().standing().committed()).isLessThan(id);
-    assertThat(moved.running().standing().serving()).isFalse();
+    assertThat(moved.running().replicaStatus().committed()).isLessThan(id);
+    assertThat(moved.running().replicaStatus().serving()).isFalse();
   }
 
   private static TxId commitAndRestartAlone(Scenario s, Machine survivor) {

@@ -4,7 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.LogOptions;
 import java.time.Duration;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RelayTest {
   private static final Profile SEVEN =
       Profile.reference(7)
-          .withInFlightBytes(Settings.DEFAULT_IN_FLIGHT_BYTES)
+          .withInFlightBytes(ConsensusSettings.DEFAULT_IN_FLIGHT_BYTES)
           .withLog(new LogOptions(1 << 20, 1 << 26, 1 << 30));
 
   /**
@@ -40,7 +40,7 @@ class RelayTest {
   private static Figures measure(
       String name, Profile profile, long seed, Consumer<Scenario> fault) {
     var s = new Scenario(profile, seed);
-    var moved = s.leader().running().reception().transferLeadership("east-1");
+    var moved = s.leader().running().service().transferLeadership("east-1");
     s.await("east leads", moved::isDone);
     Machine leader = s.leader();
     run(s, leader, ofSeconds(1));
@@ -57,7 +57,7 @@ class RelayTest {
     record Sent(long seqno, long at) {}
     var pending = new ArrayDeque<Sent>();
     long[] copies = {0};
-    long[] newest = {leader.running().standing().applied().seqno()};
+    long[] newest = {leader.running().replicaStatus().applied().seqno()};
     s.cluster.setTap(
         (from, to, message) -> {
           if (from.equals(leader) && message instanceof Message.Append append) {
@@ -81,7 +81,7 @@ class RelayTest {
       s.run(ofMillis(1).dividedBy(4));
       long held =
           s.cluster.nodes().stream()
-              .map(node -> node.standing().applied().seqno())
+              .map(node -> node.replicaStatus().applied().seqno())
               .sorted(Comparator.reverseOrder())
               .toList()
               .get(s.cluster.quorum() - 1);

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogOptions;
-import io.tidemark.server.replica.View;
+import io.tidemark.replica.read.ReadView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,7 +33,7 @@ class ReplicationTest {
     var stale = new ArrayList<Message>();
     s.cluster.setTap((_, _, message) -> !(message instanceof Message.Ack && stale.add(message)));
     s.write(old);
-    s.await("it steps down", () -> !old.running().standing().leading());
+    s.await("it steps down", () -> !old.running().replicaStatus().leading());
     s.cluster.setTap((_, _, _) -> true);
     Machine next = s.leader();
     s.isolate(next);
@@ -74,7 +74,7 @@ class ReplicationTest {
     TxId id = s.commit(leader);
     s.isolate(leader);
     leader.wipe();
-    assertThat(s.cluster.nodes()).allMatch(node -> node.standing().finalStatus(id) == null);
+    assertThat(s.cluster.nodes()).allMatch(node -> node.replicaStatus().finalStatus(id) == null);
 
     s.leaderAmong(s.allBut(leader));
     s.healAndSettle();
@@ -92,7 +92,7 @@ class ReplicationTest {
     s.commit(leader);
     s.run(Duration.ofSeconds(1));
 
-    var handedOver = leader.running().reception().transferLeadership(successor.name());
+    var handedOver = leader.running().service().transferLeadership(successor.name());
     s.run(Duration.ofMillis(100));
     s.commit(leader);
     s.run(Duration.ofSeconds(2));
@@ -108,11 +108,11 @@ class ReplicationTest {
     var s = new Scenario(3);
     Machine leader = s.leader();
     Machine laggard = s.allBut(leader).getFirst();
-    var reception = laggard.running().reception();
+    var service = laggard.running().service();
     s.cluster.setTap((_, to, message) -> !(to.equals(laggard) && message instanceof Message.Bulk));
     s.commit(leader);
     s.run(Duration.ofMillis(200));
-    reception.requireKeepingUp();
+    service.requireKeepingUp();
 
     for (int round = 0; round < 101; round++) {
       for (int i = 0; i < 1000; i++) {
@@ -121,12 +121,12 @@ class ReplicationTest {
       s.commit(leader);
     }
     s.run(Duration.ofMillis(200));
-    assertThatThrownBy(reception::requireKeepingUp).hasMessageContaining("far behind");
+    assertThatThrownBy(service::requireKeepingUp).hasMessageContaining("far behind");
 
     s.cluster.setTap((_, _, _) -> true);
     TxId last = s.commit(leader);
-    s.await("it catches up", () -> reception.standing().committed().compareTo(last) >= 0);
-    reception.requireKeepingUp();
+    s.await("it catches up", () -> service.replicaStatus().committed().compareTo(last) >= 0);
+    service.requireKeepingUp();
   }
 
   @Test
@@ -138,7 +138,7 @@ class ReplicationTest {
     s.commit(s.leaderAmong(s.allBut(first)));
     s.healAndSettle();
 
-    var _ = s.leader().running().reception().transferLeadership(first.name());
+    var _ = s.leader().running().service().transferLeadership(first.name());
     s.leaderAmong(List.of(first));
     Attempt again = s.write(first, lost.move());
     s.healAndSettle();
@@ -171,10 +171,11 @@ class ReplicationTest {
     List<Machine> east = s.region("east");
     s.network.between(east, s.cluster.allBut(east), link -> link.throttle(100_000));
     Node node = old.running();
-    while (node.standing().applied().seqno() - node.standing().committed().seqno() < 62_000) {
+    while (node.replicaStatus().applied().seqno() - node.replicaStatus().committed().seqno()
+        < 62_000) {
       s.clients.write(node, Stream.generate(s.clients::newMove).limit(100).toList());
       s.run(ofMillis(5));
-      assertThat(node.standing().term()).isEqualTo(term);
+      assertThat(node.replicaStatus().term()).isEqualTo(term);
     }
 
     s.cluster.isolate(east);
@@ -183,7 +184,7 @@ class ReplicationTest {
     s.await("the last write is final", s.clients.attempts().get(61_000)::over);
 
     assertThat(node.replica().report().counters().lastRollbackVersions()).isGreaterThan(60_000);
-    assertThat(s.read(old, View.LINEARIZABLE, null).version().term()).isGreaterThan(term);
+    assertThat(s.read(old, ReadView.LINEARIZABLE, null).version().term()).isGreaterThan(term);
   }
 
   @Test
@@ -270,7 +271,7 @@ class ReplicationTest {
     TxId next = s.commit(s.leader());
 
     Duration took =
-        s.await("west has both", () -> west.running().standing().applied().equals(next));
+        s.await("west has both", () -> west.running().replicaStatus().applied().equals(next));
 
     assertThat(took).isLessThan(ofMillis(500));
   }
@@ -289,7 +290,8 @@ class ReplicationTest {
     s.cluster.setTap((_, _, _) -> true);
     TxId next = s.commit(leader);
 
-    Duration took = s.await("west has all", () -> west.running().standing().applied().equals(next));
+    Duration took =
+        s.await("west has all", () -> west.running().replicaStatus().applied().equals(next));
 
     assertThat(took).isLessThan(ofSeconds(3));
   }
@@ -305,13 +307,13 @@ class ReplicationTest {
         (_, to, message) ->
             !(to.equals(west)
                 && message instanceof Message.Append append
-                && sentOnce.addAll(append.entries().stream().map(Entry::firstSeqno).toList())));
+                && sentOnce.addAll(append.entries().stream().map(LogEntry::firstSeqno).toList())));
     writeSteadily(s, 2000);
     long last = s.commit(s.leader()).seqno();
     s.cluster.setTap((_, _, _) -> true);
 
     Duration took =
-        s.await("west has all", () -> west.running().standing().applied().seqno() >= last);
+        s.await("west has all", () -> west.running().replicaStatus().applied().seqno() >= last);
 
     assertThat(took).isLessThan(ofSeconds(12));
   }
@@ -342,7 +344,7 @@ class ReplicationTest {
     var s =
         new Scenario(
             Profile.reference(5)
-                .withInFlightBytes(Settings.DEFAULT_IN_FLIGHT_BYTES)
+                .withInFlightBytes(ConsensusSettings.DEFAULT_IN_FLIGHT_BYTES)
                 .withLog(new LogOptions(1 << 20, 1 << 26, 1 << 30)),
             1);
     List<Machine> away = s.allBut(s.leader()).subList(2, 4);
@@ -351,11 +353,11 @@ class ReplicationTest {
     s.cluster.setTap((_, _, _) -> true);
 
     writeSteadily(s, 1500);
-    long written = s.leader().running().standing().applied().seqno();
+    long written = s.leader().running().replicaStatus().applied().seqno();
     writeSteadily(s, 500);
 
     for (Machine machine : away) {
-      assertThat(machine.running().standing().applied().seqno()).isGreaterThan(written);
+      assertThat(machine.running().replicaStatus().applied().seqno()).isGreaterThan(written);
     }
   }
 
@@ -390,19 +392,19 @@ class ReplicationTest {
       s.run(ofMillis(20));
     }
     s.cluster.setTap((_, _, _) -> true);
-    long backlog = leader.standing().committed().seqno();
+    long backlog = leader.replicaStatus().committed().seqno();
     Runnable trickle =
         () -> {
           s.write(s.leader());
           s.run(ofMillis(20));
         };
-    long held = behind.running().standing().applied().seqno();
-    while (behind.running().standing().applied().seqno() < held + backlog / 10) {
+    long held = behind.running().replicaStatus().applied().seqno();
+    while (behind.running().replicaStatus().applied().seqno() < held + backlog / 10) {
       trickle.run();
     }
 
     int steps = 0;
-    for (; behind.running().standing().applied().seqno() < backlog; steps++) {
+    for (; behind.running().replicaStatus().applied().seqno() < backlog; steps++) {
       trickle.run();
       assertThat(steps).isLessThan(1000);
     }

@@ -7,9 +7,9 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
@@ -84,12 +84,13 @@ class RestoreTest {
 
   private static void requireStatuses(History history, TxId point, LogPosition start) {
     TxId mark = start.id();
-    var standing = new Standing(NEW_TERM, null, false, true, mark, mark, start.terms(), mark, 0);
+    var replicaStatus =
+        new ReplicaStatus(NEW_TERM, null, false, true, mark, mark, start.terms(), mark, 0);
     for (TxId id : history.issued()) {
       if (id.compareTo(point) > 0) {
-        assertThatThrownBy(() -> standing.status(id, 0)).hasMessageContaining("was lost");
+        assertThatThrownBy(() -> replicaStatus.status(id, 0)).hasMessageContaining("was lost");
       } else if (id.term() >= start.terms().termAt(1)) {
-        assertThat(standing.status(id, 0)).isEqualTo(history.status(id));
+        assertThat(replicaStatus.status(id, 0)).isEqualTo(history.status(id));
       }
     }
   }

@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
-import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.history.Verdict;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Log;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,9 +78,9 @@ class ResumedSnapshotTest {
   void withNoHeadInReachThePairServesAndStopsAtTheFirstHead() {
     fork();
 
-    assertThat(s.verdict(s.show(behind, lost, holder))).isEqualTo(Verdict.CONTRADICTED);
+    assertThat(s.verdict(s.show(behind, lost, holder))).isEqualTo(HeadVerdict.CONTRADICTED);
 
-    assertThat(behind.running().standing().finalStatus(lost.id())).isNull();
+    assertThat(behind.running().replicaStatus().finalStatus(lost.id())).isNull();
     s.run(ofMillis(200));
     assertThatAllHaveStopped(pair);
   }
@@ -89,7 +89,8 @@ class ResumedSnapshotTest {
   void anUnsignedClaimIsContradictedAndStopsNothing() {
     fork();
 
-    assertThat(s.verdict(behind.running().reception().judge(lost))).isEqualTo(Verdict.CONTRADICTED);
+    assertThat(s.verdict(behind.running().service().judge(lost)))
+        .isEqualTo(HeadVerdict.CONTRADICTED);
 
     s.run(ofSeconds(3));
     s.commit(behind);
@@ -130,13 +131,13 @@ class ResumedSnapshotTest {
 
     assertThat(plan.lost()).containsExactly(new Missing(lost.id(), List.of(holder.name())));
     assertThat(after.epoch().firstTerm()).isGreaterThan(other.term());
-    assertThat(s.verdict(s.show(behind, lost, holder))).isEqualTo(Verdict.GIVEN_UP);
+    assertThat(s.verdict(s.show(behind, lost, holder))).isEqualTo(HeadVerdict.GIVEN_UP);
     holder.powerOff();
     holder.start();
     s.run(ofSeconds(5));
     s.commit(behind);
-    assertThat(behind.running().standing().finalStatus(other)).isEqualTo(TxStatus.COMMITTED);
-    assertThatThrownBy(() -> behind.running().standing().status(lost.id(), 0))
+    assertThat(behind.running().replicaStatus().finalStatus(other)).isEqualTo(TxStatus.COMMITTED);
+    assertThatThrownBy(() -> behind.running().replicaStatus().status(lost.id(), 0))
         .hasMessageContaining("was lost");
     assertThat(s.stopOf(holder).kind()).isEqualTo(Stop.Kind.GIVEN_UP);
     assertThat(logOf(holder).last()).isEqualTo(lost.id());
@@ -156,10 +157,11 @@ class ResumedSnapshotTest {
         .hasMessageContaining("--give-up " + other.id());
 
     all.forEach(machine -> s.recover(machine, all, other.id()));
-    s.await("all serve", () -> s.cluster.nodes().stream().allMatch(n -> n.standing().serving()));
+    s.await(
+        "all serve", () -> s.cluster.nodes().stream().allMatch(n -> n.replicaStatus().serving()));
 
     assertThat(s.verdict(s.show(behind, lost, holder)).isHeld()).isTrue();
-    assertThat(s.verdict(s.show(behind, other, behind))).isEqualTo(Verdict.GIVEN_UP);
+    assertThat(s.verdict(s.show(behind, other, behind))).isEqualTo(HeadVerdict.GIVEN_UP);
     s.commit(behind);
   }
 
@@ -185,7 +187,7 @@ class ResumedSnapshotTest {
   private void assertThatAllHaveStopped(List<Machine> machines) {
     for (Machine machine : machines) {
       assertThat(s.stopOf(machine).kind()).isEqualTo(Stop.Kind.FORKED);
-      assertThatThrownBy(machine.running().standing()::requireServing)
+      assertThatThrownBy(machine.running().replicaStatus()::requireServing)
           .hasMessageContaining("%s (held by %s)", lost.id(), holder.name());
     }
   }

@@ -8,12 +8,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
-import io.tidemark.consensus.MemberChange;
-import io.tidemark.consensus.RecoveryPlan;
+import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.history.Verdict;
+import io.tidemark.consensus.membership.MemberChange;
+import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Membership;
-import io.tidemark.server.replica.View;
+import io.tidemark.replica.read.ReadView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +42,7 @@ final class Scenario {
     network = cluster.network();
     clients = new Clients(cluster);
     cluster.machines().forEach(Machine::start);
-    await("all serve", () -> cluster.nodes().stream().allMatch(n -> n.standing().serving()));
+    await("all serve", () -> cluster.nodes().stream().allMatch(n -> n.replicaStatus().serving()));
     run(ofSeconds(4)); // Leadership finds its place.
   }
 
@@ -86,11 +86,13 @@ final class Scenario {
 
   static boolean inOffice(Machine machine) {
     Node node = machine.node();
-    return node != null && node.standing().leading() && node.standing().hasLease(machine.clock());
+    return node != null
+        && node.replicaStatus().leading()
+        && node.replicaStatus().hasLease(machine.clock());
   }
 
   long term() {
-    return leader().running().standing().term();
+    return leader().running().replicaStatus().term();
   }
 
   /** Writes, and waits only for the ID. */
@@ -131,16 +133,16 @@ final class Scenario {
     await(
         "a head of " + id,
         () -> {
-          Head head = signer.running().standing().head();
+          Head head = signer.running().replicaStatus().head();
           return head != null && head.id().compareTo(id) >= 0;
         });
-    return signer.running().standing().head();
+    return signer.running().replicaStatus().head();
   }
 
   /** Shows a node a head that {@code signer} has signed, as a client does when it connects. */
   @CanIgnoreReturnValue
-  CompletableFuture<Verdict> show(Machine to, Head head, Machine signer) {
-    return to.running().reception().show(head, signer.name(), signer.serial());
+  CompletableFuture<HeadVerdict> show(Machine to, Head head, Machine signer) {
+    return to.running().service().show(head, signer.name(), signer.serial());
   }
 
   /** The same for a client that takes a second and a half to find a node that has just started. */
@@ -152,7 +154,7 @@ final class Scenario {
         });
   }
 
-  Verdict verdict(CompletableFuture<Verdict> asked) {
+  HeadVerdict verdict(CompletableFuture<HeadVerdict> asked) {
     await("a verdict", asked::isDone);
     return asked.join();
   }
@@ -161,7 +163,7 @@ final class Scenario {
     return answer(Question.status(cluster, machine.running(), id));
   }
 
-  Question read(Machine machine, View view, TxId after) {
+  Question read(Machine machine, ReadView view, TxId after) {
     return answer(Question.read(cluster, machine.running(), view, after));
   }
 
@@ -183,14 +185,14 @@ final class Scenario {
     var done =
         machine
             .running()
-            .reception()
+            .service()
             .recover(named, List.of(lost), Node.EPOCH.plusNanos(world.now()));
     await("an answer", done::isDone);
     return done.join();
   }
 
   Stop stopOf(Machine machine) {
-    return machine.running().standing().stop();
+    return machine.running().replicaStatus().stop();
   }
 
   String limitedBy(Machine machine) {

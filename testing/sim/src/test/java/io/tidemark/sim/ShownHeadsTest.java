@@ -8,8 +8,8 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
+import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.history.Verdict;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Floor;
 import java.util.List;
@@ -62,12 +62,12 @@ class ShownHeadsTest {
     s.run(ofMillis(500));
     assertThat(savedFloors(follower)).isEmpty();
 
-    assertThat(s.verdict(verdict)).isEqualTo(Verdict.AHEAD);
+    assertThat(s.verdict(verdict)).isEqualTo(HeadVerdict.AHEAD);
     assertThat(savedFloors(follower)).extracting(Floor::head).contains(head);
-    assertThat(all).allMatch(machine -> machine.running().standing().serving());
+    assertThat(all).allMatch(machine -> machine.running().replicaStatus().serving());
 
     s.cluster.setTap((_, _, _) -> true);
-    assertThat(s.verdict(s.show(follower, head, leader))).isEqualTo(Verdict.CONTAINED);
+    assertThat(s.verdict(s.show(follower, head, leader))).isEqualTo(HeadVerdict.CONTAINED);
     s.await("a vote file without floors", () -> savedFloors(follower).isEmpty());
   }
 
@@ -82,8 +82,8 @@ class ShownHeadsTest {
     s.show(leader, head, successor);
     s.run(ofMillis(10));
 
-    assertThat(leader.running().standing().leading()).isFalse();
-    assertThat(leader.running().standing().hasLease(leader.clock())).isFalse();
+    assertThat(leader.running().replicaStatus().leading()).isFalse();
+    assertThat(leader.running().replicaStatus().hasLease(leader.clock())).isFalse();
     assertThat(s.stopOf(leader)).isNull();
   }
 
@@ -91,12 +91,12 @@ class ShownHeadsTest {
   void aHeadOfAnotherHistoryStopsNothingEvenThroughANodeThatWasEmpty() {
     var foreign =
         new Head(new Epoch(new HistoryId("ab".repeat(HistoryId.BYTES)), 0), new TxId(9000, 9), 1);
-    assertThat(s.verdict(s.show(leader, foreign, signer))).isEqualTo(Verdict.FOREIGN);
+    assertThat(s.verdict(s.show(leader, foreign, signer))).isEqualTo(HeadVerdict.FOREIGN);
     all.forEach(Machine::powerOff);
     follower.wipe();
     s.run(ofSeconds(1));
     follower.start();
-    assertThat(s.verdict(s.show(follower, foreign, signer))).isEqualTo(Verdict.AHEAD);
+    assertThat(s.verdict(s.show(follower, foreign, signer))).isEqualTo(HeadVerdict.AHEAD);
 
     s.healAndSettle();
 

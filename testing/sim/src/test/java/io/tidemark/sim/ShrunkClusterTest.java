@@ -1,7 +1,7 @@
 package io.tidemark.sim;
 
-import static io.tidemark.consensus.MemberChange.Kind.PROMOTE;
-import static io.tidemark.consensus.MemberChange.Kind.REMOVE;
+import static io.tidemark.consensus.membership.MemberChange.Kind.PROMOTE;
+import static io.tidemark.consensus.membership.MemberChange.Kind.REMOVE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -20,8 +20,8 @@ class SlowReadsTest {
   void aRestartedNodeReplaysItsLogHoweverLongAReadTakes() {
     TxId last = restartWithALogToReplay(ofSeconds(5));
 
-    s.await("it serves", () -> slow.running().standing().serving());
-    assertThat(slow.running().standing().committed()).isGreaterThanOrEqualTo(last);
+    s.await("it serves", () -> slow.running().replicaStatus().serving());
+    assertThat(slow.running().replicaStatus().committed()).isGreaterThanOrEqualTo(last);
   }
 
   @Test
@@ -33,7 +33,7 @@ class SlowReadsTest {
     leader.kill();
     s.cluster.heal(s.allBut(leader));
 
-    s.await("the longest log wins", () -> slow.running().standing().leading());
+    s.await("the longest log wins", () -> slow.running().replicaStatus().leading());
     assertThat(s.leader()).isEqualTo(third);
     s.commit(third);
   }
@@ -49,7 +49,7 @@ class SlowReadsTest {
     s.run(ofSeconds(9));
     assertThat(s.count("log read begun") - before).isEqualTo(1);
     leader.slowReads(0);
-    s.await("it serves", () -> third.running().standing().serving());
+    s.await("it serves", () -> third.running().replicaStatus().serving());
   }
 
   private TxId restartWithALogToReplay(Duration read) {

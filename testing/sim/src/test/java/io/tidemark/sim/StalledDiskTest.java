@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.consensus.Overview;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
-import io.tidemark.server.replica.Report;
+import io.tidemark.replica.status.Report;
 import io.tidemark.store.window.WindowLimits;
 import org.junit.jupiter.api.Test;
 
@@ -76,7 +76,7 @@ class StalledDiskTest {
     behind.start();
     s.allBut(leader, behind).forEach(Machine::kill);
 
-    s.await("it catches up", () -> behind.running().standing().committed().seqno() >= last);
+    s.await("it catches up", () -> behind.running().replicaStatus().committed().seqno() >= last);
     s.commit(s.leader());
   }
 
@@ -103,7 +103,7 @@ class StalledDiskTest {
     s.run(ofSeconds(4));
 
     long term = s.term();
-    var transfer = old.running().reception().transferLeadership(behind.name());
+    var transfer = old.running().service().transferLeadership(behind.name());
     s.run(ofSeconds(3));
     assertThat(s.term()).isEqualTo(term);
     s.commit(old);

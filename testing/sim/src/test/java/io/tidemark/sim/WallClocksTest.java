@@ -23,7 +23,7 @@ class WallClocksTest {
     s.run(ofSeconds(1));
 
     assertThat(write.id()).isNull();
-    assertThat(leader.running().standing().serving()).isFalse();
+    assertThat(leader.running().replicaStatus().serving()).isFalse();
     assertThat(s.limitedBy(leader)).contains("wall clocks");
 
     leader.setClockDoubt(Duration.ZERO);

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.Proposer;
-import io.tidemark.server.replica.Sequenced;
-import io.tidemark.server.replica.Write;
+import io.tidemark.replica.message.Sequenced;
+import io.tidemark.replica.propose.Proposer;
+import io.tidemark.replica.propose.Write;
 import io.tidemark.sim.Bank.Kind;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
@@ -100,7 +100,7 @@ class WritePathTest {
 
     follower
         .running()
-        .reception()
+        .service()
         .proposer()
         .receive(new Sequenced(s.term(), 7, 1, 1, 0, 1, List.of(passed)));
 
@@ -164,7 +164,7 @@ class WritePathTest {
   void aNodeIsSaturatedByABacklogOfItsOwnMaking() {
     var s = new Scenario(3);
     Machine follower = follower(s);
-    Proposer proposer = follower.running().reception().proposer();
+    Proposer proposer = follower.running().service().proposer();
 
     List<Attempt> backlog = write(s, follower, 10_000, false, Kind.PLAIN);
     s.run(ofMillis(40));
@@ -204,7 +204,7 @@ class WritePathTest {
 
     long open = crowd.stream().filter(each -> !each.over()).count();
     assertThat(open).isGreaterThan(10_000);
-    assertThat(open - follower.running().reception().proposer().waiting()).isLessThan(1000);
+    assertThat(open - follower.running().service().proposer().waiting()).isLessThan(1000);
     assertThat(medianCommit(s, follower)).isLessThan(usual.multipliedBy(12).dividedBy(10));
     commit(s, crowd);
   }
@@ -225,7 +225,7 @@ class WritePathTest {
         .extracting(error -> List.of(error.getMessage().contains("past its limit"), error.code()))
         .containsOnly(
             List.of(true, ErrorCode.PROCEDURE_FAILED), List.of(false, ErrorCode.UNAVAILABLE));
-    assertThat(follower.running().reception().proposer().blocked()).contains("sim.block");
+    assertThat(follower.running().service().proposer().blocked()).contains("sim.block");
     assertThat(s.count("run at the leader")).isZero();
     commit(s, write(s, follower, 5, false, Kind.PLAIN));
   }

@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.tidemark.api.Principal;
 import io.tidemark.consensus.pace.Pacer;
-import io.tidemark.server.replica.Proposer;
+import io.tidemark.replica.propose.Proposer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +33,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private final FairBudget heads = new FairBudget(4096);
 
   /** Bounded by the identities that the cluster's authority has issued. */
-  private final Map<Principal, Account> accounts = new ConcurrentHashMap<>();
+  private final Map<Principal, IdentityBudget> accounts = new ConcurrentHashMap<>();
 
   /** Starts the pools. */
   public Admission(Proposer proposer) {
@@ -46,12 +46,12 @@ public final class Admission implements MeterBinder, AutoCloseable {
     auditors = new FairPool("auditor", auditorThreads, AUDIT_NICENESS, Duration.ofSeconds(5));
   }
 
-  public Account account(Principal principal) {
+  public IdentityBudget account(Principal principal) {
     return accounts.computeIfAbsent(principal, this::newAccount);
   }
 
-  private Account newAccount(Principal principal) {
-    return new Account(
+  private IdentityBudget newAccount(Principal principal) {
+    return new IdentityBudget(
         proposer.share(principal),
         readers.newLane(),
         auditors.newLane(),

@@ -1,6 +1,6 @@
 package io.tidemark.server.front.admission;
 
-import io.tidemark.server.fair.FairQueue;
+import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.server.thread.Workers;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

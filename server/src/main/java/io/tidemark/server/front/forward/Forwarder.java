@@ -5,15 +5,15 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Mailbox;
-import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.peer.CallFailedException;
 import io.tidemark.server.peer.Calls;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ForwardedRequest;
 import io.tidemark.wire.v1.Reply;
@@ -37,7 +37,7 @@ public final class Forwarder {
 
   private final Mailbox loop;
   private final Admission admission;
-  private final BiConsumer<Origin, Request> handler;
+  private final BiConsumer<ReplyChannel, Request> handler;
   private final Calls calls;
 
   /**
@@ -46,7 +46,7 @@ public final class Forwarder {
    * @param handler checks the caller of another node's request, and answers it. It runs on the loop
    */
   public Forwarder(
-      Peers peers, Mailbox loop, Admission admission, BiConsumer<Origin, Request> handler) {
+      Peers peers, Mailbox loop, Admission admission, BiConsumer<ReplyChannel, Request> handler) {
     this.loop = loop;
     this.admission = admission;
     this.handler = handler;
@@ -54,9 +54,13 @@ public final class Forwarder {
   }
 
   /** Asks the leader. The future fails with the leader's error, or with one of forwarding. */
-  public CompletableFuture<Reply> forward(Standing standing, Origin origin, Request request) {
-    String leader = standing.leader();
-    if (leader == null || standing.leading() || origin.isForwarded() || !standing.serving()) {
+  public CompletableFuture<Reply> forward(
+      ReplicaStatus replicaStatus, ReplyChannel origin, Request request) {
+    String leader = replicaStatus.leader();
+    if (leader == null
+        || replicaStatus.leading()
+        || origin.isForwarded()
+        || !replicaStatus.serving()) {
       return CompletableFuture.failedFuture(NO_LEADER);
     }
     return call(leader, origin.caller(), request, NO_LEADER);
@@ -118,7 +122,7 @@ public final class Forwarder {
     }
   }
 
-  private static final class Remote extends Origin {
+  private static final class Remote extends ReplyChannel {
     private final CompletableFuture<byte[]> answer = new CompletableFuture<>();
 
     Remote(Caller caller, Mailbox loop) {

@@ -10,9 +10,9 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.server.front.heads.HeadHeaders;
 import io.tidemark.server.front.operation.Operations;
-import io.tidemark.server.front.request.Gate;
+import io.tidemark.server.front.request.CallContext;
+import io.tidemark.server.front.request.CallInterceptor;
 import io.tidemark.server.front.request.RequestIdHeader;
-import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ArchiveSyncReply;
@@ -71,7 +71,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   }
 
   /** Adds this service, and reflection on it, behind the gate. */
-  public void addTo(ServerBuilder server, Gate gate) {
+  public void addTo(ServerBuilder server, CallInterceptor interceptor) {
     GrpcService service =
         GrpcService.builder()
             .addService(this)
@@ -81,12 +81,12 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
             .maxRequestMessageLength(Wire.MESSAGE_BYTES)
             .exceptionHandler(GrpcProtocol::status)
             .build();
-    server.service(service, inner -> gate.guard(inner, new GrpcProtocol()));
+    server.service(service, inner -> interceptor.guard(inner, new GrpcProtocol()));
   }
 
   @Override
   public StreamObserver<ClientMessage> session(StreamObserver<ServerMessage> replies) {
-    return sessions.open(visit(), (ServerCallStreamObserver<ServerMessage>) replies);
+    return sessions.open(callContext(), (ServerCallStreamObserver<ServerMessage>) replies);
   }
 
   @Override
@@ -200,12 +200,12 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
 
   @Override
   public void feed(FeedRequest request, StreamObserver<FeedPage> pages) {
-    GrpcPump.start(visit(), caller -> heads().guard(operations.feed(caller, request)), pages);
+    GrpcPump.start(callContext(), caller -> heads().guard(operations.feed(caller, request)), pages);
   }
 
   @Override
   public void backup(BackupRequest request, StreamObserver<BackupChunk> chunks) {
-    GrpcPump.start(visit(), caller -> operations.backup(caller, request), chunks);
+    GrpcPump.start(callContext(), caller -> operations.backup(caller, request), chunks);
   }
 
   private <T> void unary(Request.Builder request, Function<Reply, T> part, StreamObserver<T> out) {
@@ -229,7 +229,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
     return new HeadHeaders(operations.heads(), ServiceRequestContext.current());
   }
 
-  private static Visit visit() {
-    return Gate.visit(ServiceRequestContext.current());
+  private static CallContext callContext() {
+    return CallInterceptor.callContext(ServiceRequestContext.current());
   }
 }

@@ -8,7 +8,7 @@ import io.grpc.Status;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.server.front.request.Gate;
+import io.tidemark.server.front.request.CallInterceptor;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.TidemarkGrpc;
@@ -16,7 +16,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How gRPC calls pass the gate, and how those that never reach an operation are refused. */
-final class GrpcProtocol implements Gate.Protocol {
+final class GrpcProtocol implements CallInterceptor.Protocol {
   /** What gRPC puts before each message. */
   private static final int PREFIX_BYTES = 5;
 

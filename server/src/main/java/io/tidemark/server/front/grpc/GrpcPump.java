@@ -4,10 +4,10 @@ import com.google.protobuf.Message;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Failures;
+import io.tidemark.server.front.request.ClientErrors;
 import io.tidemark.server.front.request.Source;
-import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.Wire;
 import java.util.Optional;
 import java.util.function.Function;
@@ -15,23 +15,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves a source into a server stream, one part at a time. */
 final class GrpcPump<T extends Message> {
-  private final Visit visit;
+  private final CallContext callContext;
   private final Source<T> source;
   private final ServerCallStreamObserver<T> stream;
   private boolean fetching;
   private int partBytes;
 
-  private GrpcPump(Visit visit, Source<T> source, ServerCallStreamObserver<T> stream) {
-    this.visit = visit;
+  private GrpcPump(CallContext callContext, Source<T> source, ServerCallStreamObserver<T> stream) {
+    this.callContext = callContext;
     this.source = source;
     this.stream = stream;
   }
 
   static <T extends Message> void start(
-      Visit visit, Function<Caller, Source<T>> open, StreamObserver<T> observer) {
+      CallContext callContext, Function<Caller, Source<T>> open, StreamObserver<T> observer) {
     var stream = (ServerCallStreamObserver<T>) observer;
     try {
-      var pump = new GrpcPump<>(visit, open.apply(visit.caller()), stream);
+      var pump = new GrpcPump<>(callContext, open.apply(callContext.caller()), stream);
       stream.setOnCancelHandler(pump.source::close);
       stream.setOnReadyHandler(pump::fetch);
       pump.fetch();
@@ -43,8 +43,8 @@ final class GrpcPump<T extends Message> {
   private void fetch() {
     if (!fetching && stream.isReady()) {
       fetching = true;
-      visit.handedOver(partBytes);
-      visit.fetch(source, this::deliver);
+      callContext.handedOver(partBytes);
+      callContext.fetch(source, this::deliver);
     }
   }
 
@@ -54,14 +54,14 @@ final class GrpcPump<T extends Message> {
     }
     if (thrown != null) {
       source.close();
-      stream.onError(GrpcErrors.exception(Wire.failure(Failures.explain(thrown))));
+      stream.onError(GrpcErrors.exception(Wire.failure(ClientErrors.explain(thrown))));
     } else if (part.isEmpty()) {
       source.close();
       stream.onCompleted();
     } else {
       fetching = false;
       partBytes = part.get().getSerializedSize();
-      visit.holdOutput(partBytes);
+      callContext.holdOutput(partBytes);
       stream.onNext(part.get());
     }
   }

@@ -9,8 +9,8 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.server.front.heads.SessionHeads;
 import io.tidemark.server.front.operation.Operations;
-import io.tidemark.server.front.request.Origin;
-import io.tidemark.server.front.request.Visit;
+import io.tidemark.server.front.request.CallContext;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ReadOptions;
@@ -24,7 +24,7 @@ import java.time.Duration;
  * One session stream. It has one message in flight each way: replies that arrive meanwhile share
  * the next. It stops reading only while its client does, and never because writes are waiting.
  */
-final class Session extends Origin implements StreamObserver<ClientMessage> {
+final class Session extends ReplyChannel implements StreamObserver<ClientMessage> {
   /** With this much unsent, no more requests are read. */
   private static final long PAUSE_BYTES = 1 << 20;
 
@@ -34,7 +34,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   /** A session that holds much and takes nothing for this long is ended. */
   private static final Duration STALL = Duration.ofSeconds(30);
 
-  private final Visit visit;
+  private final CallContext callContext;
   private final ServerCallStreamObserver<ServerMessage> stream;
   private final Operations operations;
   private final Sessions sessions;
@@ -61,12 +61,12 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   private volatile boolean closed;
 
   Session(
-      Visit visit,
+      CallContext callContext,
       ServerCallStreamObserver<ServerMessage> stream,
       Operations operations,
       Sessions sessions) {
-    super(visit.caller(), visit.mailbox());
-    this.visit = visit;
+    super(callContext.caller(), callContext.mailbox());
+    this.callContext = callContext;
     this.stream = stream;
     this.operations = operations;
     this.sessions = sessions;
@@ -78,14 +78,14 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
     stream.disableAutoRequest();
     stream.setOnReadyHandler(this::onSent);
     stream.setOnCancelHandler(this::close);
-    visit.whileReceiving(this::announceLeadership);
+    callContext.whileReceiving(this::announceLeadership);
     flushSoon();
   }
 
   @Override
   public void onNext(ClientMessage message) {
     reading = false;
-    visit.releaseInput();
+    callContext.releaseInput();
     if (closed || !accept(message)) {
       return;
     }
@@ -125,7 +125,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   @Override
   public void reply(Reply reply) {
     unanswered--;
-    visit.replied(reply);
+    callContext.replied(reply);
     if (!closed) {
       outbox.add(reply);
       countUnsent();
@@ -149,12 +149,12 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
 
   @Override
   public void answeredPending(TxId id) {
-    visit.answeredPending(id);
+    callContext.answeredPending(id);
   }
 
   @Override
   public void requireOwnWrites(TxId version, ReadOptions options) {
-    visit.requireOwnWrites(version, options);
+    callContext.requireOwnWrites(version, options);
   }
 
   @Override
@@ -262,8 +262,8 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
   }
 
   private void onSent() {
-    visit.handedOver(sendingBytes);
-    leadershipDue |= sendingBytes >= Visit.UNIT_BYTES && outbox.isEmpty();
+    callContext.handedOver(sendingBytes);
+    leadershipDue |= sendingBytes >= CallContext.UNIT_BYTES && outbox.isEmpty();
     sendingBytes = 0;
     messagesSent++;
     countUnsent();
@@ -320,7 +320,7 @@ final class Session extends Origin implements StreamObserver<ClientMessage> {
 
   private void countUnsent() {
     long unsent = sendingBytes + outbox.bytes();
-    visit.holdOutput(unsent);
+    callContext.holdOutput(unsent);
     if (backedUp != (closed || unsent > REFUSE_BYTES)) {
       backedUp = !backedUp;
     }

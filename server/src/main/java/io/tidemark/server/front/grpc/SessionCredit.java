@@ -1,6 +1,6 @@
 package io.tidemark.server.front.grpc;
 
-import io.tidemark.server.front.admission.Account;
+import io.tidemark.server.front.admission.IdentityBudget;
 
 /**
  * How many bytes of writes a session may have sent since it began. A client that keeps to it holds
@@ -14,12 +14,12 @@ final class SessionCredit {
    */
   private static final long QUEUE_BYTES = 256 << 10;
 
-  private final Account account;
+  private final IdentityBudget account;
   private long received;
   private long granted;
   private volatile boolean low;
 
-  SessionCredit(Account account) {
+  SessionCredit(IdentityBudget account) {
     this.account = account;
   }
 

@@ -3,14 +3,14 @@ package io.tidemark.server.front.grpc;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.tidemark.api.Principal;
 import io.tidemark.log.Ancestry;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.operation.Revocations;
-import io.tidemark.server.front.request.Visit;
+import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.metrics.ProcessUsage;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Leadership;
 import io.tidemark.wire.v1.Replica;
@@ -63,12 +63,12 @@ public final class Sessions {
    * meanwhile.
    */
   public Leadership leadership() {
-    Standing standing = replica.standing();
+    ReplicaStatus replicaStatus = replica.replicaStatus();
     boolean inTouch =
-        replica.hasLease() || !(standing.leading() || replica.proposer().hasLostTouch());
-    String leader = inTouch ? standing.leader() : null;
+        replica.hasLease() || !(replicaStatus.leading() || replica.proposer().hasLostTouch());
+    String leader = inTouch ? replicaStatus.leader() : null;
     return Leadership.newBuilder()
-        .setTerm(standing.term())
+        .setTerm(replicaStatus.term())
         .setLeader(Objects.requireNonNullElse(leader, ""))
         .build();
   }
@@ -83,7 +83,7 @@ public final class Sessions {
     open.forEach(Session::endIfShutOut);
     List<Replica> now = members();
     Set<String> revokedNow = revocations.keys();
-    Ancestry ancestryNow = replica.standing().ancestry();
+    Ancestry ancestryNow = replica.replicaStatus().ancestry();
     if (!now.equals(members)
         || !revokedNow.equals(revoked)
         || !Objects.equals(ancestryNow, ancestry)) {
@@ -105,8 +105,8 @@ public final class Sessions {
     return replica.proposer().isSaturated() ? 100 : load.percent();
   }
 
-  Session open(Visit visit, ServerCallStreamObserver<ServerMessage> stream) {
-    var session = new Session(visit, stream, operations, this);
+  Session open(CallContext callContext, ServerCallStreamObserver<ServerMessage> stream) {
+    var session = new Session(callContext, stream, operations, this);
     open.add(session);
     session.start();
     return session;
@@ -122,7 +122,7 @@ public final class Sessions {
 
   Welcome welcome(Principal caller) {
     Welcome.Builder welcome = Welcome.newBuilder();
-    Ancestry known = replica.standing().ancestry();
+    Ancestry known = replica.replicaStatus().ancestry();
     if (known != null) {
       welcome.setHistory(known.id().hex());
       known.ancestors().forEach(ancestor -> welcome.addAncestors(ancestor.id().hex()));
@@ -141,7 +141,7 @@ public final class Sessions {
 
   void describeLeadership(ServerMessage.Builder message) {
     message
-        .setCommitted(Wire.version(replica.standing().committed()))
+        .setCommitted(Wire.version(replica.replicaStatus().committed()))
         .setLeadership(leadership().toBuilder().setLoad(load()));
   }
 

@@ -7,9 +7,9 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.history.CarriedHead;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.SignedHead;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.heads.HeadSigning;
 import io.tidemark.server.heads.LeadersHash;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.HeadReply;
 import java.util.concurrent.CompletableFuture;
@@ -46,14 +46,15 @@ public final class GivenHeads {
     }
   }
 
-  private final Supplier<Standing> standing;
+  private final Supplier<ReplicaStatus> replicaStatus;
   private final LeadersHash leadersHash;
   private final HeadSigning signing;
   private volatile @Nullable Unsigned unsigned;
   private volatile @Nullable Signed signed;
 
-  public GivenHeads(Supplier<Standing> standing, LeadersHash leadersHash, HeadSigning signing) {
-    this.standing = standing;
+  public GivenHeads(
+      Supplier<ReplicaStatus> replicaStatus, LeadersHash leadersHash, HeadSigning signing) {
+    this.replicaStatus = replicaStatus;
     this.leadersHash = leadersHash;
     this.signing = signing;
   }
@@ -63,7 +64,7 @@ public final class GivenHeads {
    * Committed, which may be later.
    */
   public TxId signNow() {
-    Standing now = standing.get();
+    ReplicaStatus now = replicaStatus.get();
     now.requireServing();
     Unsigned reported = unsigned();
     if (reported == null || now.head() == null) {
@@ -101,7 +102,7 @@ public final class GivenHeads {
    * It reaches all that this node has reported Committed. Null until the node knows of a commit.
    */
   @Nullable Unsigned unsigned() {
-    Head own = standing.get().committedHead();
+    Head own = replicaStatus.get().committedHead();
     if (own == null) {
       return null;
     }
@@ -117,7 +118,7 @@ public final class GivenHeads {
   /** Null while the node may sign nothing, and until it has signed in its present epoch. */
   @Nullable Signed signed() {
     SignedHead newest = signing.newest().orElse(null);
-    Head signable = standing.get().head();
+    Head signable = replicaStatus.get().head();
     if (newest == null || signable == null || !signable.epoch().equals(newest.head().epoch())) {
       return null;
     }

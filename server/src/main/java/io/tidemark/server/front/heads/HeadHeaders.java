@@ -8,12 +8,12 @@ import io.tidemark.api.history.CarriedHead;
 import io.tidemark.server.front.heads.GivenHeads.Signed;
 import io.tidemark.server.front.heads.GivenHeads.Unsigned;
 import io.tidemark.server.front.heads.ShownHeads.Finding;
-import io.tidemark.server.front.request.Failures;
-import io.tidemark.server.front.request.Gate;
-import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.front.request.CallContext;
+import io.tidemark.server.front.request.CallInterceptor;
+import io.tidemark.server.front.request.ClientErrors;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.front.request.SingleRequest;
 import io.tidemark.server.front.request.Source;
-import io.tidemark.server.front.request.Visit;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import java.util.List;
@@ -35,7 +35,7 @@ public final class HeadHeaders {
 
   private final GivenHeads given;
   private final ServiceRequestContext context;
-  private final Visit visit;
+  private final CallContext callContext;
   private final List<CarriedHead> shown;
   private final CompletableFuture<List<Finding>> findings;
 
@@ -43,7 +43,7 @@ public final class HeadHeaders {
   public HeadHeaders(Heads heads, ServiceRequestContext context) {
     this.context = context;
     given = heads.given();
-    visit = Gate.visit(context);
+    callContext = CallInterceptor.callContext(context);
     RequestHeaders headers = context.request().headers();
     if (headers.contains(UNSIGNED) || headers.contains(SIGNED)) {
       shown =
@@ -52,7 +52,7 @@ public final class HeadHeaders {
                   .flatMap(name -> headers.getAll(name).stream())
                   .flatMap(LIST::splitToStream)
                   .toList());
-      findings = heads.shown().check(visit.caller().account(), shown);
+      findings = heads.shown().check(callContext.caller().account(), shown);
     } else {
       shown = List.of();
       findings = CompletableFuture.completedFuture(List.of());
@@ -60,13 +60,13 @@ public final class HeadHeaders {
   }
 
   /** As {@link SingleRequest#run}, once the heads have passed. */
-  public CompletableFuture<Reply> run(Request request, BiConsumer<Origin, Request> handler) {
-    Supplier<CompletableFuture<Reply>> run = () -> SingleRequest.run(visit, request, handler);
+  public CompletableFuture<Reply> run(Request request, BiConsumer<ReplyChannel, Request> handler) {
+    Supplier<CompletableFuture<Reply>> run = () -> SingleRequest.run(callContext, request, handler);
     return (ShownHeads.mustWait(request) ? oncePassed(run) : run.get())
         .handle(
             (reply, thrown) -> {
               answer(request.hasHead());
-              return thrown == null ? reply : Failures.reply(request.getTag(), thrown);
+              return thrown == null ? reply : ClientErrors.reply(request.getTag(), thrown);
             });
   }
 
@@ -96,7 +96,8 @@ public final class HeadHeaders {
       return next.get();
     }
     return findings
-        .handleAsync((_, _) -> findings.join().indexOf(Finding.GIVEN_UP), visit.mailbox()::post)
+        .handleAsync(
+            (_, _) -> findings.join().indexOf(Finding.GIVEN_UP), callContext.mailbox()::post)
         .thenCompose(
             givenUp -> {
               if (givenUp >= 0) {

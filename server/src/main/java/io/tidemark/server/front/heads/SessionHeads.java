@@ -4,14 +4,14 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.history.CarriedHead;
-import io.tidemark.server.front.admission.Account;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.admission.IdentityBudget;
 import io.tidemark.server.front.heads.GivenHeads.Signed;
 import io.tidemark.server.front.heads.GivenHeads.Unsigned;
 import io.tidemark.server.front.heads.ShownHeads.Finding;
-import io.tidemark.server.front.request.Failures;
-import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.front.request.ClientErrors;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.HeadsChecked;
 import io.tidemark.wire.v1.Request;
@@ -41,8 +41,8 @@ public final class SessionHeads {
   }
 
   private final Heads heads;
-  private final Origin session;
-  private final BiConsumer<Origin, Request> handler;
+  private final ReplyChannel session;
+  private final BiConsumer<ReplyChannel, Request> handler;
   private final Runnable flushSoon;
 
   /** Each counts against its identity's share, as it will once it runs. */
@@ -63,7 +63,10 @@ public final class SessionHeads {
   private long pushedAtNanos = System.nanoTime() - PUSH_GAP_NANOS;
 
   public SessionHeads(
-      Heads heads, Origin session, BiConsumer<Origin, Request> handler, Runnable flushSoon) {
+      Heads heads,
+      ReplyChannel session,
+      BiConsumer<ReplyChannel, Request> handler,
+      Runnable flushSoon) {
     this.heads = heads;
     this.session = session;
     this.handler = handler;
@@ -179,7 +182,7 @@ public final class SessionHeads {
     HeadsChecked.Builder checked = HeadsChecked.newBuilder().setNumber(number);
     TidemarkException refusal = null;
     if (findings.isCompletedExceptionally()) {
-      refusal = Failures.explain(findings.exceptionNow());
+      refusal = ClientErrors.explain(findings.exceptionNow());
       checked.setFailure(Wire.failure(refusal));
     } else {
       describe(findings.resultNow(), checked);
@@ -212,11 +215,11 @@ public final class SessionHeads {
 
   private void refuse(Request request, TidemarkException error) {
     session.slowDown(session.caller().account().refusals().delayNanos(System.nanoTime()));
-    session.reply(Failures.reply(request.getTag(), error));
+    session.reply(ClientErrors.reply(request.getTag(), error));
   }
 
   private FairBudget.Share budget(Request request) {
-    Account account = session.caller().account();
+    IdentityBudget account = session.caller().account();
     return request.hasWrite() ? account.writeBytes() : account.readBytes();
   }
 

@@ -9,13 +9,13 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.CarriedHead;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.SignedHead;
+import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.history.Verdict;
-import io.tidemark.server.front.admission.Account;
+import io.tidemark.replica.read.ReadView;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.server.front.admission.IdentityBudget;
 import io.tidemark.server.heads.HeadVerifier;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.replica.View;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Version;
@@ -73,7 +73,7 @@ public final class ShownHeads {
         };
     return named.getSeqno() > 0
         && named.getTerm() > 0
-        && replica.standing().finalStatus(Wire.txId(named)) == TxStatus.COMMITTED;
+        && replica.replicaStatus().finalStatus(Wire.txId(named)) == TxStatus.COMMITTED;
   }
 
   static List<CarriedHead> parse(List<String> tokens) {
@@ -85,7 +85,7 @@ public final class ShownHeads {
    * A finding for each head, or the error for the client's requests. It may complete on the core
    * thread.
    */
-  CompletableFuture<List<Finding>> check(Account account, List<CarriedHead> heads) {
+  CompletableFuture<List<Finding>> check(IdentityBudget account, List<CarriedHead> heads) {
     if (!heads.isEmpty() && !account.heads().tryTake(heads.size())) {
       return CompletableFuture.failedFuture(TOO_MANY);
     }
@@ -95,7 +95,7 @@ public final class ShownHeads {
         .thenApply(_ -> each.stream().map(CompletableFuture::resultNow).toList());
   }
 
-  private CompletableFuture<Finding> check(Account account, CarriedHead shown) {
+  private CompletableFuture<Finding> check(IdentityBudget account, CarriedHead shown) {
     Head head = shown.head();
     if (!shown.isSigned()) {
       return checkClaim(head);
@@ -107,12 +107,12 @@ public final class ShownHeads {
         .judge(head)
         .thenCompose(
             verdict ->
-                verdict == Verdict.CONTRADICTED || verdict == Verdict.AHEAD
+                verdict == HeadVerdict.CONTRADICTED || verdict == HeadVerdict.AHEAD
                     ? prove(account, shown)
                     : completedFuture(finding(head, verdict)));
   }
 
-  private CompletableFuture<Finding> prove(Account account, CarriedHead shown) {
+  private CompletableFuture<Finding> prove(IdentityBudget account, CarriedHead shown) {
     long nowNanos = System.nanoTime();
     var turn = new CompletableFuture<CarriedHead>();
     CompletableFuture<Finding> proved = turn.thenCompose(this::verifyAndShow);
@@ -156,39 +156,41 @@ public final class ShownHeads {
     CompletableFuture<Boolean> clusterLacksIt =
         isAhead(head)
             ? replica
-                .prepareRead(View.LINEARIZABLE, null)
+                .prepareRead(ReadView.LINEARIZABLE, null)
                 .handle((_, failure) -> failure == null && isAhead(head))
             : completedFuture(false);
     return replica
         .judge(head)
         .thenApply(
             verdict -> {
-              boolean isLost = verdict == Verdict.AHEAD && clusterLacksIt.getNow(false);
-              return finding(head, isLost ? Verdict.CONTRADICTED : verdict);
+              boolean isLost = verdict == HeadVerdict.AHEAD && clusterLacksIt.getNow(false);
+              return finding(head, isLost ? HeadVerdict.CONTRADICTED : verdict);
             });
   }
 
   private boolean isAhead(Head head) {
-    return head.id().compareTo(replica.standing().committed()) > 0;
+    return head.id().compareTo(replica.replicaStatus().committed()) > 0;
   }
 
-  private Finding finding(Head head, Verdict verdict) {
+  private Finding finding(Head head, HeadVerdict verdict) {
     return switch (verdict) {
       case CONTAINED, TOO_OLD -> Finding.CONTAINED;
       case GIVEN_UP -> Finding.GIVEN_UP;
-      case AHEAD, CONTRADICTED, FOREIGN -> throw refusal(head, verdict, replica.standing());
+      case AHEAD, CONTRADICTED, FOREIGN -> throw refusal(head, verdict, replica.replicaStatus());
     };
   }
 
   /** {@code LOST} ends a call, so a node says it only if it speaks for the cluster. */
-  private static TidemarkException refusal(Head head, Verdict verdict, Standing standing) {
-    Stop stop = standing.stop();
-    boolean speaksForCluster = stop == null ? standing.serving() : stop.kind() == Stop.Kind.FORKED;
-    if (speaksForCluster && verdict == Verdict.FOREIGN) {
+  private static TidemarkException refusal(
+      Head head, HeadVerdict verdict, ReplicaStatus replicaStatus) {
+    Stop stop = replicaStatus.stop();
+    boolean speaksForCluster =
+        stop == null ? replicaStatus.serving() : stop.kind() == Stop.Kind.FORKED;
+    if (speaksForCluster && verdict == HeadVerdict.FOREIGN) {
       return lost(head, "this cluster neither has that history, nor was restored from it");
     }
-    boolean missedARecovery = head.epoch().firstTerm() > standing.terms().breakTerm();
-    if (speaksForCluster && verdict == Verdict.CONTRADICTED && !missedARecovery) {
+    boolean missedARecovery = head.epoch().firstTerm() > replicaStatus.terms().breakTerm();
+    if (speaksForCluster && verdict == HeadVerdict.CONTRADICTED && !missedARecovery) {
       return lost(head, "the cluster has gone back to before it. Tell the cluster's operator");
     }
     return TidemarkException.unavailable(

@@ -21,12 +21,12 @@ import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.heads.HeadHeaders;
 import io.tidemark.server.front.operation.Operations;
-import io.tidemark.server.front.request.Failures;
-import io.tidemark.server.front.request.Gate;
-import io.tidemark.server.front.request.Visit;
-import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.front.request.CallContext;
+import io.tidemark.server.front.request.CallInterceptor;
+import io.tidemark.server.front.request.ClientErrors;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.FeedRequest;
@@ -36,7 +36,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTPS service. */
-public final class HttpApi implements HttpService, Gate.Protocol {
+public final class HttpApi implements HttpService, CallInterceptor.Protocol {
   static final MediaType JSON_LINES = MediaType.create("application", "x-ndjson");
 
   private final Operations operations;
@@ -48,7 +48,7 @@ public final class HttpApi implements HttpService, Gate.Protocol {
   }
 
   /** Adds this service behind the gate. */
-  public void addTo(ServerBuilder server, Gate gate) {
+  public void addTo(ServerBuilder server, CallInterceptor interceptor) {
     server.errorHandler(
         new ServerErrorHandler() {
           @Override
@@ -73,7 +73,7 @@ public final class HttpApi implements HttpService, Gate.Protocol {
         // A client that is reset while still sending its body would miss an early refusal.
         .requestAutoAbortDelay(Duration.ofSeconds(1))
         .errorHandler(HttpApi::refuse)
-        .build(gate.guard(this, this));
+        .build(interceptor.guard(this, this));
   }
 
   @Override
@@ -98,22 +98,22 @@ public final class HttpApi implements HttpService, Gate.Protocol {
   }
 
   private HttpResponse serve(ServiceRequestContext context, AggregatedHttpRequest http) {
-    Visit visit = Gate.visit(context);
+    CallContext callContext = CallInterceptor.callContext(context);
     var body = UnsafeByteOperations.unsafeWrap(http.content().array());
     var target = new Target(context.rawPath());
     boolean quote = NumbersAsStrings.areAskedFor(context.path(), target);
-    return switch (Routes.parse(target, http.headers(), body)) {
+    return switch (HttpRoutes.parse(target, http.headers(), body)) {
       case FeedRequest feed ->
           new HttpPump<>(
-                  visit,
-                  heads(context).guard(operations.feed(visit.caller(), feed)),
+                  callContext,
+                  heads(context).guard(operations.feed(callContext.caller(), feed)),
                   JSON_LINES,
                   Responses::line)
               .start();
       case BackupRequest backup ->
           new HttpPump<>(
-                  visit,
-                  operations.backup(visit.caller(), backup),
+                  callContext,
+                  operations.backup(callContext.caller(), backup),
                   MediaType.OCTET_STREAM,
                   chunk -> HttpData.wrap(chunk.getData().toByteArray()))
               .start();
@@ -143,7 +143,7 @@ public final class HttpApi implements HttpService, Gate.Protocol {
     }
     TidemarkException error = Wire.exception(reply.getFailure());
     return request.hasTx()
-        ? Responses.statusError(error, request.getTx(), replica.standing())
+        ? Responses.statusError(error, request.getTx(), replica.replicaStatus())
         : error(method, error);
   }
 
@@ -154,7 +154,7 @@ public final class HttpApi implements HttpService, Gate.Protocol {
       case HttpStatusException status when status.getCause() != null ->
           refuse(context, status.getCause());
       case ClosedStreamException _, CancellationException _, HttpStatusException _ -> null;
-      case Throwable unexpected -> error(context.method(), Failures.explain(unexpected));
+      case Throwable unexpected -> error(context.method(), ClientErrors.explain(unexpected));
     };
   }
 

@@ -8,9 +8,9 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.server.front.request.Failures;
+import io.tidemark.server.front.request.CallContext;
+import io.tidemark.server.front.request.ClientErrors;
 import io.tidemark.server.front.request.Source;
-import io.tidemark.server.front.request.Visit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves a source into a streamed response, one part at a time. */
 final class HttpPump<T extends Message> {
-  private final Visit visit;
+  private final CallContext callContext;
   private final Source<T> source;
   private final MediaType type;
   private final Function<T, HttpData> encode;
@@ -27,8 +27,9 @@ final class HttpPump<T extends Message> {
   /** Decided by the first part, so that an error at the start has its proper status code. */
   private final CompletableFuture<HttpResponse> response = new CompletableFuture<>();
 
-  HttpPump(Visit visit, Source<T> source, MediaType type, Function<T, HttpData> encode) {
-    this.visit = visit;
+  HttpPump(
+      CallContext callContext, Source<T> source, MediaType type, Function<T, HttpData> encode) {
+    this.callContext = callContext;
     this.source = source;
     this.type = type;
     this.encode = encode;
@@ -42,13 +43,13 @@ final class HttpPump<T extends Message> {
   }
 
   private void fetch(int lastBytes) {
-    visit.handedOver(lastBytes);
-    visit.fetch(source, this::deliver);
+    callContext.handedOver(lastBytes);
+    callContext.fetch(source, this::deliver);
   }
 
   private void deliver(Optional<T> part, @Nullable Throwable thrown) {
     if (thrown != null) {
-      fail(Failures.explain(thrown));
+      fail(ClientErrors.explain(thrown));
       return;
     }
     if (!response.isDone()) {
@@ -61,9 +62,9 @@ final class HttpPump<T extends Message> {
     }
     HttpData data = encode.apply(part.get());
     int bytes = data.length();
-    visit.holdOutput(bytes);
+    callContext.holdOutput(bytes);
     if (body.tryWrite(data)) {
-      var _ = body.whenConsumed().thenRunAsync(() -> fetch(bytes), visit.mailbox()::post);
+      var _ = body.whenConsumed().thenRunAsync(() -> fetch(bytes), callContext.mailbox()::post);
     }
   }
 

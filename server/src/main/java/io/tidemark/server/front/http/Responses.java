@@ -17,7 +17,7 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.Reply;
@@ -75,12 +75,13 @@ final class Responses {
   }
 
   /** An error on a status question, with what this node last knew in place of a guess. */
-  static HttpResponse statusError(TidemarkException error, TxRequest question, Standing standing) {
+  static HttpResponse statusError(
+      TidemarkException error, TxRequest question, ReplicaStatus replicaStatus) {
     ObjectNode body = errorBody(error).put("txid", Wire.txId(question.getTxid()).toString());
     body.putObject("last_known")
-        .put("term", standing.term())
-        .put("applied", standing.applied().toString())
-        .put("committed", standing.committed().toString());
+        .put("term", replicaStatus.term())
+        .put("applied", replicaStatus.applied().toString())
+        .put("committed", replicaStatus.committed().toString());
     return json(headers(error), body);
   }
 

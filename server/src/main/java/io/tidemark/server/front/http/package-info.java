@@ -1,7 +1,7 @@
 /**
  * The HTTPS interface with JSON. It translates to and from the protobuf messages of the gRPC
  * interface, so that each operation exists once. Each request is owned by the event loop of its
- * connection. Start with {@link io.tidemark.server.front.http.Routes}.
+ * connection. Start with {@link io.tidemark.server.front.http.HttpRoutes}.
  */
 @NullMarked
 package io.tidemark.server.front.http;

@@ -3,16 +3,16 @@ package io.tidemark.server.front.operation;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.consensus.MemberChange;
+import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.NodeId;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.identity.Identity;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ChangeMemberRequest;
@@ -43,14 +43,14 @@ final class Administration {
     archive = sources.archive();
   }
 
-  CompletableFuture<AdminReply> transferLeader(Origin origin, Request request) {
+  CompletableFuture<AdminReply> transferLeader(ReplyChannel origin, Request request) {
     String to = request.getTransferLeader().getTo();
     if (!to.isEmpty() && config.get().member(to).isEmpty()) {
       throw TidemarkException.badRequest("there is no node " + Bytes.utf8(to));
     }
-    Standing standing = replica.standing();
-    if (!standing.leading()) {
-      return forwarder.forward(standing, origin, request).thenApply(Reply::getAdmin);
+    ReplicaStatus replicaStatus = replica.replicaStatus();
+    if (!replicaStatus.leading()) {
+      return forwarder.forward(replicaStatus, origin, request).thenApply(Reply::getAdmin);
     }
     LOG.info("{} asks to transfer leadership", origin.caller().principal().name());
     return replica
@@ -62,7 +62,7 @@ final class Administration {
   void requireUnrevokedName(ChangeMemberRequest request) {
     if (request.getKind() == ChangeMemberRequest.Kind.ADD
         || request.getKind() == ChangeMemberRequest.Kind.REPLACE) {
-      revocations.refresh(replica.standing().committed());
+      revocations.refresh(replica.replicaStatus().committed());
       if (revocations.keys().contains(Revocations.NAME_PREFIX + request.getName())) {
         throw TidemarkException.badRequest(
             request.getName() + " was revoked by name, which is for good; use another name");
@@ -81,8 +81,8 @@ final class Administration {
           case KIND_UNSPECIFIED, UNRECOGNIZED ->
               throw TidemarkException.badRequest("the change is of no kind that this node knows");
         };
-    Standing standing = replica.standing();
-    if (standing.leading() && !standing.serving()) {
+    ReplicaStatus replicaStatus = replica.replicaStatus();
+    if (replicaStatus.leading() && !replicaStatus.serving()) {
       throw TidemarkException.unavailable("this node cannot yet tell who is revoked; ask again");
     }
     LOG.info("{} asks for a change of members: {} {}", caller.principal().name(), kind, name);
@@ -96,7 +96,7 @@ final class Administration {
                     .build());
   }
 
-  CompletableFuture<AdminReply> revoke(Origin origin, Request request) {
+  CompletableFuture<AdminReply> revoke(ReplyChannel origin, Request request) {
     Caller caller = origin.caller();
     if (request.getRevoke().getConfirm()) {
       return confirmRevocations(caller, request.getRevoke());
@@ -106,7 +106,7 @@ final class Administration {
         .thenComposeAsync(
             id -> {
               LOG.info("{} revoked {} at {}", caller.principal().name(), row.key(), id);
-              revocations.refresh(replica.standing().committed());
+              revocations.refresh(replica.replicaStatus().committed());
               return archive.awaitRevocations(id).thenApply(_ -> id);
             })
         .thenApply(
@@ -118,7 +118,7 @@ final class Administration {
       throw TidemarkException.badRequest("revoke first, and confirm in a request of its own");
     }
     // Procedures read the table, so a revoked bank's grants end only once its row is back.
-    if (!replica.standing().serving() || !revocations.missing(1).isEmpty()) {
+    if (!replica.replicaStatus().serving() || !revocations.missing(1).isEmpty()) {
       throw TidemarkException.unavailable(
           "the known revocations are not all Committed yet; ask again");
     }
@@ -133,7 +133,7 @@ final class Administration {
         .thenApplyAsync(
             id -> {
               LOG.warn("{} confirmed the revocations at {}", caller.principal().name(), id);
-              revocations.refresh(replica.standing().committed());
+              revocations.refresh(replica.replicaStatus().committed());
               return done(
                   "confirmed at "
                       + id

@@ -5,9 +5,9 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Origin;
-import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.history.History;
@@ -31,16 +31,16 @@ final class Audits {
   private final ReplicaService replica;
   private final Sources sources;
   private final History history;
-  private final Versions versions;
+  private final ReadVersions versions;
 
-  Audits(Sources sources, Versions versions) {
+  Audits(Sources sources, ReadVersions versions) {
     this.replica = sources.replica();
     this.sources = sources;
     this.history = sources.history();
     this.versions = versions;
   }
 
-  CompletableFuture<HistoryReply> history(Origin origin, HistoryRequest request) {
+  CompletableFuture<HistoryReply> history(ReplyChannel origin, HistoryRequest request) {
     Bytes key = Wire.bytes(request.getKey().getKey());
     Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
     int limit = Reads.rowLimit(request.getLimit());
@@ -50,7 +50,7 @@ final class Audits {
         origin.caller().account().auditors(),
         () -> {
           Reads.requireRoom(origin);
-          try (var access = Access.toCommitted(origin.caller(), sources);
+          try (var access = ReadRights.toCommitted(origin.caller(), sources);
               Snapshot snapshot = sources.store().snapshotAt(at.join())) {
             Table table = access.table(request.getKey().getTable(), snapshot);
             access.requireKey(table, key);
@@ -76,14 +76,14 @@ final class Audits {
                 id == 0 ? history.pin(owner, at.join(), lease) : history.renew(owner, id, lease)));
   }
 
-  CompletableFuture<DigestReply> digest(Origin origin, DigestRequest request) {
+  CompletableFuture<DigestReply> digest(ReplyChannel origin, DigestRequest request) {
     Caller caller = origin.caller();
     CompletableFuture<TxId> at = versions.drained(request.hasAt() ? request.getAt() : null);
     return Tasks.run(
         at,
         caller.account().auditors(),
         () -> {
-          Access.toCommitted(caller, sources).close();
+          ReadRights.toCommitted(caller, sources).close();
           long mostBytes = request.getMostBytes() > 0 ? request.getMostBytes() : Long.MAX_VALUE;
           StateDigest.Part part =
               history.digest(
@@ -121,7 +121,7 @@ final class Audits {
     if (revisions.size() == limit || bytes >= Limits.PAGE_BYTES) {
       long seqno = revisions.getLast().version().seqno() - 1;
       if (seqno >= 0) {
-        var next = new TxId(replica.standing().terms().termAt(seqno), seqno);
+        var next = new TxId(replica.replicaStatus().terms().termAt(seqno), seqno);
         if (history.keeps(next)) {
           reply.setNext(Wire.version(next));
         }

@@ -31,7 +31,7 @@ final class Backups {
   private static final Duration KEPT_FOR = Duration.ofMinutes(10);
 
   private final Sources sources;
-  private final Versions versions;
+  private final ReadVersions versions;
   private final String cluster;
   private final Consumer<Caller> check;
 
@@ -41,7 +41,7 @@ final class Backups {
   /** A version to read. If it is a past one, {@code hold} must run now and then. */
   record Opened(View view, Runnable hold) {}
 
-  Backups(Sources sources, Versions versions, String cluster, Consumer<Caller> check) {
+  Backups(Sources sources, ReadVersions versions, String cluster, Consumer<Caller> check) {
     this.sources = sources;
     this.versions = versions;
     this.cluster = cluster;
@@ -82,12 +82,12 @@ final class Backups {
 
   /** This node may lag, so it learns from a majority what has been Committed by now, and waits. */
   private CompletableFuture<?> allCommitted() {
-    return sources.replica().prepareRead(io.tidemark.server.replica.View.LINEARIZABLE, null);
+    return sources.replica().prepareRead(io.tidemark.replica.read.ReadView.LINEARIZABLE, null);
   }
 
   /** Rights as new as the data. It may wait for the disk. */
   void requireRights(Caller caller) {
-    Access.toCommitted(caller, sources).close();
+    ReadRights.toCommitted(caller, sources).close();
   }
 
   Opened open(Caller caller, BackupRequest request) {
@@ -111,7 +111,8 @@ final class Backups {
     if (!afterKey.isEmpty()) {
       return Backup.rest(view, afterKey);
     }
-    TermHistory terms = sources.replica().standing().terms().truncateAfter(view.position().seqno());
+    TermHistory terms =
+        sources.replica().replicaStatus().terms().truncateAfter(view.position().seqno());
     var encoded = ByteBuffer.allocate(terms.encodedBytes());
     terms.encode(encoded);
     return Backup.of(view, cluster, Bytes.wrap(encoded.array()));

@@ -4,11 +4,11 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.admission.Contention;
-import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.metrics.ProcedureMeters;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Write;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
@@ -25,7 +25,7 @@ import io.tidemark.wire.v1.WriteRequest;
  * Pending one the final status, on the origin's loop. It holds its bytes of the budget until then.
  */
 final class ClientWrite implements Write {
-  private final Origin origin;
+  private final ReplyChannel origin;
   private final long tag;
   private final Request request;
   private final Wait wait;
@@ -35,18 +35,18 @@ final class ClientWrite implements Write {
 
   private final long bytes;
   private final ReplicaService replica;
-  private final Tally tally;
+  private final RequestCounts tally;
   private final ProcedureMeters meters;
   private final long arrivalNanos = System.nanoTime();
   private boolean answered;
 
   /** Throws if the request is malformed. */
   ClientWrite(
-      Origin origin,
+      ReplyChannel origin,
       io.tidemark.wire.v1.Request message,
       long bytes,
       ReplicaService replica,
-      Tally tally,
+      RequestCounts tally,
       ProcedureMeters meters) {
     WriteRequest write = message.getWrite();
     this.origin = origin;
@@ -120,7 +120,7 @@ final class ClientWrite implements Write {
 
   @Override
   public void refused(TidemarkException reason) {
-    origin.mailbox().post(() -> finish(replica.standing().finalForm(reason)));
+    origin.mailbox().post(() -> finish(replica.replicaStatus().finalForm(reason)));
   }
 
   /** A large result counts as an untaken reply already while it waits for the loop. */

@@ -5,13 +5,13 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
-import io.tidemark.server.front.request.Visit;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.wire.v1.FeedPage;
 import java.util.List;
 import java.util.Optional;
@@ -98,18 +98,18 @@ final class Feed implements Source<FeedPage> {
 
   private Optional<FeedPage> read() {
     check.accept(caller);
-    Standing standing = sources.replica().standing();
-    standing.requireServing();
+    ReplicaStatus replicaStatus = sources.replica().replicaStatus();
+    replicaStatus.requireServing();
 
     TxId after = position.join();
     var page = new FeedPageBuilder(caller.principal(), tables, after);
     // Pages that the caller has not taken count against its share, so its feeds wait for it.
     boolean hasRoom = caller.account().bufferBytes().isWithinShare();
-    try (var access = Access.toCommitted(caller, sources)) {
+    try (var access = ReadRights.toCommitted(caller, sources)) {
       if (delivered == null) {
         tables.forEach(table -> requireKnown(table, access));
       }
-      for (Entry entry : hasRoom ? entriesAfter(after, standing) : List.<Entry>of()) {
+      for (LogEntry entry : hasRoom ? entriesAfter(after, replicaStatus) : List.<LogEntry>of()) {
         if (!page.add(entry, access)) {
           break;
         }
@@ -118,14 +118,14 @@ final class Feed implements Source<FeedPage> {
     long nowNanos = System.nanoTime();
     TxId through = page.through();
     boolean moved = !through.equals(delivered);
-    boolean behind = through.seqno() < standing.committed().seqno();
+    boolean behind = through.seqno() < replicaStatus.committed().seqno();
     failIfStuck(moved ? null : obstacle(behind && hasRoom), nowNanos);
     Optional<FeedPage> built = Optional.empty();
     if (moved || pageDue || nowNanos - pageAtNanos >= HEARTBEAT_NANOS / 2) {
       built = Optional.of(page.build());
       delivered = through;
       pageAtNanos = nowNanos;
-      pageDue = built.get().getSerializedSize() >= Visit.UNIT_BYTES / 2;
+      pageDue = built.get().getSerializedSize() >= CallContext.UNIT_BYTES / 2;
     }
     if (pageDue || (behind && moved)) {
       position = CompletableFuture.completedFuture(through);
@@ -138,16 +138,16 @@ final class Feed implements Source<FeedPage> {
   }
 
   /** About a page of the committed entries after a version, as far as the disk has them. */
-  static List<Entry> committedEntries(LogReader log, TxId after, Standing standing) {
-    if (after.seqno() >= standing.committed().seqno()) {
+  static List<LogEntry> committedEntries(LogReader log, TxId after, ReplicaStatus replicaStatus) {
+    if (after.seqno() >= replicaStatus.committed().seqno()) {
       return List.of();
     }
     // The disk may still hold a deposed leader's entry where a committed one now belongs.
     return log.read(after.seqno(), FeedPageBuilder.PAGE_BYTES).stream()
         .takeWhile(
             entry ->
-                entry.lastSeqno() <= standing.committed().seqno()
-                    && standing.terms().termAt(entry.lastSeqno()) == entry.term())
+                entry.lastSeqno() <= replicaStatus.committed().seqno()
+                    && replicaStatus.terms().termAt(entry.lastSeqno()) == entry.term())
         .toList();
   }
 
@@ -156,7 +156,7 @@ final class Feed implements Source<FeedPage> {
    * prefix claims can be known to be a mistake. A record table that a version has left out is none,
    * though its rows may all be in the archive.
    */
-  private void requireKnown(String table, Access access) {
+  private void requireKnown(String table, ReadRights access) {
     String prefix = table.substring(0, table.indexOf('.') + 1);
     List<String> siblings =
         access.catalog().tables().stream()
@@ -192,9 +192,9 @@ final class Feed implements Source<FeedPage> {
     }
   }
 
-  private List<Entry> entriesAfter(TxId after, Standing standing) {
+  private List<LogEntry> entriesAfter(TxId after, ReplicaStatus replicaStatus) {
     try {
-      return committedEntries(log, after, standing);
+      return committedEntries(log, after, replicaStatus);
     } catch (TrimmedException _) {
       TxId oldest = log.base();
       throw TidemarkException.about(

@@ -6,14 +6,14 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.TableDrop;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
 import io.tidemark.wire.Wire;
@@ -62,9 +62,9 @@ final class FeedPageBuilder {
   }
 
   /** Adds the entry's transactions, and says whether there is room for more. */
-  boolean add(Entry entry, Access access) {
-    if (entry.kind() == Entry.Kind.DATA) {
-      batch.open(new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
+  boolean add(LogEntry entry, ReadRights access) {
+    if (entry.kind() == LogEntry.Kind.DATA) {
+      batch.open(new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
       spaces.clear();
       while (batch.nextTransaction()) {
         if (bytes >= PAGE_BYTES) {
@@ -81,7 +81,7 @@ final class FeedPageBuilder {
     return page.setThrough(Wire.version(through)).build();
   }
 
-  private void addTransaction(TxId id, Access access) {
+  private void addTransaction(TxId id, ReadRights access) {
     boolean isNew = id.seqno() > through.seqno();
     FeedTransaction.Builder transaction = null;
     // Even a transaction that was delivered before is read, for the spaces that it numbers.
@@ -138,7 +138,7 @@ final class FeedPageBuilder {
     }
   }
 
-  private Optional<Table> tableOf(Space space, Access access) {
+  private Optional<Table> tableOf(Space space, ReadRights access) {
     String name = space.name();
     // The rows of the ledger's time only repeat the transaction's own.
     boolean isTable =
@@ -151,7 +151,7 @@ final class FeedPageBuilder {
   }
 
   /** A feed cannot come back to what it leaves out, so a plain table keeps its rule in a drop. */
-  private Table followed(String name, Access access) {
+  private Table followed(String name, ReadRights access) {
     Catalog catalog = access.catalog().latest();
     return !reader.readsEverything()
             && catalog.isRetired(name)
@@ -161,7 +161,7 @@ final class FeedPageBuilder {
   }
 
   /** The write that the batch is at, or null if the reader may not see it. */
-  private @Nullable Change change(Table table, Access access) {
+  private @Nullable Change change(Table table, ReadRights access) {
     Bytes key = Space.userKey(batch.copyKey());
     if (!access.allows(table.readRule(), key)) {
       return null;

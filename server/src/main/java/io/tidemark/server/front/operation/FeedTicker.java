@@ -1,13 +1,13 @@
 package io.tidemark.server.front.operation;
 
 import io.tidemark.api.TxId;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,27 +60,28 @@ public final class FeedTicker {
   }
 
   /** Call it from one thread at a time. It reads the disk. */
-  public void tick(Standing standing, long nowNanos) {
+  public void tick(ReplicaStatus replicaStatus, long nowNanos) {
     if (nowNanos - heartbeatAtNanos >= 0) {
       heartbeatAtNanos = nowNanos + HEARTBEAT.toNanos();
       wake(_ -> true);
     }
     wake(
         waiter ->
-            waiter.tables().isEmpty() && waiter.position().seqno() < standing.committed().seqno());
+            waiter.tables().isEmpty()
+                && waiter.position().seqno() < replicaStatus.committed().seqno());
     try {
-      examine(standing);
+      examine(replicaStatus);
     } catch (TrimmedException _) {
       wake(_ -> true); // This node has installed a checkpoint. Each feed finds out for itself.
     }
   }
 
-  private void examine(Standing standing) {
+  private void examine(ReplicaStatus replicaStatus) {
     TxId from = examined();
-    while (from != null && from.seqno() < standing.committed().seqno()) {
+    while (from != null && from.seqno() < replicaStatus.committed().seqno()) {
       Set<String> written = new HashSet<>();
       TxId through = from;
-      for (Entry entry : Feed.committedEntries(log, from, standing)) {
+      for (LogEntry entry : Feed.committedEntries(log, from, replicaStatus)) {
         noteTables(entry, written);
         through = entry.lastId();
       }
@@ -117,9 +118,9 @@ public final class FeedTicker {
     }
   }
 
-  private void noteTables(Entry entry, Set<String> written) {
-    if (entry.kind() == Entry.Kind.DATA) {
-      batch.open(new Batch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
+  private void noteTables(LogEntry entry, Set<String> written) {
+    if (entry.kind() == LogEntry.Kind.DATA) {
+      batch.open(new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
       int spaces = 0;
       while (batch.next()) {
         if (batch.spaceIndex() == spaces) {

@@ -37,7 +37,7 @@ final class IndexPage {
     page = new PageWriter(limit, false, _ -> Objects.requireNonNull(last).encode());
   }
 
-  PageWriter read(Snapshot snapshot, Access access, Table table, Index index) {
+  PageWriter read(Snapshot snapshot, ReadRights access, Table table, Index index) {
     access.requireIndexKeys(index, indexKeys);
     StoredTable stored = snapshot.withIndexes(table);
     stored.scanEntries(

@@ -9,15 +9,15 @@ import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
+import io.tidemark.replica.start.Readiness;
+import io.tidemark.replica.start.ReadyCheck;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.status.Report;
+import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.PendingAge;
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.metrics.Waits;
-import io.tidemark.server.replica.Report;
-import io.tidemark.server.replica.Standing;
-import io.tidemark.server.replica.start.Readiness;
-import io.tidemark.server.replica.start.ReadyCheck;
-import io.tidemark.server.time.MajorityClock;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineStats;
@@ -54,7 +54,7 @@ public final class NodeStatuses {
 
   private final Supplier<NodeConfig> config;
   private final Sources sources;
-  private final Tally tally;
+  private final RequestCounts tally;
   private final LongSupplier sentBytes;
   private final LongSupplier connections;
 
@@ -68,7 +68,7 @@ public final class NodeStatuses {
   public NodeStatuses(
       Supplier<NodeConfig> config,
       Sources sources,
-      Tally tally,
+      RequestCounts tally,
       LongSupplier sentBytes,
       LongSupplier connections) {
     this.config = config;
@@ -96,7 +96,7 @@ public final class NodeStatuses {
 
   /** Call it every {@link PendingAge#PERIOD}. */
   public synchronized void samplePending() {
-    Standing now = sources.replica().standing();
+    ReplicaStatus now = sources.replica().replicaStatus();
     pendingAge.note(System.nanoTime(), now.applied().seqno(), now.committed().seqno());
   }
 
@@ -144,7 +144,7 @@ public final class NodeStatuses {
   private NodeStatus describe(Report report) {
     samplePending();
     NodeConfig node = config.get();
-    Standing standing = report.standing();
+    ReplicaStatus replicaStatus = report.replicaStatus();
     List<ApplicationStatus> applications = sources.applications().get();
     Readiness readiness =
         report
@@ -163,17 +163,17 @@ public final class NodeStatuses {
             .setIncarnation(node.incarnation())
             .setRegion(node.self().region())
             .setRole(report.role())
-            .setLeader(Objects.requireNonNullElse(standing.leader(), ""))
-            .setTerm(standing.term())
-            .setApplied(Wire.version(standing.applied()))
-            .setCommitted(Wire.version(standing.committed()))
+            .setLeader(Objects.requireNonNullElse(replicaStatus.leader(), ""))
+            .setTerm(replicaStatus.term())
+            .setApplied(Wire.version(replicaStatus.applied()))
+            .setCommitted(Wire.version(replicaStatus.committed()))
             .setDurable(Wire.version(report.durable()))
-            .setPending(standing.applied().seqno() - standing.committed().seqno())
+            .setPending(replicaStatus.applied().seqno() - replicaStatus.committed().seqno())
             .setOldestPendingMs(pendingAge.at(System.nanoTime()).toMillis())
             .setWritable(report.writable())
             .setFailuresSurvivable(report.failuresSurvivable())
             .setLimitedBy(limit(report))
-            .setConfirmed(standing.serving())
+            .setConfirmed(replicaStatus.serving())
             .setHasLease(report.hasLease())
             .setOldestAvailable(Wire.version(sources.history().oldest()))
             .setPins(pins.size())
@@ -188,14 +188,14 @@ public final class NodeStatuses {
       clocks.setOwnMs(clock.ownMillis()).setMajorityMs(clock.millis());
       clock.ledger().reading().ifPresent(clocks::setLedgerMs);
     }
-    Optional.ofNullable(standing.stop()).map(NodeStatuses::stop).ifPresent(status::setStop);
+    Optional.ofNullable(replicaStatus.stop()).map(NodeStatuses::stop).ifPresent(status::setStop);
     pins.stream().findFirst().map(Wire::version).ifPresent(status::setOldestPin);
     node.members().forEach(member -> status.addReplicas(progress(describe(member), report)));
     report.members().stream()
         .filter(member -> node.member(member.name()).isEmpty())
         .map(member -> Replica.newBuilder().setName(member.name()).build())
         .forEach(member -> status.addUnlistedReplicas(progress(member, report)));
-    Ancestry ancestry = standing.ancestry();
+    Ancestry ancestry = replicaStatus.ancestry();
     if (ancestry != null) {
       status.setHistory(ancestry.id().hex());
       for (Ancestry.Ancestor each : ancestry.ancestors()) {
@@ -217,7 +217,7 @@ public final class NodeStatuses {
     if (report.writable() && awaitsConfirmation()) {
       return Revocations.UNCONFIRMED;
     }
-    long committedTerm = report.standing().committed().term();
+    long committedTerm = report.replicaStatus().committed().term();
     if (committedTerm > 0 && committedTerm < config.get().incarnation()) {
       return "it was made by init --from, and started without a restore; begin again with init";
     }

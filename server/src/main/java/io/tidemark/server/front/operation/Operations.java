@@ -14,11 +14,11 @@ import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.heads.Heads;
 import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Failures;
-import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.front.request.ClientErrors;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.server.identity.Identity;
-import io.tidemark.store.Rights;
+import io.tidemark.store.rights.Rights;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.FeedPage;
@@ -35,9 +35,9 @@ public final class Operations {
   private final Revocations revocations;
   private final FeedTicker feedTicker;
   private final NodeStatuses nodeStatuses;
-  private final Tally tally;
+  private final RequestCounts tally;
   private final Heads heads;
-  private final Versions versions;
+  private final ReadVersions versions;
   private final Writes writes;
   private final Reads reads;
   private final TimeWaits timeWaits;
@@ -56,7 +56,7 @@ public final class Operations {
       FeedTicker feedTicker,
       Forwarder forwarder,
       NodeStatuses nodeStatuses,
-      Tally tally,
+      RequestCounts tally,
       Heads heads) {
     this.heads = heads;
     this.sources = sources;
@@ -65,7 +65,7 @@ public final class Operations {
     this.feedTicker = feedTicker;
     this.nodeStatuses = nodeStatuses;
     this.tally = tally;
-    this.versions = new Versions(sources.replica(), sources.store());
+    this.versions = new ReadVersions(sources.replica(), sources.store());
     this.writes = new Writes(sources.replica(), tally, sources.procedureMeters());
     this.reads = new Reads(sources, versions);
     this.timeWaits = new TimeWaits(sources, versions);
@@ -98,7 +98,7 @@ public final class Operations {
    * Gives the origin exactly one reply, now or later. Call it on the origin's loop, after {@link
    * #check}.
    */
-  public void handle(Origin origin, Request request) {
+  public void handle(ReplyChannel origin, Request request) {
     tally.countRequest(request.getOperationCase());
     try {
       Limits.require("a request's size", request.getSerializedSize(), Limits.REQUEST_BYTES);
@@ -112,12 +112,12 @@ public final class Operations {
       if (request.hasWrite()) {
         tally.identities().refused(origin.caller().principal());
       }
-      tally.fail(origin, request.getTag(), Failures.explain(e));
+      tally.fail(origin, request.getTag(), ClientErrors.explain(e));
     }
   }
 
   /** As {@link #handle}, for a request that another node has passed on. It checks the caller. */
-  public void handleForwarded(Origin origin, Request request) {
+  public void handleForwarded(ReplyChannel origin, Request request) {
     try {
       check(origin.caller());
       handle(origin, request);
@@ -139,7 +139,7 @@ public final class Operations {
     }
     var reading =
         new Reading(request.getFromArchive(), request.getAppendsOnly(), request.getSinceMs());
-    LogReader log = sources.archive().log(() -> sources.replica().standing().terms(), reading);
+    LogReader log = sources.archive().log(() -> sources.replica().replicaStatus().terms(), reading);
     var after = versions.committed(request.hasAfter() ? request.getAfter() : null);
     return new Feed(
         sources, log, feedTicker, caller, Set.copyOf(request.getTablesList()), after, this::check);
@@ -150,7 +150,7 @@ public final class Operations {
     return backups.start(caller, request);
   }
 
-  private void answer(Origin origin, Request request, long bytes) {
+  private void answer(ReplyChannel origin, Request request, long bytes) {
     FairBudget.Share budget = origin.caller().account().readBytes();
     if (!budget.hasRoomFor(bytes)) {
       throw Tasks.overloaded("reads");
@@ -169,12 +169,12 @@ public final class Operations {
                     .postReply(
                         origin.caller(), built.getSerializedSize(), () -> origin.reply(built));
               } else {
-                origin.mailbox().post(() -> tally.fail(origin, tag, Failures.explain(thrown)));
+                origin.mailbox().post(() -> tally.fail(origin, tag, ClientErrors.explain(thrown)));
               }
             });
   }
 
-  private CompletableFuture<Reply.Builder> run(Origin origin, Request request) {
+  private CompletableFuture<Reply.Builder> run(ReplyChannel origin, Request request) {
     Caller caller = origin.caller();
     Reply.Builder reply = Reply.newBuilder();
     return switch (request.getOperationCase()) {
@@ -258,7 +258,7 @@ public final class Operations {
 
   /** Unlike {@link #check}, this goes by the watermark of now, and may read the store. */
   private Caller stillAdmitted(Caller caller) {
-    Access.toCommitted(caller, sources).close();
+    ReadRights.toCommitted(caller, sources).close();
     return caller;
   }
 

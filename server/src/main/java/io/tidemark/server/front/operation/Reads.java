@@ -14,17 +14,17 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.front.admission.FairPool;
 import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Origin;
-import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
-import io.tidemark.store.Rights;
-import io.tidemark.store.RuleReader;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
+import io.tidemark.store.rights.Rights;
+import io.tidemark.store.rights.RuleReader;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Result;
 import io.tidemark.wire.Wire;
@@ -58,18 +58,18 @@ final class Reads {
 
   private final ReplicaService replica;
   private final Sources sources;
-  private final Versions versions;
+  private final ReadVersions versions;
   private final RecordScans recordScans;
   private final ReadAhead readAhead = new ReadAhead();
 
-  Reads(Sources sources, Versions versions) {
+  Reads(Sources sources, ReadVersions versions) {
     this.replica = sources.replica();
     this.sources = sources;
     this.versions = versions;
     this.recordScans = new RecordScans(sources);
   }
 
-  CompletableFuture<GetReply> get(Origin origin, GetRequest request) {
+  CompletableFuture<GetReply> get(ReplyChannel origin, GetRequest request) {
     Limits.require("the number of keys in a get", request.getKeysCount(), Limits.PAGE_ROWS);
     boolean mayWait = RecordScans.mayReplay(request);
     return read(
@@ -96,7 +96,7 @@ final class Reads {
         });
   }
 
-  CompletableFuture<QueryReply> query(Origin origin, QueryRequest request) {
+  CompletableFuture<QueryReply> query(ReplyChannel origin, QueryRequest request) {
     Principal caller = origin.caller().principal();
     var call =
         new Operation.Call(
@@ -115,7 +115,7 @@ final class Reads {
         });
   }
 
-  Result answer(Access access, Snapshot data, Principal caller, Operation.Call call) {
+  Result answer(ReadRights access, Snapshot data, Principal caller, Operation.Call call) {
     if (!caller.readsEverything()) {
       if (call.procedure().equals(HotKeysQuery.PROCEDURE)) {
         // Its keys are the last minute's at any version, so that version's rules must not decide.
@@ -135,7 +135,7 @@ final class Reads {
    * undone.
    */
   private void requireAllowedAtWatermark(
-      Access access, Snapshot data, Principal caller, Operation.Call call) {
+      ReadRights access, Snapshot data, Principal caller, Operation.Call call) {
     long ahead = data.version().seqno() - access.watermark().seqno();
     if (ahead == 0) {
       return;
@@ -158,7 +158,7 @@ final class Reads {
     return catalog.hasProcedure(call.procedure()) && catalog.procedure(call.procedure()).isQuery();
   }
 
-  CompletableFuture<WriteReply> lookUp(Origin origin, LookUpRequest request) {
+  CompletableFuture<WriteReply> lookUp(ReplyChannel origin, LookUpRequest request) {
     Bytes id = Wire.bytes(request.getRequestId());
     return read(
         origin,
@@ -170,11 +170,11 @@ final class Reads {
         });
   }
 
-  CompletableFuture<Page> scan(Origin origin, ScanRequest request) {
+  CompletableFuture<Page> scan(ReplyChannel origin, ScanRequest request) {
     return readAhead.page(origin.caller().principal(), request, wanted -> readPage(origin, wanted));
   }
 
-  private CompletableFuture<Page> readPage(Origin origin, ScanRequest request) {
+  private CompletableFuture<Page> readPage(ReplyChannel origin, ScanRequest request) {
     KeyRange range = Wire.range(request.getRange());
     boolean packed = request.getPacked();
     int limit = rowLimit(request.getLimit(), packed ? Limits.PACKED_PAGE_ROWS : Limits.PAGE_ROWS);
@@ -208,7 +208,7 @@ final class Reads {
         });
   }
 
-  CompletableFuture<Page> index(Origin origin, IndexRequest request) {
+  CompletableFuture<Page> index(ReplyChannel origin, IndexRequest request) {
     int limit = rowLimit(request.getLimit());
     var page = new IndexPage(request, limit);
     return read(
@@ -233,25 +233,28 @@ final class Reads {
   }
 
   /** Refuses to produce a large reply for a client that is not taking those it has. */
-  static void requireRoom(Origin origin) {
+  static void requireRoom(ReplyChannel origin) {
     if (origin.isBackedUp() || !origin.caller().account().bufferBytes().isWithinShare()) {
       throw Tasks.overloaded("replies");
     }
   }
 
   private <T> CompletableFuture<T> read(
-      Origin origin, ReadOptions options, int rows, BiFunction<Access, Snapshot, T> body) {
+      ReplyChannel origin,
+      ReadOptions options,
+      int rows,
+      BiFunction<ReadRights, Snapshot, T> body) {
     return read(origin, options, List.of(), rows, body);
   }
 
   /** The same, once some IDs are Committed. */
   private <T> CompletableFuture<T> read(
-      Origin origin,
+      ReplyChannel origin,
       ReadOptions options,
       List<Version> committed,
       int rows,
-      BiFunction<Access, Snapshot, T> body) {
-    Versions.Choice choice = versions.choose(options);
+      BiFunction<ReadRights, Snapshot, T> body) {
+    ReadVersions.Choice choice = versions.choose(options);
     CompletableFuture<?> ready = choice.ready();
     for (Version id : committed) {
       ready = ready.thenCompose(_ -> versions.committed(id));
@@ -262,7 +265,7 @@ final class Reads {
         () -> {
           requireRoom(origin);
           try (Snapshot snapshot = choice.open().get();
-              var access = Access.to(snapshot, origin.caller(), sources)) {
+              var access = ReadRights.to(snapshot, origin.caller(), sources)) {
             origin.requireOwnWrites(snapshot.version(), options);
             return body.apply(access, snapshot);
           } catch (TidemarkException e) {
@@ -274,10 +277,10 @@ final class Reads {
   /** The store's rollback is local: what it undid may yet commit, so it is not called Invalid. */
   private TidemarkException vouched(TidemarkException error) {
     if (error.code() != ErrorCode.ROLLED_BACK) {
-      return replica.standing().finalForm(error);
+      return replica.replicaStatus().finalForm(error);
     }
     TxId version = error.version().orElse(TxId.ZERO);
-    return replica.standing().finalStatus(version) == TxStatus.INVALID
+    return replica.replicaStatus().finalStatus(version) == TxStatus.INVALID
         ? error
         : TidemarkException.unavailable("the leader changed during this read; try again");
   }

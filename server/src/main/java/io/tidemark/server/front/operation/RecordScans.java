@@ -9,15 +9,15 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.log.Entry;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.server.archive.Reading;
 import io.tidemark.store.AppendedSpan;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.ScanRequest;
@@ -129,9 +129,9 @@ final class RecordScans {
     Space space = Space.of(table);
     var reader = new BatchReader();
     long last = after;
-    for (Entry entry : committedAfter(after)) {
-      byte[] payload = entry.kind() == Entry.Kind.DATA ? entry.payload() : Bytes.EMPTY.array();
-      reader.open(new Batch(entry.term(), entry.firstSeqno(), entry.count(), payload));
+    for (LogEntry entry : committedAfter(after)) {
+      byte[] payload = entry.kind() == LogEntry.Kind.DATA ? entry.payload() : Bytes.EMPTY.array();
+      reader.open(new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), payload));
       while (reader.next() && reader.seqno() <= through) {
         Bytes key = space.contains(reader.keyArray()) ? Space.userKey(reader.copyKey()) : null;
         if (key != null && reader.seqno() > after && range.contains(key)) {
@@ -146,11 +146,11 @@ final class RecordScans {
     return last;
   }
 
-  private List<Entry> committedAfter(long seqno) {
+  private List<LogEntry> committedAfter(long seqno) {
     try {
       // The disk may still hold a deposed leader's entry where a committed one now belongs.
-      var terms = sources.replica().standing().terms();
-      List<Entry> entries =
+      var terms = sources.replica().replicaStatus().terms();
+      List<LogEntry> entries =
           sources.archive().log(() -> terms, Reading.APPENDS).read(seqno, LOG_BYTES).stream()
               .takeWhile(entry -> terms.termAt(entry.lastSeqno()) == entry.term())
               .toList();

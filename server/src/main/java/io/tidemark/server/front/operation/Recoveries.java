@@ -6,19 +6,19 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.RecoveryPlan;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.Missing;
+import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Failures;
-import io.tidemark.server.front.request.Origin;
+import io.tidemark.server.front.request.ClientErrors;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.identity.Identity;
-import io.tidemark.store.Rights;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.rights.Rights;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.RecoverRequest;
@@ -70,7 +70,7 @@ final class Recoveries {
   }
 
   /** The caller's role has been checked. */
-  CompletableFuture<AdminReply> recover(Origin origin, Request request) {
+  CompletableFuture<AdminReply> recover(ReplyChannel origin, Request request) {
     RecoverRequest asked = request.getRecover();
     Set<String> named = namesIn(asked);
     Caller caller = origin.caller();
@@ -117,7 +117,7 @@ final class Recoveries {
                 return new Gathered(Sets.union(asked, archived), "");
               }
               // The roll call would wait for such an archive anyway. Any other must not block it.
-              String why = Failures.explain(thrown).getMessage();
+              String why = ClientErrors.explain(thrown).getMessage();
               if (sources.archive().evidence().state() == ArchiveEvidence.State.NOT_REACHED) {
                 throw TidemarkException.unavailable(
                     "the archive's revocations cannot be read (%s); mend it, or run 'tidemark archive waive'"
@@ -128,7 +128,11 @@ final class Recoveries {
   }
 
   private CompletableFuture<String> goOn(
-      RecoveryPlan planned, Origin origin, Set<String> named, List<TxId> lost, Gathered known) {
+      RecoveryPlan planned,
+      ReplyChannel origin,
+      Set<String> named,
+      List<TxId> lost,
+      Gathered known) {
     List<String> peers = planned.peers();
     var request =
         RecoverRequest.newBuilder()
@@ -224,12 +228,12 @@ final class Recoveries {
   /** With no leader, a revocation may be Committed without this node's knowing so. */
   private void requireNoRevocation(Caller caller) {
     try (Snapshot head = sources.store().snapshot()) {
-      Access.to(head, caller, sources).close();
+      ReadRights.to(head, caller, sources).close();
     }
   }
 
   private CompletableFuture<Map<String, Survivor>> askAll(
-      List<String> peers, Origin origin, RecoverRequest asked) {
+      List<String> peers, ReplyChannel origin, RecoverRequest asked) {
     Request request = Request.newBuilder().setRecover(asked).build();
     Map<String, Survivor> answers = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
@@ -242,12 +246,12 @@ final class Recoveries {
         .thenApply(_ -> answers);
   }
 
-  private CompletableFuture<Reply> ask(String peer, Origin origin, Request request) {
+  private CompletableFuture<Reply> ask(String peer, ReplyChannel origin, Request request) {
     return forwarder
         .forwardTo(peer, origin.caller(), request)
         .exceptionally(
             thrown -> {
-              TidemarkException failure = Failures.explain(thrown);
+              TidemarkException failure = ClientErrors.explain(thrown);
               throw failure.code() == ErrorCode.UNKNOWN
                   ? TidemarkException.unavailable(peer + " did not check the request; ask again")
                   : failure;

@@ -2,8 +2,8 @@ package io.tidemark.server.front.operation;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -28,13 +28,13 @@ public final class Revoker {
   /** Call it several times a second, from one thread at a time. It reads the store. */
   public void refresh() {
     boolean isIdle = inFlight.isDone();
-    Standing standing = replica.standing();
-    revocations.refresh(standing.committed());
-    if (standing.serving()) {
+    ReplicaStatus replicaStatus = replica.replicaStatus();
+    revocations.refresh(replicaStatus.committed());
+    if (replicaStatus.serving()) {
       revocations.setComplete(true);
     }
     // A node that has not caught up may only have yet to read the rows.
-    if (!isIdle || !standing.serving() || !replica.hasLease()) {
+    if (!isIdle || !replicaStatus.serving() || !replica.hasLease()) {
       return;
     }
     List<String> lost = revocations.missing(ROWS_PER_WRITE);

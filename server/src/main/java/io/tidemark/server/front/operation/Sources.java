@@ -1,15 +1,15 @@
 package io.tidemark.server.front.operation;
 
 import io.tidemark.log.LogReader;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.metrics.ProcedureMeters;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.time.MajorityClock;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.history.History;
-import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.wire.v1.ApplicationStatus;
 import java.util.List;
 import java.util.function.Supplier;

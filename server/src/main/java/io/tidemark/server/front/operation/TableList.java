@@ -36,13 +36,13 @@ final class TableList {
 
   private final Sources sources;
   private final Principal caller;
-  private final Access access;
+  private final ReadRights access;
   private final View view;
   private final Snapshot snapshot;
   private final Set<String> active;
 
   private TableList(
-      Sources sources, Principal caller, Access access, View view, Snapshot snapshot) {
+      Sources sources, Principal caller, ReadRights access, View view, Snapshot snapshot) {
     this.sources = sources;
     this.caller = caller;
     this.access = access;
@@ -55,7 +55,7 @@ final class TableList {
   }
 
   static CompletableFuture<TablesReply> read(
-      Sources sources, Versions versions, Caller caller, TablesRequest request) {
+      Sources sources, ReadVersions versions, Caller caller, TablesRequest request) {
     String after = request.getNext().isEmpty() ? "" : Names.require("table", request.getNext());
     CompletableFuture<TxId> at =
         request.hasAt() ? versions.drained(request.getAt()) : versions.drainedSinceNow();
@@ -65,7 +65,7 @@ final class TableList {
         () -> {
           View view = sources.engine().viewAt(at.join());
           try (Snapshot snapshot = Snapshot.of(view);
-              var access = Access.toCommitted(caller, sources)) {
+              var access = ReadRights.toCommitted(caller, sources)) {
             return new TableList(sources, caller.principal(), access, view, snapshot).page(after);
           }
         });

@@ -3,9 +3,9 @@ package io.tidemark.server.front.operation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.api.procedure.Transaction;
-import io.tidemark.server.front.request.Origin;
-import io.tidemark.server.time.Ticks;
-import io.tidemark.store.txn.Reach;
+import io.tidemark.replica.time.Ticks;
+import io.tidemark.server.front.request.ReplyChannel;
+import io.tidemark.store.txn.time.Reach;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.QueryReply;
 import io.tidemark.wire.v1.QueryRequest;
@@ -29,16 +29,16 @@ final class TimeWaits {
   private static final int MOST_TICKS = 3;
 
   private final Sources sources;
-  private final Versions versions;
+  private final ReadVersions versions;
   private final Ticks ticks;
 
-  TimeWaits(Sources sources, Versions versions) {
+  TimeWaits(Sources sources, ReadVersions versions) {
     this.sources = sources;
     this.versions = versions;
     this.ticks = new Ticks(sources.replica(), sources.store());
   }
 
-  CompletableFuture<QueryReply> query(Origin origin, QueryRequest request) {
+  CompletableFuture<QueryReply> query(ReplyChannel origin, QueryRequest request) {
     var missed = new AtomicReference<Instant>();
     var committedMillis = new AtomicLong();
     Reach noting =
@@ -61,7 +61,11 @@ final class TimeWaits {
   }
 
   private CompletableFuture<QueryReply> runPast(
-      Instant time, long committedMillis, Origin origin, QueryRequest request, QueryReply first) {
+      Instant time,
+      long committedMillis,
+      ReplyChannel origin,
+      QueryRequest request,
+      QueryReply first) {
     Duration wait = Reach.waitFor(time, sources.preparer().wallMillis(), committedMillis);
     if (wait == null) {
       return completedFuture(first);
@@ -76,7 +80,8 @@ final class TimeWaits {
         .thenCompose(isPast -> isPast ? run(origin, again, reach) : completedFuture(first));
   }
 
-  private CompletableFuture<QueryReply> run(Origin origin, QueryRequest request, Reach reach) {
+  private CompletableFuture<QueryReply> run(
+      ReplyChannel origin, QueryRequest request, Reach reach) {
     return new Reads(sources.with(sources.preparer().reaching(reach)), versions)
         .query(origin, request);
   }

@@ -5,9 +5,9 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.pace.Pacer;
-import io.tidemark.server.front.admission.Account;
-import io.tidemark.server.front.request.Origin;
-import io.tidemark.server.replica.ReplicaService;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.server.front.admission.IdentityBudget;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.TxReply;
 import io.tidemark.wire.v1.TxRequest;
@@ -25,15 +25,15 @@ final class TxStatuses {
     this.replica = replica;
   }
 
-  CompletableFuture<TxReply> status(Origin origin, TxRequest request) {
+  CompletableFuture<TxReply> status(ReplyChannel origin, TxRequest request) {
     TxId id = Wire.txId(request.getTxid());
     if (id.equals(TxId.ZERO)) {
       throw TidemarkException.about(
           ErrorCode.NOT_FOUND, id, id + " is the empty store, not a transaction");
     }
     // Waiting is what a client should do in place of polling, so it keeps the higher pace.
-    boolean waits = request.getWaitUntilFinal() && replica.standing().finalStatus(id) == null;
-    Account account = origin.caller().account();
+    boolean waits = request.getWaitUntilFinal() && replica.replicaStatus().finalStatus(id) == null;
+    IdentityBudget account = origin.caller().account();
     Pacer pacer = origin.isSingle() && !waits ? account.singlePolls() : account.polls();
     origin.slowDown(pacer.delayNanos(System.nanoTime()));
     CompletableFuture<TxStatus> status =

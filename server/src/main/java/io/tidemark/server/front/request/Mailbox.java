@@ -79,7 +79,7 @@ public final class Mailbox {
 
   /** Posts a task that sends a reply, which counts meanwhile, or readers could run far ahead. */
   public void postReply(Caller caller, int bytes, Runnable send) {
-    if (bytes < Visit.UNIT_BYTES) {
+    if (bytes < CallContext.UNIT_BYTES) {
       post(send);
       return;
     }

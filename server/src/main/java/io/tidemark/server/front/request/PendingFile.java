@@ -2,7 +2,7 @@ package io.tidemark.server.front.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.log.Envelope;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.log.meta.MetaFile;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PendingFile {
   private static final Logger LOG = LoggerFactory.getLogger(PendingFile.class);
-  private static final Envelope FORMAT = new Envelope("TMPW", 1, "list of Pending writes");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMPW", 1, "list of Pending writes");
 
   /** For this long after both files were found damaged, readers are told so. */
   static final Duration DOUBT = Duration.ofDays(1);

@@ -4,7 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.wire.OwnWrites;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  * hide one.
  */
 final class PendingWrites {
-  private final Supplier<Standing> standing;
+  private final Supplier<ReplicaStatus> replicaStatus;
 
   /**
    * Those whose notices a read gets, as {@link PooledWrites} chose them. The narrowest is first.
@@ -60,8 +60,9 @@ final class PendingWrites {
    */
   record Hold(TxId id, CompletableFuture<Void> saved, Runnable end) {}
 
-  PendingWrites(Supplier<Standing> standing, List<OwnWrites> scopes, TxId recalled, Keeper keeper) {
-    this.standing = standing;
+  PendingWrites(
+      Supplier<ReplicaStatus> replicaStatus, List<OwnWrites> scopes, TxId recalled, Keeper keeper) {
+    this.replicaStatus = replicaStatus;
     this.scopes = scopes;
     this.recalled = recalled;
     this.keeper = keeper;
@@ -114,7 +115,7 @@ final class PendingWrites {
     // Whoever names an ID from behind a pool is following its writes itself.
     List<OwnWrites> owed = options.hasAfter() ? scopes.subList(0, 1) : scopes;
     List<TidemarkException> notices = new ArrayList<>(0);
-    Standing now = standing.get();
+    ReplicaStatus now = replicaStatus.get();
     for (OwnWrites own : owed) {
       synchronized (own) {
         settle(own, now);
@@ -153,14 +154,14 @@ final class PendingWrites {
   private void inEach(List<OwnWrites> chosen, Consumer<OwnWrites> action) {
     for (OwnWrites own : chosen) {
       synchronized (own) {
-        settle(own, standing.get());
+        settle(own, replicaStatus.get());
         action.accept(own);
       }
     }
   }
 
   /** Call it with the lock of {@code own}. */
-  static void settle(OwnWrites own, Standing now) {
+  static void settle(OwnWrites own, ReplicaStatus now) {
     for (TxId id = own.oldestUnsettled(); id != null; id = own.oldestUnsettled()) {
       TxStatus status = now.finalStatus(id);
       TidemarkException never = status == null ? now.unanswerable(id) : null;

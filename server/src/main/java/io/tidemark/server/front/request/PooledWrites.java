@@ -7,7 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.wire.OwnWrites;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -148,7 +148,7 @@ public final class PooledWrites {
     }
   }
 
-  private final Supplier<Standing> standing;
+  private final Supplier<ReplicaStatus> replicaStatus;
   private final PendingFile file;
   private final Executor saver;
   private final Map<Principal, Pool> pools = new ConcurrentHashMap<>();
@@ -161,8 +161,8 @@ public final class PooledWrites {
   /**
    * Recalls an earlier start's writes. {@code saver} has one thread, and gets one task at a time.
    */
-  public PooledWrites(Supplier<Standing> standing, Disk dataFolder, Executor saver) {
-    this.standing = standing;
+  public PooledWrites(Supplier<ReplicaStatus> replicaStatus, Disk dataFolder, Executor saver) {
+    this.replicaStatus = replicaStatus;
     this.file = new PendingFile(dataFolder, InstantSource.system());
     this.saver = saver;
     file.text().lines().forEach(line -> recall(List.of(line.split(" ", -1))));
@@ -172,7 +172,7 @@ public final class PooledWrites {
   PendingWrites ofSingle(OwnWrites connection, Principal identity, String source) {
     Pool pool = pool(identity);
     return new PendingWrites(
-        standing,
+        replicaStatus,
         List.of(connection, pool.of(source), pool.shared),
         pool.recalled,
         new Saving(identity, List.of(source, ANY_SOURCE)));
@@ -185,7 +185,7 @@ public final class PooledWrites {
   PendingWrites ofToken(Principal identity, String source, String token) {
     Pool pool = pool(identity);
     return new PendingWrites(
-        standing,
+        replicaStatus,
         List.of(pool.of(TOKEN + token), pool.crowdedOutTokens),
         pool.recalled,
         new Saving(identity, List.of(TOKEN + token, source, ANY_SOURCE)));
@@ -193,7 +193,7 @@ public final class PooledWrites {
 
   /** A session ends with its connection, so nothing of it is kept here. */
   PendingWrites ofSession(OwnWrites connection) {
-    return new PendingWrites(standing, List.of(connection), TxId.ZERO, IN_MEMORY);
+    return new PendingWrites(replicaStatus, List.of(connection), TxId.ZERO, IN_MEMORY);
   }
 
   private Pool pool(Principal identity) {
@@ -242,7 +242,7 @@ public final class PooledWrites {
   private String line(Principal identity, String source, OwnWrites own) {
     List<String> ids = new ArrayList<>();
     synchronized (own) {
-      PendingWrites.settle(own, standing.get());
+      PendingWrites.settle(own, replicaStatus.get());
       own.open().forEach(id -> ids.add(id.toString()));
     }
     return ids.isEmpty()

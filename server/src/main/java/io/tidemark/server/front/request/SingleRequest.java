@@ -18,11 +18,11 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The origin of a single request: a unary gRPC call or an HTTP request. */
-public final class SingleRequest extends Origin {
+public final class SingleRequest extends ReplyChannel {
   /** Without a majority a write stays Pending, and its caller is then told no more than that. */
   private static final Duration WRITE_DEADLINE = Duration.ofSeconds(10);
 
-  private final Visit visit;
+  private final CallContext callContext;
   private final CompletableFuture<Reply> answer = new CompletableFuture<>();
   private volatile @Nullable TxId issued;
   private @Nullable Future<?> deadline;
@@ -33,18 +33,20 @@ public final class SingleRequest extends Origin {
 
   private Reply held = Reply.getDefaultInstance();
 
-  private SingleRequest(Visit visit) {
-    super(visit.caller(), visit.mailbox());
-    this.visit = visit;
+  private SingleRequest(CallContext callContext) {
+    super(callContext.caller(), callContext.mailbox());
+    this.callContext = callContext;
   }
 
-  /** Gives the request to the handler. The reply, a failure too, arrives on the visit's loop. */
+  /**
+   * Gives the request to the handler. The reply, a failure too, arrives on the call context's loop.
+   */
   public static CompletableFuture<Reply> run(
-      Visit visit, Request request, BiConsumer<Origin, Request> handler) {
-    Preconditions.checkState(visit.mailbox().loop().inEventLoop(), "not on the visit's loop");
-    var single = new SingleRequest(visit);
+      CallContext callContext, Request request, BiConsumer<ReplyChannel, Request> handler) {
+    Preconditions.checkState(callContext.mailbox().loop().inEventLoop(), "not on the visit's loop");
+    var single = new SingleRequest(callContext);
     if (request.hasWrite() || request.hasRevoke()) {
-      single.deadline = visit.mailbox().postLater(single::giveUp, WRITE_DEADLINE.toNanos());
+      single.deadline = callContext.mailbox().postLater(single::giveUp, WRITE_DEADLINE.toNanos());
     }
     handler.accept(single, request);
     return single.answer;
@@ -52,8 +54,8 @@ public final class SingleRequest extends Origin {
 
   @Override
   public void reply(Reply reply) {
-    visit.replied(reply);
-    visit.holdOutput(reply.getSerializedSize());
+    callContext.replied(reply);
+    callContext.holdOutput(reply.getSerializedSize());
     if (hold == null) {
       send(reply);
     } else {
@@ -65,7 +67,9 @@ public final class SingleRequest extends Origin {
   /** Ends the hold with this reply, unless it has ended. */
   private void release(Reply reply) {
     if (hold != null) {
-      visit.pendingWrites().release(hold, reply.getWrite().getStatus() == Status.STATUS_PENDING);
+      callContext
+          .pendingWrites()
+          .release(hold, reply.getWrite().getStatus() == Status.STATUS_PENDING);
       hold = null;
       send(reply);
     }
@@ -90,7 +94,7 @@ public final class SingleRequest extends Origin {
   @Override
   public void answeredPending(TxId id) {
     if (!answer.isDone()) {
-      hold = visit.pendingWrites().hold(id);
+      hold = callContext.pendingWrites().hold(id);
     }
   }
 
@@ -110,7 +114,7 @@ public final class SingleRequest extends Origin {
 
   @Override
   public void requireOwnWrites(TxId version, ReadOptions options) {
-    visit.requireOwnWrites(version, options);
+    callContext.requireOwnWrites(version, options);
   }
 
   @Override
@@ -121,7 +125,7 @@ public final class SingleRequest extends Origin {
   @Override
   public boolean isGone() {
     // A write has a deadline, and runs until then even if its caller hangs up.
-    return answer.isDone() || (deadline == null && visit.hasEnded());
+    return answer.isDone() || (deadline == null && callContext.hasEnded());
   }
 
   @Override

@@ -24,7 +24,7 @@ final class Upload implements Subscriber<HttpObject> {
   private static final Duration STALL = Duration.ofSeconds(30);
   private static final byte[] NONE = new byte[0];
 
-  private final Visit visit;
+  private final CallContext callContext;
   private final int maxBytes;
   private final long declaredBytes;
   private final CompletableFuture<HttpData> whole = new CompletableFuture<>();
@@ -32,16 +32,16 @@ final class Upload implements Subscriber<HttpObject> {
   private int length;
   private @Nullable Future<?> stallCheck;
 
-  private Upload(Visit visit, int maxBytes, long declaredBytes) {
-    this.visit = visit;
+  private Upload(CallContext callContext, int maxBytes, long declaredBytes) {
+    this.callContext = callContext;
     this.maxBytes = maxBytes;
     this.declaredBytes = declaredBytes;
   }
 
   /** Fails with a {@link TidemarkException} if the body is too large, has no room, or stalls. */
   static CompletableFuture<HttpData> collect(
-      ServiceRequestContext context, HttpRequest request, Visit visit, int maxBytes) {
-    var upload = new Upload(visit, maxBytes, request.headers().contentLength());
+      ServiceRequestContext context, HttpRequest request, CallContext callContext, int maxBytes) {
+    var upload = new Upload(callContext, maxBytes, request.headers().contentLength());
     request.subscribe(upload, context.eventLoop(), SubscriptionOption.WITH_POOLED_OBJECTS);
     if (!upload.whole.isDone()) {
       upload.watchForStall();
@@ -70,7 +70,7 @@ final class Upload implements Subscriber<HttpObject> {
   @Override
   public void onError(Throwable cause) {
     finish();
-    visit.releaseInput();
+    callContext.releaseInput();
     whole.completeExceptionally(cause);
   }
 
@@ -90,13 +90,13 @@ final class Upload implements Subscriber<HttpObject> {
     if (needed > buffer.length) {
       long capacity =
           declaredBytes >= needed ? declaredBytes : Math.clamp(2L * length, needed, maxBytes);
-      visit.received((int) capacity - buffer.length);
+      callContext.received((int) capacity - buffer.length);
       buffer = Arrays.copyOf(buffer, (int) capacity);
     }
     data.byteBuf().getBytes(data.byteBuf().readerIndex(), buffer, length, data.length());
     length += data.length();
     if (!data.isEndOfStream() && length != declaredBytes) {
-      visit.requireRoom();
+      callContext.requireRoom();
     }
   }
 
@@ -112,7 +112,7 @@ final class Upload implements Subscriber<HttpObject> {
                     "no more of the body came for " + STALL.toSeconds() + " s; send it again"));
           }
         };
-    stallCheck = visit.mailbox().postLater(check, STALL.toNanos());
+    stallCheck = callContext.mailbox().postLater(check, STALL.toNanos());
   }
 
   private void finish() {

@@ -7,10 +7,10 @@ public final class ReadingAccount implements AutoCloseable {
   private final FairPool pool = new FairPool("reader", 1, 0, Duration.ofMinutes(1));
 
   @SuppressWarnings("NullAway")
-  public Account account() {
+  public IdentityBudget account() {
     FairPool.Lane lane = pool.newLane();
     FairBudget.Share bytes = new FairBudget(1024).newShare();
-    return new Account(
+    return new IdentityBudget(
         null, lane, lane, bytes, bytes, bytes, bytes, null, null, null, null, null, null, null);
   }
 

@@ -13,20 +13,20 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Operation;
-import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.HotKeys;
 import io.tidemark.store.window.WindowLimits;
@@ -163,20 +163,21 @@ class ReadsTest {
   private static String ask(
       Principal who, String query, Catalogs catalogs, TxId at, TxId watermark) {
     var store = new Store(new MemoryEngine(), WindowLimits.defaults());
-    store.apply(Batch.empty(BEFORE));
+    store.apply(TxBatch.empty(BEFORE));
     var batch = new BatchWriter();
     batch.begin(ACTIVATION.term(), ACTIVATION.seqno(), 0);
     batch.write(new StoredTable(OWN).key(BUSY).bytes(), new byte[] {1});
     batch.endTransaction();
     store.apply(batch.seal());
-    var standing =
-        new Standing(1, "n", true, true, ACTIVATION, watermark, TermHistory.EMPTY, ACTIVATION, 0);
+    var replicaStatus =
+        new ReplicaStatus(
+            1, "n", true, true, ACTIVATION, watermark, TermHistory.EMPTY, ACTIVATION, 0);
     var replica =
         (ReplicaService)
             Proxy.newProxyInstance(
                 ReplicaService.class.getClassLoader(),
                 new Class<?>[] {ReplicaService.class},
-                (_, method, _) -> method.getName().equals("standing") ? standing : null);
+                (_, method, _) -> method.getName().equals("standing") ? replicaStatus : null);
     var preparer = new Preparer(catalogs);
     var revocations = new Revocations(store, Catalog.of(List.of()));
     var sources =
@@ -194,7 +195,7 @@ class ReadsTest {
             null,
             null);
     try (Snapshot data = store.snapshotAt(at);
-        var access = Access.to(data, new Caller(who, "01", Long.MAX_VALUE, null), sources)) {
+        var access = ReadRights.to(data, new Caller(who, "01", Long.MAX_VALUE, null), sources)) {
       var call = new Operation.Call(query, Bytes.utf8("{}"));
       return new Reads(sources, null).answer(access, data, who, call).json().asUtf8();
     }

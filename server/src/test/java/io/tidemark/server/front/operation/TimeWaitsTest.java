@@ -14,17 +14,17 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
+import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.front.admission.ReadingAccount;
 import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Origin;
-import io.tidemark.server.replica.ReplicaService;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.MemoryEngine;
-import io.tidemark.store.txn.Preparer;
+import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.window.WindowLimits;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Call;
@@ -69,24 +69,24 @@ class TimeWaitsTest {
     var dated = new BatchWriter();
     dated.beginDated(HEAD.term(), HEAD.seqno(), FAR_AHEAD.toEpochMilli(), true);
     dated.endTransaction();
-    Batch head = dated.seal();
+    TxBatch head = dated.seal();
 
     assertThat(ask(View.VIEW_CURRENT, FAR_AHEAD, head, new TxId(1, 1))).isEqualTo("false");
     assertThat(ask(View.VIEW_CURRENT, FAR_AHEAD, head, HEAD)).isEqualTo("true");
   }
 
   private static String ask(View view) {
-    return ask(view, Instant.EPOCH, Batch.empty(HEAD), HEAD);
+    return ask(view, Instant.EPOCH, TxBatch.empty(HEAD), HEAD);
   }
 
   /** A query needs no other parts of a node than these. */
   @SuppressWarnings("NullAway")
-  private static String ask(View view, Instant time, Batch head, TxId committed) {
+  private static String ask(View view, Instant time, TxBatch head, TxId committed) {
     var store = new Store(new MemoryEngine(), WindowLimits.defaults());
-    store.apply(Batch.empty(new TxId(1, 1)));
+    store.apply(TxBatch.empty(new TxId(1, 1)));
     store.apply(head);
     TermHistory terms = TermHistory.EMPTY.with(1, 1).with(2, 2);
-    var standing = new Standing(2, "n", true, true, HEAD, committed, terms, HEAD, 0);
+    var replicaStatus = new ReplicaStatus(2, "n", true, true, HEAD, committed, terms, HEAD, 0);
     var replica =
         (ReplicaService)
             Proxy.newProxyInstance(
@@ -94,7 +94,7 @@ class TimeWaitsTest {
                 new Class<?>[] {ReplicaService.class},
                 (_, method, _) ->
                     switch (method.getName()) {
-                      case "standing" -> standing;
+                      case "standing" -> replicaStatus;
                       case "prepareRead" -> completedFuture(true);
                       case "open" -> store.snapshotAt(HEAD);
                       case "vouch" -> true;
@@ -129,14 +129,14 @@ class TimeWaitsTest {
     try (var reading = new ReadingAccount()) {
       var admin = new Principal("admin", Role.ADMIN);
       var origin =
-          new Origin(new Caller(admin, "01", Long.MAX_VALUE, reading.account()), null) {
+          new ReplyChannel(new Caller(admin, "01", Long.MAX_VALUE, reading.account()), null) {
             @Override
             public void reply(Reply reply) {}
 
             @Override
             public void requireOwnWrites(TxId version, ReadOptions options) {
               if (hasRun.get() && options.getView() == View.VIEW_CURRENT) {
-                throw Standing.rolledBack(UNDONE);
+                throw ReplicaStatus.rolledBack(UNDONE);
               }
             }
           };
@@ -148,7 +148,7 @@ class TimeWaitsTest {
                       .setProcedure("report")
                       .setArguments(Wire.bytes(Bytes.utf8("{}"))))
               .build();
-      var waits = new TimeWaits(sources, new Versions(replica, store));
+      var waits = new TimeWaits(sources, new ReadVersions(replica, store));
       return waits.query(origin, request).join().getResult().toStringUtf8();
     }
   }

@@ -9,7 +9,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
-import io.tidemark.server.replica.Standing;
+import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.wire.OwnWrites;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
@@ -35,7 +35,7 @@ class PooledWritesTest {
 
   private final Queue<Runnable> saves = new ArrayDeque<>();
   private SimulatedDisk disk = new SimulatedDisk(new Random(1));
-  private Standing standing = at(FIRST, "1.5", "1.20");
+  private ReplicaStatus replicaStatus = at(FIRST, "1.5", "1.20");
   private PooledWrites pooled = start();
 
   @Test
@@ -59,7 +59,7 @@ class PooledWritesTest {
     write("2.15");
     restart();
 
-    var failure = Wire.failure(Standing.rolledBack(TxId.parse("1.12")));
+    var failure = Wire.failure(ReplicaStatus.rolledBack(TxId.parse("1.12")));
     request(HERE).observe(Reply.newBuilder().setFailure(failure).build());
     assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
   }
@@ -106,9 +106,9 @@ class PooledWritesTest {
   void aRestartedNodeDoesNotAnswerUntilItHasTheWriteAgain() {
     write("1.8");
     restart();
-    standing = at(FIRST, "1.5", "1.7");
+    replicaStatus = at(FIRST, "1.5", "1.7");
     assertThat(read(HERE)).startsWith("UNAVAILABLE");
-    standing = at(FIRST, "1.5", "1.8");
+    replicaStatus = at(FIRST, "1.5", "1.8");
     assertThat(read(HERE)).isEqualTo("ok");
   }
 
@@ -130,7 +130,7 @@ class PooledWritesTest {
   void aCrashInTheMiddleOfASaveLosesNoEarlierOne() {
     for (int seed = 0; seed < 60; seed++) {
       disk = new SimulatedDisk(new Random(seed));
-      standing = at(FIRST, "1.5", "1.20");
+      replicaStatus = at(FIRST, "1.5", "1.20");
       pooled = start();
       write("1.12");
       disk.failAfter(seed % 6);
@@ -245,7 +245,7 @@ class PooledWritesTest {
   }
 
   private PooledWrites start() {
-    return new PooledWrites(() -> standing, disk, saves::add);
+    return new PooledWrites(() -> replicaStatus, disk, saves::add);
   }
 
   private void restart() {
@@ -262,7 +262,7 @@ class PooledWritesTest {
   }
 
   private void rollBack() {
-    standing = at(FIRST.with(2, 11), "2.11", "2.20");
+    replicaStatus = at(FIRST.with(2, 11), "2.11", "2.20");
   }
 
   private void write(String... ids) {
@@ -290,7 +290,7 @@ class PooledWritesTest {
 
   private String read(PendingWrites request) {
     try {
-      request.requireIn(standing.applied(), ReadOptions.getDefaultInstance(), true);
+      request.requireIn(replicaStatus.applied(), ReadOptions.getDefaultInstance(), true);
       return "ok";
     } catch (TidemarkException e) {
       return e.code() + " " + e.version().orElse(TxId.ZERO);
@@ -301,8 +301,9 @@ class PooledWritesTest {
     return pooled.ofSingle(new OwnWrites(), BANK, source);
   }
 
-  private static Standing at(TermHistory terms, String committed, String applied) {
+  private static ReplicaStatus at(TermHistory terms, String committed, String applied) {
     TxId end = TxId.parse(applied);
-    return new Standing(end.term(), "a", false, true, end, TxId.parse(committed), terms, end, 0);
+    return new ReplicaStatus(
+        end.term(), "a", false, true, end, TxId.parse(committed), terms, end, 0);
   }
 }

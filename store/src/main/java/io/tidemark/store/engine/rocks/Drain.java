@@ -1,7 +1,7 @@
 package io.tidemark.store.engine.rocks;
 
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.rocks.buffer.Coalescer;
 import io.tidemark.store.engine.rocks.buffer.KeyChange;
 import io.tidemark.store.engine.rocks.buffer.Layer;
@@ -29,10 +29,10 @@ final class Drain implements AutoCloseable {
   }
 
   /** Cuts batches into pieces of like size, about {@code mostBytes} at most. */
-  static List<List<Batch>> split(List<Batch> batches, long mostBytes) {
+  static List<List<TxBatch>> split(List<TxBatch> batches, long mostBytes) {
     long total = batches.stream().mapToLong(batch -> batch.payload().length).sum();
     long share = total / (total / mostBytes + 1);
-    List<List<Batch>> pieces = new ArrayList<>();
+    List<List<TxBatch>> pieces = new ArrayList<>();
     int start = 0;
     long bytes = 0;
     for (int i = 0; i < batches.size(); i++) {
@@ -50,7 +50,7 @@ final class Drain implements AutoCloseable {
    * Takes the first batches of a piece, and returns them. They are fewer than all only if they
    * swell, as short writes to a table with a long name do.
    */
-  List<Batch> take(List<Batch> piece, long mostBytes) {
+  List<TxBatch> take(List<TxBatch> piece, long mostBytes) {
     return piece.subList(0, coalescer.fill(piece, mostBytes));
   }
 

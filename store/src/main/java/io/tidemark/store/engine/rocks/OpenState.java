@@ -3,8 +3,8 @@ package io.tidemark.store.engine.rocks;
 import io.tidemark.api.Check;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineException;
@@ -19,7 +19,7 @@ import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Head;
+import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.db.Tuning;
 import io.tidemark.store.engine.rocks.flush.Flusher;
 import io.tidemark.store.engine.rocks.flush.StagedFiles;
@@ -29,7 +29,7 @@ import io.tidemark.store.engine.rocks.read.ReadStates;
 import io.tidemark.store.engine.rocks.read.RocksView;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.record.Expiry;
-import io.tidemark.store.engine.rocks.record.Segments;
+import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.requests.UndatedFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
@@ -83,7 +83,7 @@ final class OpenState implements AutoCloseable {
       LongSupplier pinned,
       LongSupplier freeBytes,
       Set<Shortcut> shortcuts) {
-    Head head = Head.read(database.live());
+    StateHeader head = StateHeader.read(database.live());
     long lastFlush = StagedFiles.recover(database);
     long bufferBytes = Tuning.writeBufferBytes(options.memoryBytes());
     lacksForgottenPayments = ForgottenPayments.areDue(database);
@@ -96,7 +96,7 @@ final class OpenState implements AutoCloseable {
     undated = new UndatedFilter(Tuning.undatedFilterBytes(options.memoryBytes()));
     frontiers = new Frontiers(database.live(), undated);
     retention = new Retention(options, pinned, head.oldest());
-    Segments segments = new Segments(database.live(), bufferBytes);
+    RecordSegments segments = new RecordSegments(database.live(), bufferBytes);
     expiry = new Expiry(database, segments);
 
     hot = new HotCache(Tuning.hotCacheBytes(options.memoryBytes()), head.position().seqno());
@@ -157,21 +157,21 @@ final class OpenState implements AutoCloseable {
         state, version == null ? state.position() : version, retention, expiry, pastSlices);
   }
 
-  void apply(List<Batch> batches) {
+  void apply(List<TxBatch> batches) {
     upkeep.awaitRoom();
     long seqno = position().seqno();
-    List<Batch> fresh = new ArrayList<>(batches.size());
-    for (Batch batch : batches) {
+    List<TxBatch> fresh = new ArrayList<>(batches.size());
+    for (TxBatch batch : batches) {
       if (batch.lastSeqno() > seqno || !fresh.isEmpty()) {
         Check.that(batch.firstSeqno() == seqno + 1, "batches follow", batch.firstSeqno(), seqno);
         seqno = batch.lastSeqno();
         fresh.add(batch);
       }
     }
-    for (List<Batch> piece : Drain.split(fresh, pieceBytes)) {
+    for (List<TxBatch> piece : Drain.split(fresh, pieceBytes)) {
       for (int done = 0; done < piece.size(); ) {
         requireReserve();
-        List<Batch> taken = drain.take(piece.subList(done, piece.size()), 4 * pieceBytes);
+        List<TxBatch> taken = drain.take(piece.subList(done, piece.size()), 4 * pieceBytes);
         applyPiece(taken);
         done += taken.size();
       }
@@ -279,8 +279,8 @@ final class OpenState implements AutoCloseable {
     }
   }
 
-  private Head head() {
-    return new Head(position(), oldest());
+  private StateHeader head() {
+    return new StateHeader(position(), oldest());
   }
 
   private void requireReserve() {
@@ -293,7 +293,7 @@ final class OpenState implements AutoCloseable {
     }
   }
 
-  private void applyPiece(List<Batch> piece) {
+  private void applyPiece(List<TxBatch> piece) {
     if (spillFailed) {
       UndoRun.dropBlocksAfter(position(), database);
       spillFailed = false;

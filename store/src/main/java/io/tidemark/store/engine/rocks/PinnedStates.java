@@ -2,7 +2,7 @@ package io.tidemark.store.engine.rocks;
 
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
-import io.tidemark.store.engine.rocks.db.Failures;
+import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.os.Trees;
 import java.io.File;
 import java.io.IOException;
@@ -90,7 +90,7 @@ final class PinnedStates implements AutoCloseable {
     try {
       Trees.delete(folder);
     } catch (IOException e) {
-      throw Failures.of(e, folder);
+      throw EngineFailures.of(e, folder);
     }
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.store.engine.rocks;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.rocks.buffer.KeyChange;
 import io.tidemark.store.engine.rocks.db.Column;
-import io.tidemark.store.engine.rocks.db.Workers;
+import io.tidemark.store.engine.rocks.db.EngineThreads;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +24,7 @@ final class Priors implements AutoCloseable {
   private static final int LEAST_READS_EACH = 16;
   private static final long HELD_BYTES = 4 << 20;
 
-  private final ExecutorService readers = Workers.named("drain-reader-", READERS);
+  private final ExecutorService readers = EngineThreads.named("drain-reader-", READERS);
 
   /** Shows each change of one table to an action, in order, with its prior, and then drops that. */
   void forEach(
@@ -69,7 +69,7 @@ final class Priors implements AutoCloseable {
       Stream.generate(() -> readers.submit(reading))
           .limit(threads)
           .toList()
-          .forEach(Workers::await);
+          .forEach(EngineThreads::await);
     }
     return Math.min(next.get(), changes.size());
   }

@@ -3,21 +3,21 @@ package io.tidemark.store.engine.rocks;
 import io.tidemark.api.Check;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.store.engine.Refusals;
-import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.View;
-import io.tidemark.store.engine.rocks.db.Checkpoints;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Head;
 import io.tidemark.store.engine.rocks.db.Platform;
-import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.db.StateHeader;
+import io.tidemark.store.engine.rocks.files.Checkpoints;
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -115,8 +115,8 @@ public final class RocksEngine implements Engine {
   }
 
   /** The state's files, for others to read around their damage. */
-  public Remains remains() {
-    return new Remains() {
+  public DamagedState damagedState() {
+    return new DamagedState() {
       @Override
       public Reach reach() {
         return new Reach(flushed(), position());
@@ -148,7 +148,7 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
-  public synchronized void apply(List<Batch> batches) {
+  public synchronized void apply(List<TxBatch> batches) {
     requireOpen();
     state.apply(batches);
   }
@@ -166,7 +166,7 @@ public final class RocksEngine implements Engine {
   /** Makes all that was loaded the durable state at a position, with no history before it. */
   public synchronized void finishLoad(TxId position) {
     var _ = flush();
-    state.database().write(new Head(position, position)::put);
+    state.database().write(new StateHeader(position, position)::put);
     state.database().flush();
     // The caches and the read state know only the position that they were opened at.
     closed = true;

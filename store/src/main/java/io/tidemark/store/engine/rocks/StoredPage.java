@@ -4,51 +4,51 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
-import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.record.Expiry;
-import io.tidemark.store.engine.rocks.record.Segments;
+import io.tidemark.store.engine.rocks.record.RecordSegments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one page of {@link Remains} from RocksDB's files alone, as far as they are sound. */
+/** Reads one page of {@link DamagedState} from RocksDB's files alone, as far as they are sound. */
 final class StoredPage {
   private static final int PAGE_BYTES = 1 << 20;
 
-  private final Remains.Wanted wanted;
+  private final DamagedState.Wanted wanted;
   private final List<Row> rows = new ArrayList<>();
   private long bytes;
   private @Nullable Bytes next;
 
-  private StoredPage(Remains.Wanted wanted) {
+  private StoredPage(DamagedState.Wanted wanted) {
     this.wanted = wanted;
   }
 
-  static Remains.Page read(
-      Database database, Remains.Wanted wanted, Supplier<Remains.Reach> reach) {
+  static DamagedState.Page read(
+      Database database, DamagedState.Wanted wanted, Supplier<DamagedState.Reach> reach) {
     return read(database, database.live(), wanted, reach);
   }
 
   /** The same, with the column's records from a given source. */
-  static Remains.Page read(
+  static DamagedState.Page read(
       Database database,
       RecordSource records,
-      Remains.Wanted wanted,
-      Supplier<Remains.Reach> reach) {
+      DamagedState.Wanted wanted,
+      Supplier<DamagedState.Reach> reach) {
     boolean isFrozen = Family.ofKey(wanted.from().array()) == Family.REQUESTS;
     long floorMillis = isFrozen ? Expiry.storedFloorMillis(database) : 0;
     var least = reach.get().least();
     var page = new StoredPage(wanted);
     page.scan(database.live(), records);
-    return new Remains.Page(
-        page.rows, page.next, new Remains.Reach(least, reach.get().most()), floorMillis);
+    return new DamagedState.Page(
+        page.rows, page.next, new DamagedState.Reach(least, reach.get().most()), floorMillis);
   }
 
   private void scan(RecordReader stored, RecordSource records) {
@@ -56,7 +56,7 @@ final class StoredPage {
     Column column = Column.ofKey(from);
     RecordSource source =
         column == Column.RECORD
-            ? Segments.salvaged(stored).in(records, wanted.after(), wanted.through())
+            ? RecordSegments.salvaged(stored).in(records, wanted.after(), wanted.through())
             : records;
     try {
       source.scan(column, from, new byte[] {from[0], (byte) 0xFF}, false, this::take);

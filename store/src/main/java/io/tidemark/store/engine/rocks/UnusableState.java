@@ -1,18 +1,18 @@
 package io.tidemark.store.engine.rocks;
 
+import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.Refusals;
-import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.ReachFile;
-import io.tidemark.store.engine.rocks.db.SoundTables;
-import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.files.ReachFile;
+import io.tidemark.store.engine.rocks.files.SoundTables;
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** The remains of a state that no engine can run on. It changes nothing in the folder. */
-public final class UnusableState implements Remains, AutoCloseable {
+public final class UnusableState implements DamagedState, AutoCloseable {
   private final Path folder;
   private @Nullable Database database;
   private boolean wasRead;

@@ -7,7 +7,7 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.StateFile;
-import io.tidemark.store.engine.rocks.db.ManifestFile;
+import io.tidemark.store.engine.rocks.files.ManifestFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -8,7 +8,7 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.os.Exit;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.tidemark.store.engine.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import java.io.IOException;

@@ -7,10 +7,10 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
@@ -151,7 +151,7 @@ class MemoryBudgetTest {
     private static final int VALUES = 640;
 
     private final RocksEngine engine;
-    private final List<Batch> batches = new ArrayList<>();
+    private final List<TxBatch> batches = new ArrayList<>();
 
     private Child(RocksEngine engine) {
       this.engine = engine;

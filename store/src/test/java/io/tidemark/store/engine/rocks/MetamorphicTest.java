@@ -10,10 +10,10 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.rocks.read.Shortcut;
@@ -78,7 +78,7 @@ class MetamorphicTest {
       Store tuned = new Store(rig.engine, limits);
       for (int step = 0; step < STEPS; step++) {
         for (int i = operations.nextInt(4); i >= 0; i--) {
-          Batch batch = nextBatch(reference, term, operations, schedule);
+          TxBatch batch = nextBatch(reference, term, operations, schedule);
           reference.apply(batch);
           tuned.apply(batch);
           versions.add(batch.last());
@@ -120,7 +120,7 @@ class MetamorphicTest {
   }
 
   /** One transaction: scattered writes, or a stretch of keys put or deleted. */
-  private static Batch nextBatch(Store reference, long term, Random operations, Random schedule) {
+  private static TxBatch nextBatch(Store reference, long term, Random operations, Random schedule) {
     Space space = anySpace(operations);
     int kind = operations.nextInt(10);
     int first = operations.nextInt(KEYS);

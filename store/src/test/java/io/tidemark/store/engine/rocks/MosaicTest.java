@@ -10,19 +10,19 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
+import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
-import io.tidemark.store.engine.Remains;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.SoundTables;
-import io.tidemark.store.history.Mosaic;
+import io.tidemark.store.engine.rocks.files.SoundTables;
+import io.tidemark.store.history.RangeRepair;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ class MosaicTest {
   private static final int BEHIND = 240;
   private static final int AHEAD = 300;
 
-  private final List<Batch> log = new ArrayList<>();
+  private final List<TxBatch> log = new ArrayList<>();
   private final List<UnusableState> opened = new ArrayList<>();
   private Random random = new Random(1);
   @TempDir Path temp;
@@ -107,7 +107,7 @@ class MosaicTest {
     TxId base = log.get(BEHIND - 1).last();
     List<Row> rows =
         unusable("behind")
-            .read(new Remains.Wanted(Bytes.wrap(RequestKeys.UNDATED.start()), 0, BEHIND))
+            .read(new DamagedState.Wanted(Bytes.wrap(RequestKeys.UNDATED.start()), 0, BEHIND))
             .rows();
     try (var loaded = RocksEngine.open(temp.resolve("loaded"), Rig.SMALLEST)) {
       loaded.load(rows.subList(0, rows.size() / 2));
@@ -172,7 +172,7 @@ class MosaicTest {
 
     try (var running = RocksEngine.open(temp.resolve("ahead"), Rig.SMALLEST)) {
       assertThat(running.damage()).isPresent();
-      assertWhole(rig, running.remains(), unusable("behind"));
+      assertWhole(rig, running.damagedState(), unusable("behind"));
     }
   }
 
@@ -327,11 +327,12 @@ class MosaicTest {
     return bytes;
   }
 
-  private void assertWhole(Rig rig, Remains... sources) throws Exception {
+  private void assertWhole(Rig rig, DamagedState... sources) throws Exception {
     TxId base = log.get(BEHIND - 1).last();
     var options = Rig.SMALLEST.withHistory(Duration.ZERO, 0);
     try (var engine = RocksEngine.open(temp.resolve("whole"), options)) {
-      Mosaic.assemble(List.of(sources), base, (seqno, _) -> List.of(log.get((int) seqno)), engine);
+      RangeRepair.assemble(
+          List.of(sources), base, (seqno, _) -> List.of(log.get((int) seqno)), engine);
     }
     try (var engine = RocksEngine.open(temp.resolve("whole"), Rig.SMALLEST);
         View view = engine.view();
@@ -341,7 +342,7 @@ class MosaicTest {
     }
   }
 
-  private Remains unusable(String replica) {
+  private DamagedState unusable(String replica) {
     opened.add(new UnusableState(temp.resolve(replica)));
     return opened.getLast();
   }

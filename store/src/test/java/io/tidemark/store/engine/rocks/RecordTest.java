@@ -8,12 +8,12 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
@@ -204,9 +204,9 @@ class RecordTest {
         Rig restored = new Rig(temp.resolve("restored"), Rig.SMALLEST)) {
       for (int i = 0; i < 12; i++) {
         append(rig, 5, 10);
-        List<Batch> quiet =
+        List<TxBatch> quiet =
             List.of(
-                new Batch(1, rig.engine.position().seqno() + 1, 1 << (19 + i % 5), new byte[0]));
+                new TxBatch(1, rig.engine.position().seqno() + 1, 1 << (19 + i % 5), new byte[0]));
         rig.engine.apply(quiet);
         rig.model.apply(quiet);
         if (i % 4 == 0) {

@@ -5,17 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
-import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,12 +115,12 @@ public final class Rig implements AutoCloseable {
   }
 
   /** One transaction, applied to the model only. */
-  public Batch prepare(Consumer<BatchWriter> writes) {
+  public TxBatch prepare(Consumer<BatchWriter> writes) {
     BatchWriter writer = new BatchWriter();
     writer.begin(term, model.position().seqno() + 1, nowMillis);
     writes.accept(writer);
     writer.endTransaction();
-    Batch batch = writer.seal();
+    TxBatch batch = writer.seal();
     model.apply(List.of(batch));
     return batch;
   }

@@ -9,18 +9,18 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Head;
 import io.tidemark.store.engine.rocks.db.MetaKey;
-import io.tidemark.store.engine.rocks.db.StateFolder;
+import io.tidemark.store.engine.rocks.db.StateHeader;
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.history.History;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,7 +86,7 @@ class RocksEngineTest {
   @Test
   void aCallOfManyPiecesKeepsEveryVersionAndMayBeRepeated() {
     Random random = new Random(1);
-    List<Batch> batches = new ArrayList<>();
+    List<TxBatch> batches = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
       batches.add(
           rig.prepare(
@@ -234,7 +234,7 @@ class RocksEngineTest {
   @Test
   void aFullDiskRefusesWritesUntilSpaceReturns() {
     TxId before = rig.put(BALANCES, "a", "1");
-    Batch batch = rig.prepare(writer -> writer.write(Rig.key(BALANCES, "a"), new byte[] {'2'}));
+    TxBatch batch = rig.prepare(writer -> writer.write(Rig.key(BALANCES, "a"), new byte[] {'2'}));
     rig.freeBytes = 0;
     assertFails(EngineException.Kind.DISK_FULL, () -> rig.engine.apply(List.of(batch)));
     assertThat(rig.read(before, BALANCES, "a")).isEqualTo("1");
@@ -288,7 +288,7 @@ class RocksEngineTest {
   @Test
   void aFolderThatIsRemovedMeanwhileIsDamageAndNotAFullDisk() throws IOException {
     Path folder = rig.folder.resolveSibling("removed");
-    Batch batch = rig.prepare(writer -> writer.write(Rig.key(BALANCES, "a"), new byte[1]));
+    TxBatch batch = rig.prepare(writer -> writer.write(Rig.key(BALANCES, "a"), new byte[1]));
     try (RocksEngine engine = RocksEngine.open(folder, Rig.SMALLEST)) {
       MoreFiles.deleteRecursively(folder);
       assertFails(EngineException.Kind.DAMAGED, () -> engine.apply(List.of(batch)));
@@ -299,7 +299,7 @@ class RocksEngineTest {
   void anUnknownFormatIsRefused() {
     rig.engine.close();
     try (Database database = new Database(rig.folder.resolve("db"), 32 << 20)) {
-      ByteWriter head = new ByteWriter(1).putNumber(Head.FORMAT + 1);
+      ByteWriter head = new ByteWriter(1).putNumber(StateHeader.FORMAT + 1);
       database.write(writes -> writes.put(Column.META, MetaKey.HEAD.key(), head));
     }
     assertFails(EngineException.Kind.UNKNOWN_FORMAT, rig::restart);

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchWriter;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
@@ -36,7 +36,7 @@ class RocksModelTest {
     int keys = seed % 2 == 0 ? 12 : 1500;
     try (Rig rig = new Rig(folder, Rig.SMALLEST.withHistory(Duration.ofMinutes(2), 1 << 30))) {
       for (int step = 0; step < 120; step++) {
-        List<Batch> batches = new ArrayList<>();
+        List<TxBatch> batches = new ArrayList<>();
         for (int i = 1 + random.nextInt(60); i > 0; i--) {
           batches.add(rig.prepare(writer -> writeSome(rig, writer, random, keys)));
           versions.add(rig.model.position());
@@ -80,7 +80,7 @@ class RocksModelTest {
 
   /** Ages every value, so that the next writes carry their priors. */
   private static void skipAhead(Rig rig) {
-    Batch idle = new Batch(rig.term, rig.model.position().seqno() + 1, 5000, new byte[0]);
+    TxBatch idle = new TxBatch(rig.term, rig.model.position().seqno() + 1, 5000, new byte[0]);
     rig.model.apply(List.of(idle));
     rig.engine.apply(List.of(idle));
   }

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
@@ -149,7 +149,7 @@ class UpkeepTest {
       rig.engine.flush();
     }
     rig.freeBytes = 33 << 20;
-    Batch batch = rig.prepare(writer -> writer.write(Rig.key(Rig.BALANCES, "a"), new byte[1]));
+    TxBatch batch = rig.prepare(writer -> writer.write(Rig.key(Rig.BALANCES, "a"), new byte[1]));
 
     assertThatThrownBy(() -> rig.engine.apply(List.of(batch)))
         .isInstanceOfSatisfying(

@@ -2,7 +2,7 @@ package io.tidemark.lab.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.RoundTrips;
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
@@ -40,7 +40,7 @@ public final class ClusterOptions {
   boolean announce = true;
   boolean faultyDisks;
   long seed = System.nanoTime();
-  Duration lease = Settings.chosenLease();
+  Duration lease = ConsensusSettings.chosenLease();
   long heapBytes = 3L << 30;
   NodeConfig.Budget budget = BUDGET;
   final List<String> jvmOptions = new ArrayList<>();

@@ -6,7 +6,7 @@ import io.tidemark.admin.Inventory;
 import io.tidemark.admin.LocalFounding;
 import io.tidemark.admin.Nodes;
 import io.tidemark.admin.RemoteFounding;
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.store.os.Trees;
@@ -79,7 +79,7 @@ public final class LocalCluster implements AutoCloseable {
       List<String> all = cluster.file.names();
       cluster.startAndFound();
       cluster.await("the cluster to take writes", all, () -> cluster.nodes.isHealthy(all));
-      if (options.lease.compareTo(Settings.DEFAULT_LEASE) > 0) {
+      if (options.lease.compareTo(ConsensusSettings.DEFAULT_LEASE) > 0) {
         cluster.pinLeader();
       }
       if (options.announce) {

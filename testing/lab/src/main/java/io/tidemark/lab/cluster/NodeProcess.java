@@ -2,7 +2,7 @@ package io.tidemark.lab.cluster;
 
 import com.google.common.collect.Maps;
 import io.tidemark.admin.Await;
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.server.config.Logbooks;
 import java.io.IOException;
 import java.io.InputStream;
@@ -176,7 +176,7 @@ public final class NodeProcess {
       command.add("@" + copy);
     }
     command.addAll(List.of("-Xmx" + options.heapBytes, "-XX:ActiveProcessorCount=" + cores));
-    command.add("-D" + Settings.LEASE_PROPERTY + "=" + options.lease.toMillis());
+    command.add("-D" + ConsensusSettings.LEASE_PROPERTY + "=" + options.lease.toMillis());
     options.jvmOptions.forEach(option -> command.add(option.replace("{node}", name)));
     String patch = options.patches == null ? "" : options.patches.resolve(name) + ":";
     command.addAll(List.of("-cp", patch + classPath(), MAIN, configFile.toString()));

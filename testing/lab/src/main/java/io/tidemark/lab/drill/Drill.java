@@ -1,6 +1,6 @@
 package io.tidemark.lab.drill;
 
-import static io.tidemark.consensus.Settings.chosenLease;
+import static io.tidemark.consensus.host.ConsensusSettings.chosenLease;
 
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;

@@ -1,6 +1,6 @@
 package io.tidemark.lab.drill;
 
-import static io.tidemark.consensus.Settings.chosenLease;
+import static io.tidemark.consensus.host.ConsensusSettings.chosenLease;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.admin.Await;

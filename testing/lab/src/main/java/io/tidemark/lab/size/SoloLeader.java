@@ -7,13 +7,13 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.txn.Outcome;
-import io.tidemark.store.txn.Prepared;
-import io.tidemark.store.txn.Preparer;
-import io.tidemark.store.txn.Rerun;
-import io.tidemark.store.txn.Sequencer;
+import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.txn.execute.Prepared;
+import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.sequence.Sequencer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -90,7 +90,7 @@ final class SoloLeader implements Sequencer.Output<Boolean>, AutoCloseable {
   }
 
   @Override
-  public void append(Batch batch) {
+  public void append(TxBatch batch) {
     batchBytes += batch.payload().length;
   }
 

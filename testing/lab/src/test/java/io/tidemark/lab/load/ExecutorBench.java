@@ -20,20 +20,20 @@ import io.tidemark.ledger.Open;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Batch;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
-import io.tidemark.store.txn.Prepared;
-import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.Request;
-import io.tidemark.store.txn.Rerun;
-import io.tidemark.store.txn.Sequencer;
-import io.tidemark.store.txn.Shipping;
+import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.txn.execute.Prepared;
+import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.execute.WriteCodec;
+import io.tidemark.store.txn.sequence.Sequencer;
 import io.tidemark.store.window.Window;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
@@ -93,7 +93,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private final SplittableRandom random = new SplittableRandom(1);
   private final long startMillis = System.currentTimeMillis();
   private final Window follower = new Window(new TxId(1, 1), LIMITS.generationWrites());
-  private final List<Batch> unapplied = new ArrayList<>();
+  private final List<TxBatch> unapplied = new ArrayList<>();
   private final Stage running = new Stage("run");
   private final Stage unpacking = new Stage("unpack");
   private final Stage sequencing = new Stage("sequence");
@@ -133,7 +133,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     traffic.accounts = accounts;
     this.engine = engine;
     store = new Store(engine, LIMITS);
-    store.apply(Batch.empty(new TxId(1, 1)));
+    store.apply(TxBatch.empty(new TxId(1, 1)));
     sequencer = new Sequencer<>(store, 1, this);
     shared = new Generator.Shared(traffic, List.of("east"), 1);
     generator = new Generator(shared, shared.population().allBanks(), 1, "h");
@@ -222,8 +222,8 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     flat.truncate(0);
     try (Snapshot snapshot = store.snapshot()) {
       for (Request request : requests) {
-        if (!Shipping.putRun(snapshot, preparer.prepare(snapshot, request, request), flat)) {
-          Shipping.putRequest(request, flat);
+        if (!WriteCodec.putRun(snapshot, preparer.prepare(snapshot, request, request), flat)) {
+          WriteCodec.putRequest(request, flat);
         }
       }
     }
@@ -234,14 +234,14 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     ByteReader in = new ByteReader(proposal.flat);
     try (Snapshot snapshot = store.snapshot()) {
       for (Optional<Order> order : proposal.orders) {
-        turn.add(preparer.prepare(snapshot, Shipping.get(in), order));
+        turn.add(preparer.prepare(snapshot, WriteCodec.get(in), order));
       }
     }
   }
 
   /** What a follower's core thread does. */
   private void apply() {
-    for (Batch batch : unapplied) {
+    for (TxBatch batch : unapplied) {
       follower.write(batch);
       follower.advance(batch);
     }
@@ -311,7 +311,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   }
 
   @Override
-  public void append(Batch batch) {
+  public void append(TxBatch batch) {
     pending.add(batch.last());
     unapplied.add(batch);
   }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.Await;
-import io.tidemark.consensus.Settings;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.server.config.Logbooks;
 import java.io.IOException;
@@ -20,7 +20,7 @@ public record Shell(Path folder) {
    */
   public static final String PATIENTLY =
       "env TIDEMARK_JAVA_OPTIONS=\"$TIDEMARK_JAVA_OPTIONS -D%s=%d\" "
-          .formatted(Settings.LEASE_PROPERTY, ClusterOptions.PATIENT_LEASE.toMillis());
+          .formatted(ConsensusSettings.LEASE_PROPERTY, ClusterOptions.PATIENT_LEASE.toMillis());
 
   private static final Duration PATIENCE = Duration.ofMinutes(15);
 

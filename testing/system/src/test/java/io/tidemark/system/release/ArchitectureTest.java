@@ -38,18 +38,20 @@ class ArchitectureTest {
   private static final DescribedPredicate<JavaClass> PURE =
       resideInAnyPackage(
           "io.tidemark.consensus..",
-          "io.tidemark.server.fair",
-          "io.tidemark.server.replica..",
+          "io.tidemark.replica..",
           "io.tidemark.store",
           "io.tidemark.store.window",
-          "io.tidemark.store.txn");
+          "io.tidemark.store.rights",
+          "io.tidemark.store.txn..");
 
   /**
    * Code in those packages that the core thread never runs: where executors make up a missing
    * request ID, and the default clocks that a node hands in.
    */
   private static final DescribedPredicate<JavaAccess<?>> OFF_THE_CORE =
-      origin(fullNameMatching(".*\\.(Draft\\.requestId|TransactionOptions\\.<clinit>)\\(.*"));
+      origin(
+          fullNameMatching(
+              ".*\\.(TransactionContext\\.requestId|TransactionOptions\\.<clinit>)\\(.*"));
 
   private static final Pattern SIBLING_IN_POM =
       Pattern.compile("<artifactId>tidemark-(\\w+)</artifactId>\\s*</dependency>");
@@ -64,7 +66,8 @@ class ArchitectureTest {
     "ledger, api",
     "client, api wire",
     "consensus, api log",
-    "server, api wire log consensus store",
+    "replica, wire consensus store",
+    "server, replica",
     "ycsb, client",
     "admin, client server",
     "cli, admin ledger",

@@ -11,21 +11,21 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
 import io.tidemark.ledger.Statements;
 import io.tidemark.ledger.Transfer;
-import io.tidemark.server.time.MajorityClock;
+import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Batch;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.period.PeriodKeeper;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
-import io.tidemark.store.txn.Prepared;
-import io.tidemark.store.txn.Preparer;
 import io.tidemark.store.txn.Request;
-import io.tidemark.store.txn.Rerun;
-import io.tidemark.store.txn.Sequencer;
 import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.txn.execute.Prepared;
+import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.sequence.Sequencer;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,7 +68,7 @@ class FinalSpansTest {
     private final Preparer preparer;
     private final PeriodKeeper periods =
         new PeriodKeeper(Duration.ofMinutes(1), Duration.ofMinutes(1));
-    private final List<Batch> log = new ArrayList<>();
+    private final List<TxBatch> log = new ArrayList<>();
     private final List<Prepared<Boolean>> heldUp = new ArrayList<>();
     private final List<Rerun<Boolean>> reruns = new ArrayList<>();
     private final List<TxId> paid = new ArrayList<>();
@@ -188,7 +188,7 @@ class FinalSpansTest {
       log.subList(drained, log.size()).forEach(store::apply);
       paid.removeIf(id -> id.seqno() > store.head().seqno());
       heldUp.clear();
-      log.add(Batch.empty(new TxId(++term, store.head().seqno() + 1)));
+      log.add(TxBatch.empty(new TxId(++term, store.head().seqno() + 1)));
       store.apply(log.getLast());
       commit();
       sequencer = new Sequencer<>(store, term, this);
@@ -266,7 +266,7 @@ class FinalSpansTest {
     }
 
     @Override
-    public void append(Batch batch) {
+    public void append(TxBatch batch) {
       log.add(batch);
     }
 

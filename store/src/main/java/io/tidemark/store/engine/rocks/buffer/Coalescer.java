@@ -1,9 +1,9 @@
 package io.tidemark.store.engine.rocks.buffer;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.store.data.Batch;
-import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ public final class Coalescer {
   private long bytes;
 
   /** Copies the first batches, until they take about this much memory, and returns how many. */
-  public int fill(List<Batch> batches, long mostBytes) {
+  public int fill(List<TxBatch> batches, long mostBytes) {
     tables.values().forEach(TableWrites::clear);
     bytes = 0;
     int count = 0;
@@ -41,7 +41,7 @@ public final class Coalescer {
     }
   }
 
-  private void add(Batch batch) {
+  private void add(TxBatch batch) {
     tablesOfBatch.clear();
     for (reader.open(batch); reader.next(); ) {
       if (reader.spaceIndex() == tablesOfBatch.size()) {

@@ -2,8 +2,8 @@ package io.tidemark.store.engine.rocks.buffer;
 
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
-import io.tidemark.store.engine.rocks.db.Writes;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -12,7 +12,7 @@ public record Layer(WriteBuffer buffer, Map<Column, SortedRows> rows) {
   /**
    * Takes each column's rows in key order. Those of {@link Column#META} go straight to the buffer.
    */
-  public static final class Builder implements Writes {
+  public static final class Builder implements AtomicWrites {
     private final WriteBuffer buffer;
     private final Map<Column, SortedRows.Builder> columns = new EnumMap<>(Column.class);
     private boolean hasMeta;

@@ -1,9 +1,9 @@
 package io.tidemark.store.engine.rocks.buffer;
 
-import io.tidemark.store.data.BatchReader;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.batch.BatchReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

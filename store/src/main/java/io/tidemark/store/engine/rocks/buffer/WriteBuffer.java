@@ -2,9 +2,9 @@ package io.tidemark.store.engine.rocks.buffer;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.RefCount;
-import io.tidemark.store.engine.rocks.db.Writes;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -68,7 +68,7 @@ public final class WriteBuffer {
     meta.put(Bytes.wrap(key), value);
   }
 
-  public void copyMeta(Writes writes) {
+  public void copyMeta(AtomicWrites writes) {
     meta.forEach(
         (key, value) -> {
           if (value == null) {

@@ -6,8 +6,8 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.rocks.buffer.KeyChange;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
+import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.Platform;
-import io.tidemark.store.engine.rocks.db.Workers;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -59,7 +59,7 @@ public final class HotCache implements AutoCloseable {
 
   private final ByteWriter value = new ByteWriter(4096);
   private final Arena arena = Arena.ofShared();
-  private final ExecutorService toucher = Workers.named("cache-touch-", 1);
+  private final ExecutorService toucher = EngineThreads.named("cache-touch-", 1);
   private final MemorySegment memory;
   private final long buckets;
 

@@ -4,8 +4,8 @@ import io.tidemark.store.data.Family;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.RecordReader;
-import io.tidemark.store.engine.rocks.db.Workers;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.function.LongConsumer;
@@ -20,7 +20,7 @@ public final class KeySurvey implements AutoCloseable {
   /** After each slice, so that a node that has just started can catch up meanwhile. */
   private static final Duration REST = Duration.ofMillis(25);
 
-  private final ExecutorService thread = Workers.named("survey-", 1);
+  private final ExecutorService thread = EngineThreads.named("survey-", 1);
   private final RecordReader stored;
   private final Family family;
   private final long mostKeys;

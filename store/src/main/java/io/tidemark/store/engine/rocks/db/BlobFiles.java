@@ -21,7 +21,7 @@ import org.rocksdb.CompressionType;
  * bytes each), an expiry (8), a checksum of those three (4), a checksum of key and value (4), the
  * key and the value.
  */
-final class BlobFiles {
+public final class BlobFiles {
   private static final int MAGIC = 2_395_959;
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 30;
@@ -35,7 +35,7 @@ final class BlobFiles {
     try {
       verifyFile(file);
     } catch (IOException e) {
-      throw Failures.ofReading(e, file);
+      throw EngineFailures.ofReading(e, file);
     }
   }
 
@@ -70,7 +70,7 @@ final class BlobFiles {
   }
 
   /** CRC-32C, rotated and offset as RocksDB stores it. */
-  static int checksum(byte[] bytes, int length) {
+  public static int checksum(byte[] bytes, int length) {
     var crc = new CRC32C();
     crc.update(bytes, 0, length);
     return Integer.rotateRight((int) crc.getValue(), 15) + 0xa282ead8;

@@ -50,8 +50,8 @@ public final class DataFiles {
   private DataFiles() {}
 
   /** The name of each file in use, with the checksum that it was written with. */
-  static Map<String, OptionalInt> recorded(RocksDB rocks, Collection<ColumnFamilyHandle> columns)
-      throws RocksDBException {
+  public static Map<String, OptionalInt> recorded(
+      RocksDB rocks, Collection<ColumnFamilyHandle> columns) throws RocksDBException {
     Map<String, OptionalInt> files = new TreeMap<>();
     for (LiveFileMetaData file : rocks.getLiveFilesMetaData()) {
       files.put(nameOf(file), decode(file.fileChecksum()));
@@ -69,7 +69,7 @@ public final class DataFiles {
     return files;
   }
 
-  static String nameOf(SstFileMetaData file) {
+  public static String nameOf(SstFileMetaData file) {
     return file.fileName().substring(file.fileName().lastIndexOf('/') + 1);
   }
 
@@ -90,7 +90,7 @@ public final class DataFiles {
         checkBlocks(file);
       }
     } catch (IOException e) {
-      throw Failures.ofReading(e, file);
+      throw EngineFailures.ofReading(e, file);
     }
   }
 
@@ -125,7 +125,7 @@ public final class DataFiles {
     }
   }
 
-  static int checksum(Path file, LongConsumer progress) throws IOException {
+  public static int checksum(Path file, LongConsumer progress) throws IOException {
     CRC32C crc = new CRC32C();
     try (FileChannel in = FileChannel.open(file)) {
       ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
@@ -148,7 +148,7 @@ public final class DataFiles {
       table.open(file.toString());
       table.verifyChecksum();
     } catch (RocksDBException e) {
-      throw Failures.of(e, file);
+      throw EngineFailures.of(e, file);
     }
   }
 

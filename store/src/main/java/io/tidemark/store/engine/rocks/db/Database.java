@@ -105,7 +105,7 @@ public final class Database implements AutoCloseable {
       batch.close();
       unlogged.close();
       tuning.close();
-      throw Failures.of(e, folder);
+      throw EngineFailures.of(e, folder);
     }
     Iterator<ColumnFamilyHandle> handle = handles.iterator();
     for (Column column : Column.stored()) {
@@ -123,7 +123,7 @@ public final class Database implements AutoCloseable {
       }
       return call.on(rocks);
     } catch (RocksDBException e) {
-      EngineException failure = Failures.of(e, folder);
+      EngineException failure = EngineFailures.of(e, folder);
       if (failure.kind() == EngineException.Kind.DAMAGED) {
         noteDamage(failure);
       }
@@ -176,10 +176,10 @@ public final class Database implements AutoCloseable {
   }
 
   /** Makes one atomic write. One thread at a time may call it. */
-  public void write(Consumer<Writes> gather) {
+  public void write(Consumer<AtomicWrites> gather) {
     batch.clear();
     gather.accept(
-        new Writes() {
+        new AtomicWrites() {
           @Override
           public void put(Column column, byte[] key, ByteWriter value) {
             run(_ -> batch.put(handle(column), key, value.toArray()));
@@ -226,7 +226,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Reads one of a column's tables by itself. Close it before the database. */
-  SstFileReader newFileReader(Column column) {
+  public SstFileReader newFileReader(Column column) {
     return new SstFileReader(Objects.requireNonNull(fileOptions.get(column)));
   }
 
@@ -248,7 +248,7 @@ public final class Database implements AutoCloseable {
             checkpoint.createCheckpoint(target.toString());
           } catch (RocksDBException e) {
             // Caught here, so that trouble with the target is not held against the state.
-            throw Failures.of(e, target);
+            throw EngineFailures.of(e, target);
           }
         });
   }
@@ -270,7 +270,7 @@ public final class Database implements AutoCloseable {
 
   /** Takes note of damage that was found without a call. */
   public void noteDamage(EngineException found) {
-    damage.updateAndGet(known -> known == null || Failures.mayPass(known) ? found : known);
+    damage.updateAndGet(known -> known == null || EngineFailures.mayPass(known) ? found : known);
   }
 
   /** Says whether it did, which it does not if more has been found since. */

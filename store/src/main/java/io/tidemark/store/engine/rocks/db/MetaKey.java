@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /** Every kind of record in {@link Column#META}, by the byte that its keys start with. */
 public enum MetaKey {
-  /** The {@link Head}. */
+  /** The {@link StateHeader}. */
   HEAD('h'),
   /** One undo run, under its last sequence number. */
   UNDO_RUN('u'),

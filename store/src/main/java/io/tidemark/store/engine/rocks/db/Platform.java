@@ -70,8 +70,8 @@ public final class Platform {
 
   /** Starts RocksDB's compaction threads, which inherit the priority of the thread that does so. */
   private static void startYieldingCompactions(int threads) {
-    try (ExecutorService starter = Workers.yielding("compaction-start-")) {
-      Workers.await(
+    try (ExecutorService starter = EngineThreads.yielding("compaction-start-")) {
+      EngineThreads.await(
           starter.submit(() -> Env.getDefault().setBackgroundThreads(threads, Priority.LOW)));
     }
   }

@@ -46,7 +46,7 @@ public final class Tuning implements AutoCloseable {
   private final SstFileManager deletes = own(pacedDeletes());
   private final Preloader preloader = own(new Preloader());
 
-  Tuning(long memoryBytes) {
+  public Tuning(long memoryBytes) {
     writeBufferBytes = writeBufferBytes(memoryBytes);
     largeValueCacheBytes = largeValueCacheBytes(memoryBytes);
     long cacheBytes = remainingBytes(memoryBytes) - undatedFilterBytes(memoryBytes);
@@ -86,7 +86,7 @@ public final class Tuning implements AutoCloseable {
     deletes.setDeleteRateBytesPerSecond(paced ? DELETED_BYTES_PER_SECOND : 0);
   }
 
-  DBOptions database(boolean directIo) {
+  public DBOptions database(boolean directIo) {
     // Flushes and compactions bypass the page cache: its fresh pages are dear, and their write-back
     // would delay the log's syncs. Other reads use it, or a scan would wait for each separated
     // value.
@@ -142,7 +142,7 @@ public final class Tuning implements AutoCloseable {
     return own(new Options(own(new DBOptions()), options));
   }
 
-  ColumnFamilyOptions column(Column column) {
+  public ColumnFamilyOptions column(Column column) {
     ColumnFamilyOptions options =
         own(unlisted(column))
             // Out of reach: each write is followed by a flush.

@@ -5,13 +5,13 @@ import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.rocks.buffer.RowCursor;
 import io.tidemark.store.engine.rocks.buffer.RowMerge;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Head;
-import io.tidemark.store.engine.rocks.db.Writes;
+import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.read.ReadState;
-import io.tidemark.store.engine.rocks.record.Segment;
-import io.tidemark.store.engine.rocks.record.Segments;
+import io.tidemark.store.engine.rocks.record.RecordSegment;
+import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.undo.UndoMerge;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayList;
@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flush {
   private final Database database;
-  private final Segments segments;
+  private final RecordSegments segments;
   private final long number;
   private final WriteBuffer buffer;
   private final ReadState sealed;
-  private final Head head;
+  private final StateHeader head;
   private final Pace pace;
   private final List<UndoRun> merged = new ArrayList<>();
   private @Nullable StagedFiles files;
@@ -39,11 +39,11 @@ final class Flush {
   /** Takes over a hold on {@code sealed}, which has this buffer's layers and no others. */
   Flush(
       Database database,
-      Segments segments,
+      RecordSegments segments,
       long number,
       WriteBuffer buffer,
       ReadState sealed,
-      Head head) {
+      StateHeader head) {
     this.database = database;
     this.segments = segments;
     this.number = number;
@@ -58,7 +58,7 @@ final class Flush {
     return buffer;
   }
 
-  Head head() {
+  StateHeader head() {
     return head;
   }
 
@@ -99,11 +99,11 @@ final class Flush {
   }
 
   private StagedFiles stage() {
-    Segment segment = segments.next(number, Horizon.read(sealed::get).period());
+    RecordSegment segment = segments.next(number, Horizon.read(sealed::get).period());
     return StagedFiles.write(database, number, segment, sealed.layers(), pace);
   }
 
-  private void gather(StagedFiles staged, Writes writes) {
+  private void gather(StagedFiles staged, AtomicWrites writes) {
     ByteWriter value = new ByteWriter(4096);
     for (RowMerge rows = sealed.layers().merge(Column.LARGE); rows.isValid(); rows.next()) {
       RowCursor row = rows.row();

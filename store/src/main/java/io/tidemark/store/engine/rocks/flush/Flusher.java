@@ -6,11 +6,11 @@ import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Head;
-import io.tidemark.store.engine.rocks.db.ReachFile;
-import io.tidemark.store.engine.rocks.db.Workers;
+import io.tidemark.store.engine.rocks.db.EngineThreads;
+import io.tidemark.store.engine.rocks.db.StateHeader;
+import io.tidemark.store.engine.rocks.files.ReachFile;
 import io.tidemark.store.engine.rocks.read.ReadStates;
-import io.tidemark.store.engine.rocks.record.Segments;
+import io.tidemark.store.engine.rocks.record.RecordSegments;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
@@ -30,12 +30,12 @@ import org.jspecify.annotations.Nullable;
 public final class Flusher implements AutoCloseable {
   private record Running(Flush flush, Future<?> end) {}
 
-  private final ExecutorService thread = Workers.named("flush-", 1);
+  private final ExecutorService thread = EngineThreads.named("flush-", 1);
   private final Set<WriteBuffer> allocated = ConcurrentHashMap.newKeySet();
   private final Database database;
   private final ReadStates states;
-  private final Segments segments;
-  private final Supplier<Head> written;
+  private final RecordSegments segments;
+  private final Supplier<StateHeader> written;
   private final InstantSource clock;
   private final long bufferBytes;
 
@@ -53,7 +53,7 @@ public final class Flusher implements AutoCloseable {
 
   private long number;
 
-  private volatile Head durable;
+  private volatile StateHeader durable;
 
   /** Replicas write the same bytes. Ending the first buffer early keeps their flushes apart. */
   private double fullAt = ThreadLocalRandom.current().nextDouble(0.1, 1);
@@ -62,8 +62,8 @@ public final class Flusher implements AutoCloseable {
       Database database,
       long lastNumber,
       ReadStates states,
-      Segments segments,
-      Supplier<Head> written,
+      RecordSegments segments,
+      Supplier<StateHeader> written,
       InstantSource clock,
       long bufferBytes) {
     this.database = database;
@@ -146,7 +146,7 @@ public final class Flusher implements AutoCloseable {
           task.run();
         };
     try {
-      Workers.await(thread.submit(checked));
+      EngineThreads.await(thread.submit(checked));
     } catch (RejectedExecutionException closed) {
       throw Refusals.closed();
     }
@@ -201,7 +201,7 @@ public final class Flusher implements AutoCloseable {
       flush.hurry();
       Future<?> end = hasThrown ? thread.submit(() -> run(flush)) : running.end;
       try {
-        Workers.await(end);
+        EngineThreads.await(end);
       } catch (RuntimeException e) {
         // A checkpoint may have finished it since.
         if (!flush.isDone()) {

@@ -7,14 +7,14 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.buffer.Layers;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Failures;
+import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.engine.rocks.db.MetaKey;
-import io.tidemark.store.engine.rocks.db.StateFolder;
-import io.tidemark.store.engine.rocks.db.Writes;
-import io.tidemark.store.engine.rocks.record.Segment;
+import io.tidemark.store.engine.rocks.files.StateFolder;
+import io.tidemark.store.engine.rocks.record.RecordSegment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segment as it is with this flush's appended rows, if it has any and is still running
  */
-public record StagedFiles(long number, List<Column> columns, @Nullable Segment segment) {
+public record StagedFiles(long number, List<Column> columns, @Nullable RecordSegment segment) {
   private static final String PREFIX = "staged-";
   private static final Pattern NAME = Pattern.compile(PREFIX + "\\d+-\\w+");
 
@@ -53,10 +53,10 @@ public record StagedFiles(long number, List<Column> columns, @Nullable Segment s
 
   /** Writes and syncs a file for each ingested column that has rows. */
   static StagedFiles write(
-      Database database, long number, Segment segment, Layers layers, Pace pace) {
+      Database database, long number, RecordSegment segment, Layers layers, Pace pace) {
     List<Column> columns = new ArrayList<>();
     StagedFiles files = new StagedFiles(number, columns, null);
-    Segment grown = null;
+    RecordSegment grown = null;
     try {
       for (Column column : Column.values()) {
         if (column.isIngested() && layers.merge(column).isValid()) {
@@ -81,7 +81,7 @@ public record StagedFiles(long number, List<Column> columns, @Nullable Segment s
       StateFolder.sync(database.folder());
       return new StagedFiles(number, columns, grown);
     } catch (IOException e) {
-      throw Failures.of(e, database.folder());
+      throw EngineFailures.of(e, database.folder());
     } catch (EngineException e) {
       // A full disk gets its space back.
       columns.forEach(column -> files.path(database.folder(), column).toFile().delete());
@@ -89,7 +89,7 @@ public record StagedFiles(long number, List<Column> columns, @Nullable Segment s
     }
   }
 
-  void put(Writes writes) {
+  void put(AtomicWrites writes) {
     ByteWriter out = new ByteWriter(16).putNumber(number).putNumber(columns.size());
     columns.forEach(column -> out.putSized(column.storedName(), 0, column.storedName().length));
     writes.put(Column.META, MetaKey.STAGED_FILES.key(), out);
@@ -110,7 +110,7 @@ public record StagedFiles(long number, List<Column> columns, @Nullable Segment s
         Files.deleteIfExists(link);
         Files.createLink(link, path(database.folder(), column));
       } catch (IOException e) {
-        throw Failures.of(e, database.folder());
+        throw EngineFailures.of(e, database.folder());
       }
       database.ingest(column, link);
     }
@@ -129,7 +129,7 @@ public record StagedFiles(long number, List<Column> columns, @Nullable Segment s
         }
       }
     } catch (IOException e) {
-      throw Failures.of(e, folder);
+      throw EngineFailures.of(e, folder);
     }
   }
 

@@ -6,7 +6,7 @@ import io.tidemark.store.engine.rocks.buffer.RowCursor;
 import io.tidemark.store.engine.rocks.buffer.RowMerge;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.record.Segment;
+import io.tidemark.store.engine.rocks.record.RecordSegment;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -32,7 +32,8 @@ final class TableFile {
   }
 
   /** Likewise writes appended rows into a segment, and returns the segment with them. */
-  static Segment append(Database database, Segment segment, Path path, RowMerge rows, Pace pace) {
+  static RecordSegment append(
+      Database database, RecordSegment segment, Path path, RowMerge rows, Pace pace) {
     var stamps = new LongSummaryStatistics();
     var bytes = new LongSummaryStatistics();
     write(

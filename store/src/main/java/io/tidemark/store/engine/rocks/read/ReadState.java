@@ -15,7 +15,7 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.db.RefCount;
-import io.tidemark.store.engine.rocks.record.Segments;
+import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayList;
@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadState implements RecordSource {
   /** A snapshot, which the read states between two flushes share. */
-  record Stored(RecordReader reading, Segments segments, long seqno, RefCount references) {
-    static Stored of(Database database, Segments segments, long seqno) {
+  record Stored(RecordReader reading, RecordSegments segments, long seqno, RefCount references) {
+    static Stored of(Database database, RecordSegments segments, long seqno) {
       RecordReader snapshot = database.snapshot();
       return new Stored(snapshot, segments, seqno, new RefCount(() -> database.release(snapshot)));
     }
@@ -57,7 +57,7 @@ public final class ReadState implements RecordSource {
   private final HotCache hot;
   private final Frontiers frontiers;
   private final RecordReader snapshot;
-  private final Segments segments;
+  private final RecordSegments segments;
   private final long storedSeqno;
   private final Layers layers;
   private final TxId position;

@@ -8,7 +8,7 @@ import io.tidemark.store.engine.rocks.buffer.Layers;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.record.Segments;
+import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ public final class ReadStates {
       Database database,
       HotCache hot,
       Frontiers frontiers,
-      Segments segments,
+      RecordSegments segments,
       TxId position,
       ObjLongConsumer<ScanRange> crowded,
       Set<Shortcut> shortcuts) {

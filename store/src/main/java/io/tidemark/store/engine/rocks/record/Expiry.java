@@ -6,10 +6,10 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.MetaKey;
-import io.tidemark.store.engine.rocks.db.Writes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -27,12 +27,12 @@ public final class Expiry {
   private record Seen(long seqno, Horizon horizon) {}
 
   private final Database database;
-  private final Segments segments;
+  private final RecordSegments segments;
   private final Queue<Seen> waiting = new ArrayDeque<>();
   private volatile Horizon horizon = Horizon.FIRST;
   private volatile long frozenFloorMillis;
 
-  public Expiry(Database database, Segments segments) {
+  public Expiry(Database database, RecordSegments segments) {
     this.database = database;
     this.segments = segments;
     frozenFloorMillis = storedFloorMillis(database);
@@ -54,7 +54,7 @@ public final class Expiry {
     return frozenFloorMillis;
   }
 
-  public void raiseFrozenFloor(long millis, Writes writes) {
+  public void raiseFrozenFloor(long millis, AtomicWrites writes) {
     frozenFloorMillis = Math.max(frozenFloorMillis, millis);
     writes.put(
         Column.META, MetaKey.REQUEST_FLOOR.key(), new ByteWriter(10).putNumber(frozenFloorMillis));
@@ -69,7 +69,7 @@ public final class Expiry {
   }
 
   /** Deletes what no version from this sequence number on has. */
-  public void deleteBefore(long oldestSeqno, Writes writes) {
+  public void deleteBefore(long oldestSeqno, AtomicWrites writes) {
     while (!waiting.isEmpty() && waiting.element().seqno <= oldestSeqno) {
       Horizon passed = waiting.element().horizon;
       deleteFiles(Column.DATED, RequestKeys.datedFrom(passed.forgottenBeforeMs()));
@@ -79,7 +79,7 @@ public final class Expiry {
         byte[] from = RequestKeys.UNDATED.key(Bytes.utf8(caller + '/'));
         deleteFiles(Column.UNDATED, from, RequestKeys.UNDATED.key(Bytes.utf8(caller + '0')));
       }
-      List<Segment> retired =
+      List<RecordSegment> retired =
           segments.removeThrough(passed.retiredThrough().seqno(), passed.period());
       if (!retired.isEmpty()) {
         deleteFiles(Column.RECORD, Bytes.ofLong(retired.getLast().number() + 1).array());

@@ -20,7 +20,7 @@ import java.util.PriorityQueue;
  */
 final class SegmentMerge {
   @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
-  private record Rest(Segment segment, byte[] start) {}
+  private record Rest(RecordSegment segment, byte[] start) {}
 
   private final RecordSource stored;
   private final ScanRange range;
@@ -37,9 +37,9 @@ final class SegmentMerge {
     this.rests = new PriorityQueue<>((one, other) -> range.compare(one.start, other.start));
   }
 
-  void run(List<Segment> segments) {
+  void run(List<RecordSegment> segments) {
     byte[] marked = markedOwner();
-    for (Segment segment : range.reverse() ? segments.reversed() : segments) {
+    for (RecordSegment segment : range.reverse() ? segments.reversed() : segments) {
       byte[] start = marked.length == 0 ? range.start() : startIn(segment, marked);
       if (range.compare(start, range.end()) < 0) {
         rests.add(new Rest(segment, start));
@@ -52,7 +52,7 @@ final class SegmentMerge {
 
   /** Passes on a segment's rows until another segment may have an earlier one. */
   private void read(Rest rest) {
-    Segment segment = rest.segment;
+    RecordSegment segment = rest.segment;
     byte[] until = rests.isEmpty() ? range.end() : rests.element().start;
     stored.scan(
         Column.RECORD,
@@ -87,7 +87,7 @@ final class SegmentMerge {
   }
 
   /** The furthest edge up to which the segment is known to have nothing for this scan. */
-  private byte[] startIn(Segment segment, byte[] marked) {
+  private byte[] startIn(RecordSegment segment, byte[] marked) {
     byte[] least = stamped(marked, segment.leastSeqno());
     byte[] beyond = stamped(marked, segment.greatestSeqno() + 1);
     var own = new ScanRange(least, beyond, range.reverse());

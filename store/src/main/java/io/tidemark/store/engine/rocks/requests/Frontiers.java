@@ -8,10 +8,10 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.engine.rocks.buffer.KeyChange;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
-import io.tidemark.store.engine.rocks.db.Writes;
 import io.tidemark.store.engine.rocks.requests.FrontierTable.Frontier;
 import java.util.Arrays;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class Frontiers {
    * Raises the frontiers over sorted changes, and gathers them for the same write. If that write
    * fails, they are merely higher than they need be.
    */
-  public void raise(List<KeyChange> sorted, Writes writes) {
+  public void raise(List<KeyChange> sorted, AtomicWrites writes) {
     prefetch(sorted);
     boolean anyDated = false;
     for (KeyChange change : sorted) {
@@ -118,7 +118,7 @@ public final class Frontiers {
     prefetchSink = any;
   }
 
-  private void raise(byte[] prefix, List<KeyChange> changes, Writes writes) {
+  private void raise(byte[] prefix, List<KeyChange> changes, AtomicWrites writes) {
     Frontier known = table.get(prefix, prefix.length);
     if (known == null && !table.takesNewPrefixes()) {
       table.close();

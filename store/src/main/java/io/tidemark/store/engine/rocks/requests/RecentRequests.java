@@ -5,10 +5,10 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.engine.rocks.buffer.KeyFilter;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
-import io.tidemark.store.engine.rocks.db.Writes;
 
 /**
  * Proves dated request IDs absent, also those that arrive late, as nearly all do while a backlog
@@ -73,7 +73,7 @@ final class RecentRequests {
   }
 
   /** Gathers the latest dates, for the write that holds the keys added so far. */
-  void put(Writes writes) {
+  void put(AtomicWrites writes) {
     ByteWriter record = new ByteWriter(GROUPS * Long.BYTES);
     for (long date : newFrom) {
       record.putNumber(date);

@@ -2,9 +2,9 @@ package io.tidemark.store.engine.rocks.undo;
 
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.rocks.buffer.Tournament;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.RecordSource;
-import io.tidemark.store.engine.rocks.db.Writes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,7 +19,8 @@ public final class UndoMerge {
    * Gathers the runs that replace the young ones, and returns them. That is one run, unless a
    * spilled run lies between them.
    */
-  public static List<UndoRun> mergeYoung(RecordSource records, List<UndoRun> all, Writes writes) {
+  public static List<UndoRun> mergeYoung(
+      RecordSource records, List<UndoRun> all, AtomicWrites writes) {
     List<UndoRun> merged = new ArrayList<>();
     int start = 0;
     for (int end = 0; end <= all.size(); end++) {
@@ -37,7 +38,7 @@ public final class UndoMerge {
 
   /** Gathers the blocks that replace {@code young}, which are consecutive and oldest first. */
   private static UndoRun merge(
-      RecordSource records, List<UndoRun> young, long afterSeqno, Writes writes) {
+      RecordSource records, List<UndoRun> young, long afterSeqno, AtomicWrites writes) {
     List<Source> oldestFirst = new ArrayList<>();
     long deletedSpaces = 0;
     for (UndoRun run : young) {

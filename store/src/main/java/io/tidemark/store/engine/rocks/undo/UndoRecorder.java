@@ -3,10 +3,10 @@ package io.tidemark.store.engine.rocks.undo;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.buffer.KeyChange;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Writes;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -64,7 +64,7 @@ public final class UndoRecorder implements AutoCloseable {
   }
 
   /** Ends the run, and adds to a layer what belongs there. */
-  public UndoRun finish(Writes layer, long millis) {
+  public UndoRun finish(AtomicWrites layer, long millis) {
     UndoRun young = writer.finish(millis);
     if (bytes <= heldLimitBytes) {
       held.forEach(

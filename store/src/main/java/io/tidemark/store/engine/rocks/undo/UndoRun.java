@@ -6,12 +6,12 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
-import io.tidemark.store.engine.rocks.db.Writes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,7 +129,7 @@ public record UndoRun(
     return young() ? Column.YOUNG_UNDO : Column.UNDO;
   }
 
-  public void put(Writes writes) {
+  public void put(AtomicWrites writes) {
     ByteWriter out = new ByteWriter(96).putNumber(last.term()).putNumber(last.seqno());
     out.putNumber(span).putNumber(millis).putNumber(bytes).putNumber(bandSpaces.size());
     bandSpaces.forEach(out::putNumber);
@@ -148,7 +148,7 @@ public record UndoRun(
   }
 
   /** Takes the run off the list. Its blocks are removed apart from that. */
-  public void delete(Writes writes) {
+  public void delete(AtomicWrites writes) {
     writes.delete(Column.META, metaKey());
   }
 

@@ -3,11 +3,11 @@ package io.tidemark.store.engine.rocks.upkeep;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.buffer.KeyChange;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.Tuning;
-import io.tidemark.store.engine.rocks.db.Writes;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
@@ -41,7 +41,7 @@ public final class DeadBytes {
     }
   }
 
-  public void put(Writes writes) {
+  public void put(AtomicWrites writes) {
     for (Column column : changed) {
       writes.put(
           Column.META,

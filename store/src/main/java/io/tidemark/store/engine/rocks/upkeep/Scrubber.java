@@ -3,9 +3,9 @@ package io.tidemark.store.engine.rocks.upkeep;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Failures;
-import io.tidemark.store.engine.rocks.db.ManifestFile;
-import io.tidemark.store.engine.rocks.db.Workers;
+import io.tidemark.store.engine.rocks.db.EngineFailures;
+import io.tidemark.store.engine.rocks.db.EngineThreads;
+import io.tidemark.store.engine.rocks.files.ManifestFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,8 +44,8 @@ public final class Scrubber implements AutoCloseable {
   /** It is small, and without it no file can be used. */
   private static final Duration BETWEEN_MANIFEST_CHECKS = Duration.ofSeconds(30);
 
-  private final ExecutorService manifestThread = Workers.named("scrub-manifest-", 1);
-  private final ExecutorService thread = Workers.yielding("scrub-");
+  private final ExecutorService manifestThread = EngineThreads.named("scrub-manifest-", 1);
+  private final ExecutorService thread = EngineThreads.yielding("scrub-");
   private final LongAdder checkedBytes = new LongAdder();
   private final Database database;
   private final InstantSource clock;
@@ -76,7 +76,7 @@ public final class Scrubber implements AutoCloseable {
 
   /** Checks the file that could not be read, and says whether that has ended the damage. */
   public boolean forgetPassedError() {
-    EngineException known = database.damage().filter(Failures::mayPass).orElse(null);
+    EngineException known = database.damage().filter(EngineFailures::mayPass).orElse(null);
     if (known == null) {
       return false;
     }
@@ -107,8 +107,8 @@ public final class Scrubber implements AutoCloseable {
 
   /** Drain thread: waits for the end of any pass. */
   public void awaitPass() {
-    Workers.await(pass);
-    Workers.await(manifestCheck);
+    EngineThreads.await(pass);
+    EngineThreads.await(manifestCheck);
   }
 
   public long checkedBytes() {

@@ -7,7 +7,7 @@ import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.db.Workers;
+import io.tidemark.store.engine.rocks.db.EngineThreads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,7 +47,7 @@ public final class Upkeep implements AutoCloseable {
   private static final int MOST_CROWDED_RANGES = 64;
   private static final Duration POLL = Duration.ofMillis(50);
 
-  private final ExecutorService thread = Workers.yielding("upkeep-");
+  private final ExecutorService thread = EngineThreads.yielding("upkeep-");
   private final Database database;
   private final LongSupplier freeBytes;
   private final Map<Column, Merger> mergers = new EnumMap<>(Column.class);
@@ -102,7 +102,7 @@ public final class Upkeep implements AutoCloseable {
   /** Drain thread: does every chore that is due, without rests, and waits for RocksDB's own. */
   public void finish() {
     mergers.values().forEach(Merger::review);
-    Workers.await(
+    EngineThreads.await(
         thread.submit(
             () -> {
               do {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.rocks.files.Checkpoints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,0 +1,116 @@
+package io.tidemark.consensus.rejoin;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.Missing;
+import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.log.Floor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The proved commits that the logs of a roll call lack, and who holds them.
+ *
+ * @param floors those that bind the logs, oldest first
+ */
+public record MissingCommits(Roll roll, List<Floor> floors) {
+  /** What even the best log lacks. */
+  public List<Missing> inBest() {
+    return describe(roll.best()::lacks);
+  }
+
+  /** What a majority of confirmed voters lacks. In a sound cluster that is nothing. */
+  public List<Missing> inConfirmedMajority() {
+    return describe(floor -> roll.mostSay(report -> report.confirmed() && report.lacks(floor)));
+  }
+
+  /** The ends of the branches of a fork. */
+  public List<Missing> inAny() {
+    return describe(
+        floor -> floor.forked() || roll.answers().stream().anyMatch(r -> r.lacks(floor)));
+  }
+
+  /**
+   * Throws unless the operator has named what a recovery would lose. Who goes on after losing a
+   * majority of the disks expects to lose their last commits, and need name only those that the
+   * archive could bring back, or that a fork has displaced.
+   */
+  public void requireNamed(List<TxId> named) {
+    boolean isExpected =
+        roll.mayHaveLostACommit()
+            && roll.answers().stream().noneMatch(report -> report.proofs().showsAFork());
+    if (floors.stream()
+        .filter(roll.best()::lacks)
+        .anyMatch(floor -> !isNamed(floor, named) && (!isExpected || isArchived(floor)))) {
+      throw new IllegalArgumentException(
+          ("going on from the log of %s would lose the Committed writes through %s. To accept that, add"
+                  + " %s")
+              .formatted(
+                  roll.best().from().member(),
+                  Missing.describe(inBest()),
+                  Missing.option(inBest())));
+    }
+  }
+
+  public static boolean isArchived(Floor floor) {
+    return floor.holder().equals(Floor.ARCHIVE);
+  }
+
+  /** Naming a commit also gives up the earlier ones of its term. */
+  public static boolean isNamed(Floor floor, List<TxId> named) {
+    TxId id = floor.id();
+    return named.stream().anyMatch(name -> name.term() == id.term() && name.seqno() >= id.seqno());
+  }
+
+  /** What a recovery would do with the end of the best log, given the caller's own watermark. */
+  public RecoveryPlan.Tail tail(TxId committed) {
+    Report best = roll.best();
+    TxId proved =
+        Stream.concat(
+                floors.stream().filter(floor -> !best.lacks(floor)).map(Floor::id),
+                Stream.concat(
+                        Stream.ofNullable(best.proofs().head()).map(Head::id), Stream.of(committed))
+                    .filter(id -> id.compareTo(best.last()) <= 0))
+            .max(TxId::compareTo)
+            .orElse(TxId.ZERO);
+    long last = best.last().seqno();
+    long kept = RecoveryPlan.firstRefuted(best.last(), floors).orElse(last + 1) - 1;
+    return new RecoveryPlan.Tail(proved, kept < proved.seqno() ? last : kept, last);
+  }
+
+  /** The last of these floors in each term. */
+  private List<Missing> describe(Predicate<Floor> isMissing) {
+    var lastOfTerms = new ArrayList<Floor>();
+    for (Floor floor : floors.reversed()) {
+      if (isMissing.test(floor) && lastOfTerms.stream().noneMatch(floor::sharesTermWith)) {
+        lastOfTerms.addFirst(floor);
+      }
+    }
+    return lastOfTerms.stream()
+        .map(floor -> new Missing(floor.id(), holdersOf(floor)))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Those that have held it, and those that answer; but none whose answer shows that it does not.
+   */
+  private List<String> holdersOf(Floor floor) {
+    var names = new TreeSet<String>();
+    floors.stream()
+        .filter(other -> other.id().equals(floor.id()) && !other.holder().isEmpty())
+        .filter(other -> floor.head() == null || other.sharesTermWith(floor))
+        .forEach(other -> names.add(other.holder()));
+    for (Report report : roll.answers()) {
+      if (report.lacks(floor)) {
+        names.remove(report.from().member());
+      } else if (report.last().term() == floor.id().term()) {
+        names.add(report.from().member());
+      }
+    }
+    return List.copyOf(names);
+  }
+}

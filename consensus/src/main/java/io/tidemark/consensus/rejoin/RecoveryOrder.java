@@ -1,0 +1,47 @@
+package io.tidemark.consensus.rejoin;
+
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.message.Message.Origin;
+import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.log.NodeId;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's leave for a roll call to go on with these boots, whatever their disks lack, and
+ * without these members. It holds only while things stay as the operator found them.
+ *
+ * @param lost the commits that the operator has named, to give them up
+ * @param givenAt a reading of this member's clock
+ * @param date the same moment on the wall clock
+ */
+public record RecoveryOrder(
+    List<Origin> vouched, List<NodeId> givenUp, List<TxId> lost, long givenAt, Instant date) {
+  /** More terms than the lost members can have begun unseen, unless by a recovery of their own. */
+  public static final long TERM_JUMP = 1000;
+
+  private static final long MILLIS_PER_TERM = 10;
+
+  /**
+   * The term to go on in. No disk that is left may know of an earlier recovery, so only the date
+   * can put this one above it. Terms follow that at a tenth of a restore's pace, which is one a
+   * millisecond, and so stay below those of any later restore.
+   *
+   * @param highest the highest term that any answer had
+   * @param incarnation where this history was last restored, if it has entries
+   */
+  public long termAfter(long highest, @Nullable TxId incarnation) {
+    long first = incarnation == null ? 0 : incarnation.term();
+    return Math.max(highest + TERM_JUMP, first + (date.toEpochMilli() - first) / MILLIS_PER_TERM);
+  }
+
+  /** Whether a member that was given up has answered after all, or another has started anew. */
+  public boolean isOutdatedBy(Report report) {
+    Origin from = report.from();
+    return report.stamp() >= givenAt
+        && (givenUp.contains(from.node())
+            || vouched.stream()
+                .anyMatch(o -> o.node().equals(from.node()) && o.boot() != from.boot()));
+  }
+}

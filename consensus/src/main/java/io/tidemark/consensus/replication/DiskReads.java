@@ -1,0 +1,51 @@
+package io.tidemark.consensus.replication;
+
+import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.Host.LogRead;
+import io.tidemark.consensus.host.Timing;
+import io.tidemark.consensus.state.ReplicatedLog;
+import io.tidemark.log.LogEntry;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads entries that have left memory on behalf of other members, one read for each at a time. */
+public final class DiskReads {
+  private final ReplicatedLog log;
+  private final Timing timing;
+  private final int maxBytes;
+  private final Host host;
+  private final Set<String> running = new HashSet<>();
+
+  /** When each member's latest read began, unless that has succeeded. */
+  private final Map<String, Long> startedAt = new HashMap<>();
+
+  public DiskReads(ReplicatedLog log, Timing timing, int maxBytes, Host host) {
+    this.log = log;
+    this.timing = timing;
+    this.maxBytes = maxBytes;
+    this.host = host;
+  }
+
+  /** Starts a read, unless one for the same member is under way, or has only just failed. */
+  void start(String member, long afterSeqno, long now) {
+    if (now - startedAt.getOrDefault(member, Timing.NEVER) > timing.patience()
+        && running.add(member)) {
+      startedAt.put(member, now);
+      host.readLog(new LogRead(member, afterSeqno, maxBytes));
+    }
+  }
+
+  /** Ends a read, and says whether its entries are what the log holds there now. */
+  public boolean finish(LogRead read, List<LogEntry> entries) {
+    running.remove(read.member());
+    if (entries.isEmpty()) {
+      return false;
+    }
+    startedAt.remove(read.member());
+    return entries.getFirst().firstSeqno() == read.afterSeqno() + 1
+        && log.contains(entries.getLast().lastId());
+  }
+}

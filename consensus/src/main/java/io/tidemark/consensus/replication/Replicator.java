@@ -1,0 +1,226 @@
+package io.tidemark.consensus.replication;
+
+import io.tidemark.consensus.host.ConsensusSettings;
+import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.Timing;
+import io.tidemark.consensus.message.Message.Ack;
+import io.tidemark.consensus.message.Message.Append;
+import io.tidemark.consensus.message.Route;
+import io.tidemark.consensus.replication.Inflights.Flight;
+import io.tidemark.consensus.state.HardState;
+import io.tidemark.consensus.state.ReplicatedLog;
+import io.tidemark.log.LogEntry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Ships a leader's entries without waiting for acknowledgements. Followers that are at the same
+ * place share one message; one that has fallen out of memory is served from disk, by itself.
+ *
+ * <p>{@link Paths} says how each message travels, and which are overdue and must go again.
+ *
+ * <p>While commits go on without a follower, it catches up on a {@link CatchUpLimit}.
+ */
+public final class Replicator {
+  private final Timing timing;
+  private final HardState state;
+  private final ReplicatedLog log;
+  private final DiskReads reads;
+  private final Host host;
+  private final Followers followers;
+  private final Paths paths;
+  private long newestSent;
+  private long writtenBytes;
+  private long committed;
+  private long committedAt = Timing.NEVER;
+
+  public Replicator(
+      ConsensusSettings settings,
+      HardState state,
+      ReplicatedLog log,
+      DiskReads reads,
+      Host host,
+      Followers followers) {
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.reads = reads;
+    this.host = host;
+    this.followers = followers;
+    paths = new Paths(settings, followers);
+  }
+
+  /** Sends what there is room for, and says whether that included the newest entry. */
+  public boolean send(long now) {
+    if (log.committed().seqno() > committed) {
+      committed = log.committed().seqno();
+      committedAt = now;
+    }
+    repeat(paths.overdue(now), now);
+    boolean newest = false;
+    for (Progress follower : followers.all()) {
+      Inflights inflights = follower.inflights();
+      while (inflights.hasRoom() && inflights.sent() < log.last().seqno() && isDue(follower, now)) {
+        if (inflights.sent() >= newestSent && majorityIsBusy()) {
+          break;
+        }
+        if (!log.inMemoryAfter(inflights.sent())) {
+          readFromDisk(follower, inflights.sent(), now);
+          break;
+        }
+        sendToAllAt(inflights.sent(), now);
+        newest |= inflights.sent() == log.last().seqno();
+      }
+    }
+    return newest;
+  }
+
+  /**
+   * New entries wait while a majority has half of its room taken. Nothing could commit sooner if
+   * the nearest ran ahead, and the others would each need a copy of their own later.
+   */
+  private boolean majorityIsBusy() {
+    int ready = 1;
+    for (Progress follower : followers.all()) {
+      ready += follower.isVoter() && !follower.inflights().isHalfFull() ? 1 : 0;
+    }
+    return ready < followers.quorum();
+  }
+
+  private boolean isDue(Progress follower, long now) {
+    return follower.inflights().sent() >= committed
+        || now - committedAt > timing.heartbeat()
+        || follower.catchUp().allows(writtenBytes, now)
+        || isMissed(follower, now);
+  }
+
+  /**
+   * Whether commits go the long way round for want of a follower that has only just fallen behind.
+   * One that was away for long has too much to catch up on to be given it all at once.
+   */
+  private boolean isMissed(Progress follower, long now) {
+    if (!follower.keepsUp(timing.commitStall(), now)) {
+      return false;
+    }
+    long near = followers.majorityTrip(_ -> true, now) + timing.ackSlack();
+    return follower.contact().roundTrip(now) < near
+        && followers.majorityTrip(other -> other.inflights().sent() >= committed, now) > near;
+  }
+
+  private void noteSent(Progress follower, List<LogEntry> entries, Route route, long now) {
+    if (follower.inflights().sent() < committed) {
+      follower.catchUp().spend(Inflights.weight(entries), now);
+    }
+    follower.inflights().onSent(entries, route, now);
+    if (follower.inflights().sent() > newestSent) {
+      newestSent = follower.inflights().sent();
+      writtenBytes += Inflights.weight(entries);
+    }
+  }
+
+  private void sendToAllAt(long seqno, long now) {
+    var to = new ArrayList<Progress>(followers.all().size());
+    for (Progress follower : followers.all()) {
+      if (follower.inflights().hasRoom() && follower.inflights().sent() == seqno) {
+        to.add(follower);
+      }
+    }
+    sendNew(to, log.messageAfter(seqno), now);
+  }
+
+  private void sendNew(List<Progress> to, List<LogEntry> entries, long now) {
+    Route route = paths.to(to, now);
+    for (Progress follower : to) {
+      noteSent(follower, entries, route, now);
+    }
+    ship(route, entries);
+  }
+
+  public void onRead(Progress follower, List<LogEntry> entries, long now) {
+    Inflights inflights = follower.inflights();
+    long after = entries.getFirst().firstSeqno() - 1;
+    if (after == inflights.sent() && inflights.hasRoom()) {
+      sendNew(List.of(follower), entries, now);
+    } else if (after < inflights.sent() && after >= inflights.received()) {
+      List<LogEntry> again = through(inflights.sent(), entries);
+      // Unless later entries have overtaken these, the first copy may only be queued.
+      if (inflights.wasOvertakenAfter(after) || inflights.tryRepeat(Inflights.weight(again), now)) {
+        Route route = paths.to(List.of(follower), now);
+        inflights.onCopy(after, again.getLast().lastSeqno(), route, now);
+        ship(route, again);
+      }
+      // One read for each timeout would take minutes over a long gap.
+      long end = entries.getLast().lastSeqno();
+      if (inflights.wasOvertakenAfter(end) && !log.inMemoryAfter(end)) {
+        readFromDisk(follower, end, now);
+      }
+    }
+  }
+
+  public void onAck(Progress follower, Ack ack, long now) {
+    Inflights inflights = follower.inflights();
+    inflights.onAck(ack, now);
+    if (inflights.isStuck(timing.patience(), paths.isQueued(follower, now))) {
+      // Those that wait for the same entry start over with it, and so share the new copies.
+      long stuckAt = inflights.received();
+      for (Progress other : followers.all()) {
+        if (other.inflights().received() == stuckAt && other.inflights().sent() > stuckAt) {
+          other.inflights().startOver(now);
+        }
+      }
+    }
+  }
+
+  /** Followers that lack the same message share its next copy too. */
+  private void repeat(Map<Flight, Progress> overdue, long now) {
+    if (overdue.isEmpty()) {
+      return;
+    }
+    var byMessage = new TreeMap<Long, Map<Progress, Flight>>();
+    overdue.forEach(
+        (flight, follower) ->
+            byMessage
+                .computeIfAbsent(flight.after, _ -> new LinkedHashMap<>())
+                .put(follower, flight));
+    byMessage.forEach(
+        (after, flights) -> {
+          if (!log.inMemoryAfter(after)) {
+            // An older copy may have brought the start of the message since.
+            for (Progress follower : flights.keySet()) {
+              readFromDisk(follower, Math.max(after, follower.inflights().received()), now);
+            }
+            return;
+          }
+          flights
+              .entrySet()
+              .removeIf(e -> !e.getKey().inflights().tryRepeat(e.getValue().bytes, now));
+          if (!flights.isEmpty()) {
+            Route route = paths.to(List.copyOf(flights.keySet()), now);
+            flights.forEach((follower, flight) -> follower.inflights().onCopy(flight, route, now));
+            long end = flights.values().stream().mapToLong(f -> f.through).min().orElseThrow();
+            ship(route, through(end, log.messageAfter(after)));
+          }
+        });
+  }
+
+  private static List<LogEntry> through(long seqno, List<LogEntry> entries) {
+    return entries.stream().takeWhile(entry -> entry.firstSeqno() <= seqno).toList();
+  }
+
+  /**
+   * Below the base there is nothing to read: heartbeats tell the follower to fetch a checkpoint.
+   */
+  private void readFromDisk(Progress follower, long after, long now) {
+    if (after >= log.base()) {
+      reads.start(follower.name(), after, now);
+    }
+  }
+
+  private void ship(Route route, List<LogEntry> entries) {
+    long term = state.term();
+    host.sendBulk(route, new Append(state.origin(), term, log.committed().seqno(), entries));
+  }
+}

@@ -1,0 +1,295 @@
+package io.tidemark.consensus.role;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.contact.Health;
+import io.tidemark.consensus.contact.LagTimer;
+import io.tidemark.consensus.contact.Roster;
+import io.tidemark.consensus.election.LeaderTransfer;
+import io.tidemark.consensus.history.HashCheck;
+import io.tidemark.consensus.host.ConsensusSettings;
+import io.tidemark.consensus.host.Founding;
+import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.Host.LogRead;
+import io.tidemark.consensus.host.Timing;
+import io.tidemark.consensus.membership.MemberChange;
+import io.tidemark.consensus.membership.Reconfiguration;
+import io.tidemark.consensus.message.Message.Ack;
+import io.tidemark.consensus.message.Message.Archived;
+import io.tidemark.consensus.rejoin.Boots;
+import io.tidemark.consensus.rejoin.RecoveryOrder;
+import io.tidemark.consensus.replication.DiskReads;
+import io.tidemark.consensus.replication.Followers;
+import io.tidemark.consensus.replication.Heartbeats;
+import io.tidemark.consensus.replication.Progress;
+import io.tidemark.consensus.replication.Replicator;
+import io.tidemark.consensus.state.HardState;
+import io.tidemark.consensus.state.ReplicatedLog;
+import io.tidemark.log.Floor;
+import io.tidemark.log.LogEntry;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Leads one term: appends its own entries, moves the watermark, and knows when to give way. */
+public final class Leader implements RaftRole {
+  private final ConsensusSettings settings;
+  private final Timing timing;
+  private final HardState state;
+  private final ReplicatedLog log;
+  private final Roster roster;
+  private final Host host;
+  private final Transitions next;
+  private final long term;
+  private final long firstSeqno;
+  private final Followers followers;
+  private final Heartbeats heartbeats;
+  private final Replicator replicator;
+
+  private final LeaderTransfer transfer;
+  private final Reconfiguration reconfiguration;
+  private final LagTimer commitLag;
+  private long heldByMajority;
+  private long progressedAt;
+
+  Leader(
+      ConsensusSettings settings,
+      HardState state,
+      ReplicatedLog log,
+      Roster roster,
+      Health health,
+      DiskReads reads,
+      Host host,
+      Transitions next,
+      boolean pinned,
+      long now) {
+    this.settings = settings;
+    timing = settings.timing();
+    this.state = state;
+    this.log = log;
+    this.roster = roster;
+
+    this.host = host;
+    this.next = next;
+    term = state.term();
+    firstSeqno = log.last().seqno() + 1;
+    followers = new Followers(settings, term, log, roster, now);
+    heartbeats = new Heartbeats(settings, state, log, roster, host, followers, now);
+    replicator = new Replicator(settings, state, log, reads, host, followers);
+
+    transfer =
+        new LeaderTransfer(settings, state, log, roster, health, host, followers, pinned, now);
+    reconfiguration = new Reconfiguration(settings, term, log, roster, followers, heartbeats, host);
+    commitLag = new LagTimer(timing.heartbeat());
+    progressedAt = now;
+    appendFirstEntries(now);
+    host.note("leads term " + term + " from " + new TxId(term, firstSeqno));
+  }
+
+  /** Committing these settles every ID of an earlier term, even if no more writes arrive. */
+  private void appendFirstEntries(long now) {
+    Founding founding = log.dueFounding();
+    if (founding != null) {
+      var founders = new Membership(log.membership().members(), founding.protocol());
+      byte[] payload =
+          LogPosition.foundingPayload(founders, founding.history(), state.origin().boot() ^ now);
+      log.appendOwn(term, LogEntry.Kind.MEMBERS, payload);
+      return;
+    }
+    // A cluster that has gone back may elect a leader of this term again. Its hash must differ.
+    byte[] nonce =
+        log.membership().protocol() < Membership.HEADS_PROTOCOL
+            ? new byte[0]
+            : ByteBuffer.allocate(Long.BYTES).putLong(state.origin().boot() ^ now).array();
+    boolean recovered =
+        term - log.last().term() >= RecoveryOrder.TERM_JUMP
+            || state.floors().breakTerm() > log.last().term();
+    if (recovered) {
+      var known =
+          ByteBuffer.allocate(Long.BYTES + nonce.length).putLong(state.floors().lastSharedTerm());
+      log.appendOwn(term, LogEntry.Kind.RECOVERY, known.put(nonce).array());
+    }
+    if (log.members().changedAt() == 0) {
+      log.appendOwn(term, LogEntry.Kind.MEMBERS, log.membership().encode());
+    } else if (!recovered) {
+      log.appendOwn(term, LogEntry.Kind.LEADER, nonce);
+    }
+  }
+
+  void onAck(Ack ack, long now) {
+    Progress follower = followers.get(ack.from().node());
+    if (follower == null
+        || (ack.aligned()
+            && log.terms().isOtherElection(ack.last().term(), ack.from().termHash()))) {
+      return;
+    }
+    long anchorTerm = follower.anchorTerm();
+    if (follower.accept(ack, now)) {
+
+      if (follower.anchorTerm() != anchorTerm) {
+        heartbeats.hurry();
+      }
+      if (ack.aligned()) {
+        replicator.onAck(follower, ack, now);
+        hearArchived(ack, now);
+      }
+    }
+  }
+
+  /** A follower of release 0.2.0 has no other way to pass on what the archive holds. */
+  private void hearArchived(Ack ack, long now) {
+    Archived archived = ack.archived();
+    Epoch epoch = log.epoch();
+    if (archived != null && epoch != null && !log.contains(archived.end())) {
+      var head = new Head(epoch, archived.end(), 0);
+      // A successor's commit may be of a later epoch, which a head must not be wrong about.
+      Floor floor =
+          head.id().term() > term ? Floor.atLeast(head.id()) : Floor.of(head, Floor.ARCHIVE, "");
+      state.floors().add(floor, HashCheck.UNKNOWN, now);
+    }
+  }
+
+  void onRead(LogRead read, List<LogEntry> entries, long now) {
+    Progress follower = followers.named(read.member());
+    if (follower != null) {
+      replicator.onRead(follower, entries, now);
+    }
+  }
+
+  @Override
+  public RaftRole advance(long now) {
+    commit(now);
+    heartbeats.count();
+    if (heartbeats.unansweredFor(now) > timing.quorumTimeout()) {
+      return stepDown("no majority answers", now);
+    }
+    commitLag.update(log.committed().seqno(), log.last().seqno(), now);
+    if (now - progressedAt > timing.commitStall()
+        || commitLag.behindFor(now) > timing.commitLag()) {
+      // For longer than its followers do: the rest may be unable to win without one of those.
+      roster.standAside(2 * timing.aside(), now);
+      return stepDown("a majority answers, but its entries do not commit", now);
+    }
+
+    String successor = transfer.advance(now);
+    if (successor != null) {
+      return stepDown("it has handed over to " + successor, now);
+    }
+    if (!transfer.handingOver()) {
+      admitBoots();
+      reconfiguration.advance(now);
+    }
+    heartbeats.sendIfDue(now);
+    if (replicator.send(now)) {
+      heartbeats.onAnnounced(now);
+    }
+    return this;
+  }
+
+  /** Only an entry of its own term is committed by counting copies (Raft 5.4.2). */
+  private void commit(long now) {
+    long held = followers.majority(state.durable().seqno(), Progress::durable);
+    if (held >= firstSeqno) {
+      log.commit(held);
+    }
+    // Working off a predecessor's backlog is progress too, though nothing commits until its end.
+    if (held > heldByMajority || log.committed().equals(log.last())) {
+      heldByMajority = Math.max(heldByMajority, held);
+      progressedAt = now;
+    }
+  }
+
+  /** Appends an entry for each unconfirmed boot. Committing it shows that this term is current. */
+  private void admitBoots() {
+    for (Progress follower : followers.all()) {
+      if (follower.awaitsBootEntry()) {
+        log.appendOwn(term, LogEntry.Kind.BOOT, Boots.entryFor(follower.node(), follower.boot()));
+        follower.admitAt(log.last().seqno());
+      }
+    }
+  }
+
+  private RaftRole stepDown(String reason, long now) {
+    host.note("steps down: " + reason);
+    // Whatever went wrong may go wrong again, so let every other member try first.
+    long lastTurn = log.membership().voters().size() * timing.stagger();
+    return next.unattached(now + timing.promise() + lastTurn);
+  }
+
+  public boolean canPropose(long now) {
+    return now < leaseUntilNanos()
+        && !transfer.handingOver()
+        && !diskIsBehind()
+        && !isBacklogged(now);
+  }
+
+  /** More entries would only wait longer, and a successor would have to work them all off. */
+  private boolean isBacklogged(long now) {
+    return commitLag.behindFor(now) > timing.backlog();
+  }
+
+  private boolean diskIsBehind() {
+    return log.unsyncedBytes() > 4L * settings.inFlightBytes();
+  }
+
+  public long beginRead() {
+    return heartbeats.beginRead();
+  }
+
+  public long confirmedRead() {
+    return heartbeats.confirmedRead();
+  }
+
+  public boolean transferTo(String name, long now) {
+    return transfer.request(name, now);
+  }
+
+  public boolean change(MemberChange change, long now) {
+    if (transfer.handingOver() || !reconfiguration.request(change, now)) {
+      return false;
+    }
+    transfer.cancelRequest();
+    return true;
+  }
+
+  public @Nullable Progress progressOf(NodeId node) {
+    return followers.get(node);
+  }
+
+  @Override
+  public long leaseUntilNanos() {
+    return heartbeats.leaseUntil();
+  }
+
+  @Override
+  public String leader() {
+    return settings.self().name();
+  }
+
+  @Override
+  public String name() {
+    return "leader";
+  }
+
+  @Override
+  public @Nullable String waitingFor(long now) {
+    if (log.committed().seqno() < firstSeqno) {
+      return "a majority to hold its first entry";
+    }
+    if (now >= leaseUntilNanos()) {
+      return "a majority to renew its lease";
+    }
+
+    if (transfer.handingOver()) {
+      return "its successor to catch up";
+    }
+    if (isBacklogged(now)) {
+      return "a majority to take its backlog";
+    }
+    return diskIsBehind() ? "its own disk" : null;
+  }
+}

@@ -1,0 +1,310 @@
+package io.tidemark.consensus.state;
+
+import static io.tidemark.consensus.host.Timing.NEVER;
+
+import io.tidemark.api.TxId;
+import io.tidemark.consensus.host.ConsensusSettings;
+import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.message.Message.DiskState;
+import io.tidemark.consensus.message.Message.Origin;
+import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.consensus.message.Message.Sighting;
+import io.tidemark.consensus.rejoin.Boots;
+import io.tidemark.consensus.rejoin.RecoveryOrder;
+import io.tidemark.consensus.rejoin.Roll;
+import io.tidemark.log.Floor;
+import io.tidemark.log.Log;
+import io.tidemark.log.NodeId;
+import io.tidemark.log.Vote;
+import io.tidemark.log.WitnessState;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this member has promised, and whether it can be trusted to remember: its term and vote, its
+ * boot, whether that is confirmed, and until when it must not vote.
+ */
+public final class HardState {
+  private final ConsensusSettings settings;
+  private final Log disk;
+  private final Host host;
+  private final ReplicatedLog log;
+  private final Boots boots;
+  private final Floors floors;
+  private final RandomGenerator random;
+  private final long promiseNanos;
+  private long boot;
+  private long startedAt;
+
+  private long promisedUntil = NEVER;
+  private long closedToClientsAt;
+  private boolean takesClients;
+  private boolean confirmed;
+  private Origin origin;
+  private @Nullable RecoveryOrder recovery;
+
+  // What the disk was last seen to hold. Messages speak only of this, never of the disk itself.
+  private WitnessState witnessed;
+
+  public HardState(
+      ConsensusSettings settings,
+      Log disk,
+      ReplicatedLog log,
+      @Nullable WitnessState witness,
+      Host host,
+      long now,
+      RandomGenerator random) {
+    this.settings = settings;
+    this.disk = disk;
+    this.log = log;
+    this.host = host;
+    this.random = random;
+    boots = new Boots(settings.self(), disk);
+    startedAt = now;
+    closedToClientsAt = now;
+    promiseNanos = settings.timing().promise();
+    confirmed = witness != null;
+    boot = witness != null ? boots.resume(witness.bootId()) : boots.next(random);
+    origin = new Origin(settings.self(), boot, log.incarnation());
+    boots.hear(origin);
+    if (witness != null && log.contains(witness.committed())) {
+      log.commit(witness.committed().seqno());
+    }
+    floors = new Floors(settings.timing(), disk, log, host, now);
+    witnessed =
+        new WitnessState(boot, ballotOf(disk.durableVote()), disk.durable(), log.committed());
+    if (confirmed) {
+      // The last process may have synced more than it lived to tell the witness.
+      host.witness(witnessed);
+    }
+    if (disk.last().term() > disk.vote().term()) {
+      disk.saveVote(disk.vote().withBallot(disk.last().term(), settings.self().toString()));
+    }
+  }
+
+  /** How this member signs its messages. */
+  public Origin origin() {
+    long termHash = log.terms().hashOf(log.last().term());
+    if (!Objects.equals(origin.incarnation(), log.incarnation()) || origin.termHash() != termHash) {
+      origin = new Origin(settings.self(), boot, log.incarnation(), termHash);
+    }
+    return origin;
+  }
+
+  public Boots boots() {
+    return boots;
+  }
+
+  public Floors floors() {
+    return floors;
+  }
+
+  /** What this member knows of all boots, its own included. */
+  public List<Sighting> sightings() {
+    long held = confirmed ? Math.min(durable().seqno(), log.committed().seqno()) : 0;
+    boots.hear(new Sighting(settings.self(), boot, held));
+    return boots.all();
+  }
+
+  /**
+   * Goes on as a new boot, unconfirmed, if this member is known to have had a later one, or this
+   * boot to have held more than it does. Returns whether it did, so that the role must end.
+   */
+  public boolean restartIfOutdated(long now) {
+    Sighting known = boots.own().orElseThrow();
+    boolean lacks = known.held() > log.last().seqno();
+    if (known.boot() == boot && !lacks) {
+      return false;
+    }
+    if (lacks) {
+      disk.saveVote(disk.vote().distrusted("its peers have seen it hold more than it does"));
+    }
+    if (confirmed) {
+      host.note(
+          known.boot() == boot
+              ? "is unconfirmed: it once held more, so this machine has been set back"
+              : "is unconfirmed: its member has started since, from another disk");
+    }
+    confirmed = false;
+    recovery = null;
+    startedAt = now;
+    boot = boots.next(random);
+    origin = new Origin(settings.self(), boot, log.incarnation());
+    witnessed = new WitnessState(boot, witnessed.vote(), witnessed.durable());
+    boots.hear(origin);
+    return true;
+  }
+
+  public DiskState diskState() {
+    return disk.vote().intact() ? DiskState.INTACT : DiskState.LOST;
+  }
+
+  public long startedAt() {
+    return startedAt;
+  }
+
+  public long term() {
+    return disk.vote().term();
+  }
+
+  public boolean confirmed() {
+    return confirmed;
+  }
+
+  /** Looks at what the disk has synced, and tells the witness before anybody else can hear it. */
+  public void observeDisk() {
+    TxId durable = disk.durable();
+    Vote vote = ballotOf(disk.durableVote());
+    // A restart loses what is not synced, so only a watermark within that is of use then.
+    TxId committed =
+        log.committed().seqno() <= durable.seqno() ? log.committed() : witnessed.committed();
+    if (!durable.equals(witnessed.durable())
+        || !vote.equals(witnessed.vote())
+        || !committed.equals(witnessed.committed())) {
+      witnessed = new WitnessState(boot, vote, durable, committed);
+      if (confirmed) {
+        host.witness(witnessed);
+      }
+    }
+  }
+
+  public TxId durable() {
+    return witnessed.durable();
+  }
+
+  public boolean termIsDurable() {
+    return witnessed.vote().term() == term();
+  }
+
+  public boolean voteIsDurable() {
+    return witnessed.vote().equals(ballotOf(disk.vote()));
+  }
+
+  /** No message waits for floors to reach the disk, so an election never does. */
+  private static Vote ballotOf(Vote vote) {
+    return vote.withFloors(List.of());
+  }
+
+  public boolean allIsDurable() {
+    return voteIsDurable() && durable().equals(disk.last());
+  }
+
+  /** Moves to a term, with a free vote, if it is later. */
+  public void enter(long term) {
+    if (term > term()) {
+      disk.saveVote(disk.vote().withBallot(term, null));
+    }
+  }
+
+  /** Gives this term's vote to a node, unless another has it, even one of the same name. */
+  public boolean voteFor(NodeId node) {
+    if (disk.vote().votedFor() == null) {
+      disk.saveVote(disk.vote().withBallot(term(), node.toString()));
+    }
+    return node.toString().equals(disk.vote().votedFor());
+  }
+
+  /**
+   * Counts as having voted in this term, which an earlier boot may have done. Call it once the log
+   * lacks nothing: it also marks the disk as intact, which the writer does after the entries.
+   */
+  public void abstain() {
+    voteFor(settings.self());
+    disk.saveVote(disk.vote().trusted());
+  }
+
+  public void confirm(String how) {
+    confirmed = true;
+
+    recovery = null;
+    host.witness(witnessed);
+    host.note("is confirmed by " + how);
+  }
+
+  /** Stops counting until a roll call or a leader confirms this boot again. */
+  public void unconfirm() {
+    confirmed = false;
+  }
+
+  /** Stops counting and serving, for good: this log can never follow the cluster's. */
+  public void withdraw() {
+    if (disk.vote().intact()) {
+      disk.saveVote(disk.vote().distrusted("it holds commits that a recovery gave up"));
+      host.note("is unconfirmed: it holds commits that a recovery gave up");
+    }
+    confirmed = false;
+    recovery = null;
+  }
+
+  /**
+   * Whether clients should get more time to show their heads before this member stands. Its disk
+   * may be old, also if a witness vouches for it, and a leader's first commit would make that a
+   * fork. Once it has heard a leader it no longer waits, so a failover does not.
+   */
+  public boolean awaitsClients(long now) {
+    return promisedUntil == NEVER
+        && log.hasBegun()
+        && now - closedToClientsAt < host.reconnectTime().toNanos();
+  }
+
+  /** The port counts as open from the first step that sees it so, however late that step comes. */
+  public void observeClients(long now) {
+    if (!takesClients) {
+      closedToClientsAt = now;
+      takesClients = host.takesClients();
+    }
+  }
+
+  /** Backs the leader's lease: no vote for anybody until it has run out. */
+  public void promise(long now) {
+    promisedUntil = now + promiseNanos;
+  }
+
+  /** Whether an earlier boot's promise, which is not on disk, may still be running. */
+  public boolean justStarted(long now) {
+    return now < startedAt + promiseNanos;
+  }
+
+  public boolean mayVote(long now) {
+    return confirmed && !justStarted(now) && now >= promisedUntil;
+  }
+
+  /** It outlasts a roll call that has to begin again, but not this boot's confirmation. */
+  public void setRecovery(@Nullable RecoveryOrder leave) {
+    recovery = leave;
+  }
+
+  public boolean recoveryIsOutdatedBy(Report report) {
+    return recovery != null && recovery.isOutdatedBy(report);
+  }
+
+  public @Nullable RecoveryOrder recovery() {
+    return recovery;
+  }
+
+  public boolean isRecovering() {
+    return recovery != null;
+  }
+
+  /** The nodes that a recovery goes on with, which must all answer. */
+  public List<String> vouchedNames() {
+    return recovery == null ? List.of() : recovery.vouched().stream().map(Origin::member).toList();
+  }
+
+  public boolean isGivenUp(NodeId node) {
+    return recovery != null && recovery.givenUp().contains(node);
+  }
+
+  /** Ends a roll call, in the highest term that it found or, to recover, far above. */
+  public void adoptRollCall(Roll roll, List<Floor> proved) {
+    confirmed = false;
+    long highest = Math.max(roll.highestTerm(), term());
+    for (Floor floor : proved) {
+      highest = Math.max(highest, floor.id().term());
+    }
+    enter(
+        recovery == null ? highest : recovery.termAfter(highest, roll.best().from().incarnation()));
+  }
+}

@@ -1,0 +1,96 @@
+package io.tidemark.log;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+
+/**
+ * Bytes as the log and the links carry them: their length, negated, and one Zstandard frame; or
+ * zero and the bytes themselves if that is no longer. Release 0.1.0's logs have a positive length
+ * and one LZ4 block.
+ */
+public final class Compression {
+  private static final int HEADER = Integer.BYTES;
+  private static final int PLAIN = 0;
+
+  /** Less than this takes one packet either way. */
+  private static final int LEAST_WORTH_PACKING = 512;
+
+  // Contexts hold native memory, so they are reused. There are as many as were ever busy at once.
+  private static final Deque<ZstdCompressCtx> PACKERS = new ConcurrentLinkedDeque<>();
+  private static final Deque<ZstdDecompressCtx> UNPACKERS = new ConcurrentLinkedDeque<>();
+
+  private Compression() {}
+
+  /** Loads the native library now, so that the first message does not wait for that. */
+  public static void load() {
+    Native.load();
+  }
+
+  public static byte[] pack(byte[] plain) {
+    if (plain.length >= LEAST_WORTH_PACKING) {
+      int room = (int) Zstd.compressBound(plain.length);
+      var out = ByteBuffer.allocate(HEADER + room);
+      ZstdCompressCtx packer =
+          Objects.requireNonNullElseGet(PACKERS.poll(), Compression::newPacker);
+      int packedBytes = packer.compressByteArray(out.array(), HEADER, room, plain, 0, plain.length);
+      PACKERS.push(packer);
+      if (packedBytes < plain.length) {
+        return Arrays.copyOf(out.putInt(-plain.length).array(), HEADER + packedBytes);
+      }
+    }
+    return ByteBuffer.allocate(HEADER + plain.length).putInt(PLAIN).put(plain).array();
+  }
+
+  /** Throws {@link IllegalArgumentException} unless these are at most {@code maxBytes}, packed. */
+  public static byte[] unpack(byte[] packed, int maxBytes) {
+    if (packed.length < HEADER) {
+      throw new IllegalArgumentException("packed bytes are cut short");
+    }
+    int header = ByteBuffer.wrap(packed).getInt();
+    if (header == PLAIN) {
+      return Arrays.copyOfRange(packed, HEADER, packed.length);
+    }
+    if (header < -maxBytes || header > maxBytes) {
+      throw new IllegalArgumentException("cannot unpack to " + Math.abs((long) header) + " bytes");
+    }
+    byte[] plain = new byte[Math.abs(header)];
+    try {
+      if ((header < 0 ? fromZstd(packed, plain) : fromLz4(packed, plain)) == plain.length) {
+        return plain;
+      }
+    } catch (ZstdException | LZ4Exception e) {
+      throw new IllegalArgumentException("packed bytes are damaged", e);
+    }
+    throw new IllegalArgumentException("packed bytes are cut short");
+  }
+
+  private static int fromZstd(byte[] packed, byte[] plain) {
+    var unpacker = Objects.requireNonNullElseGet(UNPACKERS.poll(), ZstdDecompressCtx::new);
+    try {
+      int frameBytes = packed.length - HEADER;
+      return unpacker.decompressByteArray(plain, 0, plain.length, packed, HEADER, frameBytes);
+    } finally {
+      UNPACKERS.push(unpacker);
+    }
+  }
+
+  private static int fromLz4(byte[] packed, byte[] plain) {
+    var decompressor = LZ4Factory.safeInstance().safeDecompressor();
+    return decompressor.decompress(packed, HEADER, packed.length - HEADER, plain, 0);
+  }
+
+  /** Keys and names repeat in short runs, and a small table of them stays in the cache. */
+  private static ZstdCompressCtx newPacker() {
+    return new ZstdCompressCtx().setLevel(1).setMinMatch(4).setHashLog(12);
+  }
+}

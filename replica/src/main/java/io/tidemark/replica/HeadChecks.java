@@ -1,0 +1,160 @@
+package io.tidemark.replica;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.Consensus;
+import io.tidemark.consensus.history.HashCheck;
+import io.tidemark.consensus.history.HeadVerdict;
+import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.Floor;
+import io.tidemark.log.Log;
+import io.tidemark.log.LogEntry;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.host.Environment;
+import io.tidemark.replica.status.ReplicaStatus;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the heads that clients name. One that is ahead of this node waits for the node to catch
+ * up, and one that has left memory is compared with the log on disk.
+ */
+public final class HeadChecks {
+  static final int CAPACITY = 4096;
+
+  private static final long PATIENCE_NANOS = 2_000_000_000;
+  private static final long SWEEP_NANOS = 50_000_000;
+
+  private static final class Check {
+    final Head head;
+    final @Nullable Floor proved;
+    final long deadlineNanos;
+    final CompletableFuture<HeadVerdict> result = new CompletableFuture<>();
+    HashCheck onDisk = HashCheck.UNKNOWN;
+    boolean isRead;
+
+    Check(Head head, @Nullable Floor proved, long deadlineNanos) {
+      this.head = head;
+      this.proved = proved;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  private final Consensus consensus;
+  private final Log log;
+  private final Environment environment;
+  private final Queue<Check> arrivals = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger size = new AtomicInteger();
+  private final List<Check> waiting = new ArrayList<>();
+  private @Nullable Check reading;
+  private long nextSweepNanos = Long.MIN_VALUE;
+
+  HeadChecks(Consensus consensus, Log log, Environment environment) {
+    this.consensus = consensus;
+    this.log = log;
+    this.environment = environment;
+  }
+
+  /**
+   * Queues a head for the next step. Any thread may call.
+   *
+   * @param proved the floor that it sets, or null if it is only a client's claim
+   */
+  public CompletableFuture<HeadVerdict> submit(Head head, @Nullable Floor proved, long nowNanos) {
+    if (size.incrementAndGet() > CAPACITY) {
+      size.decrementAndGet();
+      return CompletableFuture.failedFuture(
+          TidemarkException.overloaded(
+              "too many heads wait to be checked on this node", Duration.ofMillis(100)));
+    }
+    var check = new Check(head, proved, nowNanos + PATIENCE_NANOS);
+    arrivals.add(check);
+    return check.result;
+  }
+
+  /** Gives consensus the proofs that have arrived. Call it before consensus advances. */
+  void takeArrivals() {
+    for (Check check = arrivals.poll(); check != null; check = arrivals.poll()) {
+      waiting.add(check);
+      show(check);
+    }
+  }
+
+  private void show(Check check) {
+    if (check.proved != null) {
+      consensus.show(check.proved, check.onDisk);
+    }
+  }
+
+  /** Answers what is settled. Call it once the step's standing is published. */
+  void answer(ReplicaStatus replicaStatus, long nowNanos) {
+    boolean sweeps = nowNanos >= nextSweepNanos;
+    if (sweeps && !waiting.isEmpty()) {
+      nextSweepNanos = nowNanos + SWEEP_NANOS;
+    }
+    long applied = replicaStatus.committed().seqno();
+    waiting.removeIf(
+        check ->
+            (sweeps || check.head.id().seqno() <= applied) && tryAnswer(check, applied, nowNanos));
+  }
+
+  private boolean tryAnswer(Check check, long appliedSeqno, long nowNanos) {
+    long seqno = check.head.id().seqno();
+    HeadVerdict verdict = consensus.judge(check.head, check.onDisk);
+    if (verdict.isHeld() && seqno > appliedSeqno) {
+      verdict = HeadVerdict.AHEAD; // A read would not include it yet.
+    }
+    boolean isOnDisk =
+        verdict == HeadVerdict.TOO_OLD && !check.isRead && seqno >= log.base().seqno();
+    if (isOnDisk && reading == null) {
+      read(check);
+    }
+    if ((isOnDisk || verdict == HeadVerdict.AHEAD) && nowNanos < check.deadlineNanos) {
+      return false;
+    }
+    if (check.equals(reading)) {
+      reading = null;
+    }
+    size.decrementAndGet();
+    check.result.complete(verdict);
+    return true;
+  }
+
+  /** One read at a time, so that old heads cannot take all of the threads that reruns need. */
+  private void read(Check check) {
+    reading = check;
+    var found = new AtomicReference<>(HashCheck.UNKNOWN);
+    environment.offload(
+        () -> found.set(compare(check.head, environment.logReader())),
+        () -> {
+          check.onDisk = Objects.requireNonNull(found.get());
+          check.isRead = true;
+          show(check);
+        });
+  }
+
+  private static HashCheck compare(Head head, LogReader disk) {
+    long seqno = head.id().seqno();
+    try {
+      List<LogEntry> next = disk.read(seqno, 0);
+      return !next.isEmpty() && next.getFirst().firstSeqno() <= seqno
+          ? HashCheck.DIFFERS
+          : HashCheck.of(head, disk.positionAt(seqno));
+    } catch (TrimmedException
+        | DamagedLogException
+        | UncheckedIOException
+        | IllegalArgumentException _) {
+      return HashCheck.UNKNOWN;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.replica.flow;
+
+import io.tidemark.api.Limits;
+
+/**
+ * The results that one identity expects from the leader. A call that only the leader can run costs
+ * a few bytes of credit, and may bring back a thousand times as many. A crowd of them would fill
+ * the leader's memory with {@link io.tidemark.replica.lead.LargeAnswers}, so they wait in their own
+ * identity's queue instead.
+ */
+public final class AwaitedResults {
+  private static final long MOST_BYTES = 1 << 20;
+
+  /** Small results say nothing of the next, so at most 256 are awaited: 16 MiB at the worst. */
+  private static final long LEAST_ESTIMATE_BYTES = 4 << 10;
+
+  /** The estimate follows a larger result at once, and a smaller one by this part each time. */
+  private static final int DECAY = 8;
+
+  private long estimateBytes = Limits.RESULT_BYTES;
+  private long awaitedBytes;
+
+  public boolean hasRoom() {
+    return awaitedBytes < MOST_BYTES;
+  }
+
+  /** Returns what is to be given to {@link #release}. It is never zero. */
+  public long expectOne() {
+    awaitedBytes += estimateBytes;
+    return estimateBytes;
+  }
+
+  public void release(long bytes) {
+    awaitedBytes -= bytes;
+  }
+
+  public void received(long bytes) {
+    estimateBytes =
+        Math.max(Math.max(bytes, LEAST_ESTIMATE_BYTES), estimateBytes - estimateBytes / DECAY);
+  }
+}

@@ -1,0 +1,62 @@
+package io.tidemark.replica.propose;
+
+import io.tidemark.replica.flow.AwaitedResults;
+import io.tidemark.replica.flow.RaceWindow;
+
+/** What one identity has in a proposer. Only its public methods may be called without its lock. */
+public final class Share {
+  /**
+   * How many writes an identity may have standing in queues behind the executors, beyond those that
+   * its rate keeps under way when nothing queues. At 100,000 a second, that delays others by 10 ms.
+   */
+  static final int QUEUED_WRITES = 1024;
+
+  /** Its runs on executors. */
+  int running;
+
+  /** Its writes that have left the queue and are not final. */
+  int underWay;
+
+  /** Those of them that the leader has not answered. */
+  int unanswered;
+
+  /** How many may be under way, while other identities write too. */
+  long allowance = QUEUED_WRITES;
+
+  final RaceWindow raceWindow = new RaceWindow();
+  final AwaitedResults results = new AwaitedResults();
+
+  /** The credit that its writes hold. */
+  long chargedBytes;
+
+  /** The size of its results that wait for their final status. */
+  long resultBytes;
+
+  /** What its last run came to, which is charged for the next until that is known. */
+  long lastRunBytes;
+
+  private volatile long queuedBytes;
+
+  /** Set when its oldest waiting write is found to be late, and cleared when none waits. */
+  volatile boolean late;
+
+  Share() {}
+
+  /** The size of its requests that wait for their turn. */
+  public long queuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Whether its queue has been standing, and not only absorbing a burst. */
+  public boolean isLate() {
+    return late;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the proposer's lock.
+  void addQueued(long bytes) {
+    queuedBytes += bytes;
+    if (late && queuedBytes == 0) {
+      late = false;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.tidemark.replica.propose;
+
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Result;
+import org.jspecify.annotations.Nullable;
+
+/** One write, from the moment that the proposer takes it until its last answer. */
+final class Submission {
+  static final long ANY_TERM = 0;
+
+  final Write write;
+  final Share share;
+  final long submittedNanos;
+
+  /** The procedure that it calls, or null if it is not a call. */
+  final @Nullable String procedure;
+
+  /** The term to which it is confined, or {@link #ANY_TERM}. */
+  final long onlyTerm;
+
+  /** How many of its runs were too old for the leader to validate. */
+  int staleRuns;
+
+  /** Whether an earlier offer may have taken effect, so that no refusal can speak for it. */
+  boolean inDoubt;
+
+  /** The first term in whose committed log an unanswered offer may be. */
+  long mayHaveCommittedIn = Long.MAX_VALUE;
+
+  /** Whether it has left the queue, and counts among its identity's writes under way. */
+  boolean underWay;
+
+  /** Whether it is under way, and the leader has not answered it. */
+  boolean unanswered;
+
+  /** The credit that it holds, from the start of its run until the leader's answer. */
+  long chargedBytes;
+
+  /** What its result is expected to take, until the answer, if only the leader runs it. */
+  long awaitedBytes;
+
+  /** The size of its result, from the leader's answer until its own last one. */
+  long resultBytes;
+
+  /** When its run began. */
+  long startedNanos;
+
+  /** How many of its identity's writes were under way then. */
+  int startedAmong;
+
+  /** What its run here returned, if that run was proposed. */
+  @Nullable Result proposed;
+
+  Submission(Write write, Share share, long onlyTerm, long nowNanos) {
+    this.write = write;
+    this.share = share;
+    this.onlyTerm = onlyTerm;
+    this.submittedNanos = nowNanos;
+    procedure =
+        write.request().operation() instanceof Operation.Call call ? call.procedure() : null;
+  }
+}

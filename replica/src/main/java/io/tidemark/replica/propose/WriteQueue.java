@@ -1,0 +1,292 @@
+package io.tidemark.replica.propose;
+
+import io.tidemark.replica.flow.FairQueue;
+import io.tidemark.replica.flow.LeastDelay;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes that wait at a proposer, and the rules for which may start next. Identities take
+ * turns, and four things are shared by one rule, that nobody may hold more than is still free: the
+ * leader's credit and the room for results among identities, and the executors among identities and
+ * among procedures. A write that may not start stays where it is, in order, and costs nothing.
+ */
+final class WriteQueue {
+  /** What may be proposed in a new term before its leader has granted anything. */
+  private static final long FIRST_CREDIT = 1 << 20;
+
+  /** What results may take while they wait for their final status. Credit no longer counts them. */
+  private static final long RESULT_BYTES = 32 << 20;
+
+  /** An identity starts no further call of a procedure while this many of them are slow. */
+  private static final int MOST_SLOW_RUNS = 2;
+
+  private static final long SLOW_NANOS = 4_000_000;
+
+  /** A call is set aside once all the runs in its way are this old. */
+  private static final long BLOCKED_NANOS = 100_000_000;
+
+  /** What a turn is worth. An identity whose run took longer sits out as many as it used. */
+  private static final long TURN_NANOS = 50_000;
+
+  /** A run that took longer was more likely held up than at work. */
+  private static final int MOST_TURNS = 40;
+
+  private static final long LATE_NANOS = 20_000_000;
+
+  /** An identity is alone once no other has started a write for this long. */
+  private static final long ALONE_NANOS = 1_000_000_000;
+
+  private final int executors;
+  private final FairQueue<Share, Submission> queue = new FairQueue<>();
+  private final List<Submission> running = new ArrayList<>();
+
+  /** Calls of blocked procedures, out of the queue so that the writes behind them can pass. */
+  private final List<Submission> setAside = new ArrayList<>();
+
+  private final BiPredicate<Share, Submission> mayLeave = this::mayLeave;
+  private long credit;
+  private long chargedBytes;
+  private long resultBytes;
+  private int underWay;
+  private long nowNanos;
+  private @Nullable Share lastStarter;
+  private long sharedUntilNanos = Long.MIN_VALUE;
+  private final LeastDelay leastCommit = new LeastDelay();
+
+  WriteQueue(int executors) {
+    this.executors = executors;
+  }
+
+  int waiting() {
+    return queue.size() + setAside.size();
+  }
+
+  int underWay() {
+    return underWay;
+  }
+
+  boolean lacksCredit() {
+    return chargedBytes >= credit;
+  }
+
+  void setCredit(long bytes) {
+    credit = bytes;
+  }
+
+  /** Forgets the last leader's credit, and what was learnt about the way to it. */
+  void beginTerm() {
+    credit = FIRST_CREDIT;
+    leastCommit.forget();
+  }
+
+  void add(Submission next) {
+    next.share.addQueued(next.write.bytes());
+    queue.addLast(next.share, next);
+  }
+
+  /** Takes back a write that had started, to be its identity's next. */
+  void putBack(Submission started) {
+    end(started);
+    started.share.addQueued(started.write.bytes());
+    queue.addFirst(started.share, started);
+  }
+
+  /** Whether {@link #start} has anything to do. */
+  boolean canStart(long now) {
+    nowNanos = now;
+    return !lacksCredit() && queue.has(mayLeave);
+  }
+
+  /** Whether a queue stands for lack of executors or credit, and not only for fairness. */
+  boolean hasLateStart(long now) {
+    nowNanos = now;
+    return queue.has((share, next) -> share.late && (lacksCredit() || mayLeave(share, next)));
+  }
+
+  /** Takes the next write that may run. Call {@link #ran} when its executor is free again. */
+  @Nullable Submission start(long now) {
+    nowNanos = now;
+    while (!lacksCredit()) {
+      Submission next = queue.poll(mayLeave);
+      if (next == null) {
+        return null;
+      }
+      if (!runsInTheWay(next).isEmpty()) {
+        setAside.add(next);
+        continue;
+      }
+      Share share = next.share;
+      if (lastStarter != null && !share.equals(lastStarter)) {
+        sharedUntilNanos = now + ALONE_NANOS;
+      }
+      lastStarter = share;
+      leaveQueue(next);
+      running.add(next);
+      share.running++;
+      underWay++;
+      next.underWay = true;
+      next.unanswered = true;
+      share.unanswered++;
+      next.startedNanos = now;
+      next.startedAmong = ++share.underWay;
+      charge(next, share.lastRunBytes);
+      return next;
+    }
+    return null;
+  }
+
+  void ran(Submission done, long now) {
+    nowNanos = now;
+    running.remove(done);
+    done.share.running--;
+    queue.charge(done.share, (int) Math.min((now - done.startedNanos) / TURN_NANOS, MOST_TURNS));
+    if (!setAside.isEmpty() && isSlow(done)) {
+      Predicate<Submission> freed = call -> Objects.equals(call.procedure, done.procedure);
+      setAside.reversed().stream().filter(freed).forEach(call -> queue.addFirst(call.share, call));
+      setAside.removeIf(freed);
+    }
+  }
+
+  /** Makes the write hold this much credit, in place of what it held. */
+  void charge(Submission write, long bytes) {
+    chargedBytes += bytes - write.chargedBytes;
+    write.share.chargedBytes += bytes - write.chargedBytes;
+    write.chargedBytes = bytes;
+  }
+
+  /** Makes the write hold a result of this size until it ends. */
+  void holdResult(Submission write, long bytes) {
+    resultBytes += bytes - write.resultBytes;
+    write.share.resultBytes += bytes - write.resultBytes;
+    write.resultBytes = bytes;
+  }
+
+  /**
+   * Learns from a new transaction how long a commit takes now. The sequencer, the log and the links
+   * serve in order of arrival, so a flood that queued there would delay everybody.
+   */
+  void committed(Submission write, long now) {
+    long delayNanos = Math.max(1, now - write.startedNanos);
+    write.share.allowance =
+        leastCommit.unqueued(write.startedAmong, delayNanos, now) + Share.QUEUED_WRITES;
+  }
+
+  /** Frees what a write holds until the leader answers it. */
+  void answered(Submission write) {
+    charge(write, 0);
+    write.share.results.release(write.awaitedBytes);
+    write.awaitedBytes = 0;
+    if (write.unanswered) {
+      write.unanswered = false;
+      write.share.unanswered--;
+    }
+  }
+
+  /** Frees what a write that has started still holds. */
+  void end(Submission write) {
+    answered(write);
+    holdResult(write, 0);
+    if (write.underWay) {
+      write.underWay = false;
+      write.share.underWay--;
+      underWay--;
+    }
+  }
+
+  /** Marks the identities whose oldest write has waited long. */
+  void noteLate(long now) {
+    queue.forEachOldest(
+        write -> {
+          if (now - write.submittedNanos > LATE_NANOS) {
+            write.share.late = true;
+          }
+        });
+  }
+
+  /** Removes and returns each identity's oldest waiting writes, for as long as they match. */
+  List<Submission> removeOldest(Predicate<Submission> matches) {
+    return remove(matches, queue::removeWhile);
+  }
+
+  /** Removes and returns all the waiting writes that match. */
+  List<Submission> removeAll(Predicate<Submission> matches) {
+    return remove(matches, queue::removeIf);
+  }
+
+  private List<Submission> remove(
+      Predicate<Submission> matches, Consumer<Predicate<Submission>> fromQueue) {
+    List<Submission> removed = removeSetAside(matches);
+    int first = removed.size();
+    fromQueue.accept(write -> matches.test(write) && removed.add(write));
+    removed.subList(first, removed.size()).forEach(WriteQueue::leaveQueue);
+    return removed;
+  }
+
+  /** Removes and returns the matching calls of blocked procedures. */
+  List<Submission> removeSetAside(Predicate<Submission> matches) {
+    List<Submission> removed = new ArrayList<>();
+    setAside.removeIf(call -> matches.test(call) && removed.add(call));
+    removed.forEach(WriteQueue::leaveQueue);
+    return removed;
+  }
+
+  private static void leaveQueue(Submission write) {
+    write.share.addQueued(-write.write.bytes());
+    write.write.started();
+  }
+
+  private boolean mayLeave(Share share, Submission next) {
+    List<Submission> inTheWay = runsInTheWay(next);
+    if (!inTheWay.isEmpty()) {
+      return inTheWay.stream().allMatch(run -> nowNanos - run.startedNanos > BLOCKED_NANOS);
+    }
+    // Twice what is free, so that an identity's blocked procedure leaves it room for its others.
+    return share.running < 2 * (executors - running.size())
+        && share.chargedBytes < credit - chargedBytes
+        && share.raceWindow.admits(share.unanswered)
+        && share.results.hasRoom()
+        && share.resultBytes <= Math.max(0, RESULT_BYTES - resultBytes)
+        && !next.write.isBackedUp()
+        && !isFlooding(share);
+  }
+
+  /**
+   * Only an identity with clearly more under way than all others together is held to its allowance.
+   * Without the margin, two that are equally heavy would hold each other.
+   */
+  private boolean isFlooding(Share share) {
+    return share.underWay >= Math.max(share.allowance, (underWay - share.underWay) * 5L / 4)
+        && nowNanos < sharedUntilNanos;
+  }
+
+  /**
+   * The runs that keep this write from starting, or none: its procedure's if they hold half of the
+   * executors, or else its identity's slow ones. A slow run may be reading a lot into memory.
+   */
+  private List<Submission> runsInTheWay(Submission next) {
+    if (running.size() < MOST_SLOW_RUNS) {
+      return List.of();
+    }
+    // The oldest run is first. Nearly always it is quick, and most executors are free.
+    if (!isSlow(running.getFirst()) && 2 * running.size() < executors) {
+      return List.of();
+    }
+    List<Submission> same = new ArrayList<>(running);
+    same.removeIf(run -> !Objects.equals(run.procedure, next.procedure));
+    if (next.procedure != null && same.size() >= executors - running.size()) {
+      return same;
+    }
+    same.removeIf(run -> !run.share.equals(next.share) || !run.underWay || !isSlow(run));
+    return same.size() >= MOST_SLOW_RUNS ? same : List.of();
+  }
+
+  private boolean isSlow(Submission run) {
+    return nowNanos - run.startedNanos > SLOW_NANOS;
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.replica.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RaceWindowTest {
+  private static final int UNANSWERED = 500;
+  private static final long LONG_HOLD_NANOS = 100_000_000;
+
+  private final RaceWindow window = new RaceWindow();
+
+  /** Gives many answers, of which the leader ran one in so many. */
+  private void answer(int oneIn, int busyPercent, long heldNanos) {
+    for (int i = 1; i <= 10_000; i++) {
+      if (i % oneIn == 0) {
+        window.onRunByLeader(UNANSWERED, busyPercent, heldNanos);
+      } else {
+        window.onPassed();
+      }
+    }
+  }
+
+  @Test
+  void anIdentityThatCausesNoRunIsNotHeldBack() {
+    assertThat(window.admits(1_000_000)).isTrue();
+  }
+
+  @Test
+  void runsOnACalmLeaderOnlyBoundABurst() {
+    answer(1, 50, 0);
+
+    assertThat(window.admits(4 * UNANSWERED - 1)).isTrue();
+    assertThat(window.admits(4 * UNANSWERED)).isFalse();
+  }
+
+  @Test
+  void aFullLeaderDoesNotHoldBackAnIdentityThatSeldomLoses() {
+    answer(50, 100, LONG_HOLD_NANOS);
+
+    assertThat(window.admits(1_000_000)).isTrue();
+  }
+
+  @Test
+  void aBusyLeaderHoldsBackOneThatOftenLosesBeforeAnyQueueForms() {
+    answer(4, 90, 0);
+
+    assertThat(window.admits(3)).isTrue();
+    assertThat(window.admits(4)).isFalse();
+  }
+
+  @Test
+  void aWideWindowClosesWithinAFewDozenRuns() {
+    IntStream.range(0, 60).forEach(_ -> window.onRunByLeader(UNANSWERED, 100, 0));
+
+    assertThat(window.admits(10)).isFalse();
+  }
+
+  @Test
+  void aLineAtTheLeaderClosesItAndOtherWritesOpenItAgain() {
+    answer(4, 10, LONG_HOLD_NANOS);
+    assertThat(window.admits(4)).isFalse();
+
+    IntStream.range(0, 1000).forEach(_ -> window.onPassed());
+    assertThat(window.admits(1000)).isTrue();
+  }
+}

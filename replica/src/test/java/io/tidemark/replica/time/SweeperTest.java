@@ -1,0 +1,102 @@
+package io.tidemark.replica.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Sweep;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.embedded.EmbeddedStore;
+import io.tidemark.store.txn.Operation;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SweeperTest {
+  private static final Table DUE = Table.of("due", Table.Layout.LARGE);
+  private static final long ROWS = 2 * Sweeper.PAGE_ROWS + 7;
+  private static final Sweep EVEN =
+      new Sweep(
+          DUE,
+          "p",
+          row -> row.key().asLong() % 2 == 0 ? Instant.EPOCH : null,
+          row -> row.key().asLong());
+
+  @AutoClose final EmbeddedStore store = EmbeddedStore.inMemory();
+  private final List<Write> sent = new ArrayList<>();
+  private final Sweeper sweeper =
+      new Sweeper(new Principal("node", Role.OPERATOR), sent::addAll, () -> {});
+
+  @BeforeEach
+  void fill() {
+    store.update(
+        tx -> LongStream.range(0, ROWS).forEach(i -> tx.put(DUE, Bytes.ofLong(i), Bytes.EMPTY)));
+  }
+
+  @Test
+  void eachRoundCallsOnceForEachRowThatIsDue() {
+    for (int round = 0; round < 2; round++) {
+      List<Long> called = new ArrayList<>();
+      while (step(List.of(EVEN))) {
+        assertThat(sweeper.isWaiting()).isTrue();
+        for (Write write : sent) {
+          called.add(
+              Long.valueOf(((Operation.Call) write.request().operation()).arguments().asUtf8()));
+          write.refused(TidemarkException.unavailable("no longer the leader"));
+        }
+        sent.clear();
+        assertThat(sweeper.isWaiting()).isFalse();
+      }
+      assertThat(called)
+          .isEqualTo(LongStream.range(0, ROWS).filter(i -> i % 2 == 0).boxed().toList());
+    }
+  }
+
+  @Test
+  void aSweepThatThrowsDoesNotKeepTheNextFromRunning() {
+    List<Sweep> sweeps =
+        List.of(
+            new Sweep(DUE, "p", row -> Instant.ofEpochMilli(row.value().asLong()), Row::key), EVEN);
+    assertThatThrownBy(() -> step(sweeps)).isInstanceOf(RuntimeException.class);
+    step(sweeps);
+    assertThat(sent).hasSize(Sweeper.PAGE_ROWS / 2);
+  }
+
+  @Test
+  void aRowThatWasSeenIsCalledForAtItsTimeWhereverTheWalkIsUnlessItHasGone() {
+    Instant soon = Instant.EPOCH.plusSeconds(60);
+    var sweeps =
+        List.of(
+            new Sweep(
+                DUE, "p", row -> row.key().asLong() < 2 ? soon : null, row -> row.key().asLong()));
+    step(sweeps, soon.minusMillis(1));
+    assertThat(sent).isEmpty();
+    store.update(tx -> tx.delete(DUE, Bytes.ofLong(0)));
+
+    step(sweeps, soon);
+
+    assertThat(sent)
+        .map(write -> ((Operation.Call) write.request().operation()).arguments().asUtf8())
+        .containsExactly("1");
+  }
+
+  private boolean step(List<Sweep> sweeps) {
+    return step(sweeps, Instant.EPOCH);
+  }
+
+  private boolean step(List<Sweep> sweeps, Instant now) {
+    try (Snapshot snapshot = store.snapshot()) {
+      return sweeper.step(sweeps, snapshot, now);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.server.front.admission;
+
+import io.tidemark.consensus.pace.Pacer;
+import io.tidemark.replica.propose.Share;
+
+/**
+ * One identity's lanes, shares and paces, over all its connections to this node.
+ *
+ * @param proposed its writes in the proposer
+ * @param writeBytes writes from admission until they are final
+ * @param readBytes every other request until it is answered
+ * @param bufferBytes requests half received, and replies that the client has not taken
+ * @param calls open sessions, streams and unary calls
+ * @param refusals slows the connections of an identity whose requests are being shed
+ * @param polls slows the connections of an identity that polls for transactions' statuses
+ * @param singlePolls the same for polls in calls of their own, which cost many times as much
+ * @param reports slows those of one that polls for the node's status, which the core thread gives
+ * @param heads shown heads that wait to be checked
+ * @param signatures limits how many of its signed heads are verified
+ */
+public record IdentityBudget(
+    Share proposed,
+    FairPool.Lane readers,
+    FairPool.Lane auditors,
+    FairBudget.Share writeBytes,
+    FairBudget.Share readBytes,
+    FairBudget.Share bufferBytes,
+    FairBudget.Share calls,
+    Pacer refusals,
+    Contention contention,
+    Pacer polls,
+    Pacer singlePolls,
+    Pacer reports,
+    FairBudget.Share heads,
+    Pacer signatures) {}

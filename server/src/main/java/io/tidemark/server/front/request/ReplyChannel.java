@@ -1,0 +1,74 @@
+package io.tidemark.server.front.request;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.wire.v1.ReadOptions;
+import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.TxReply;
+
+/**
+ * Where a request came from, and the way back. Unless a method says otherwise, only the event loop
+ * behind {@link #mailbox} may call it. Once the client is gone, answers are dropped.
+ */
+public abstract class ReplyChannel {
+  private final Caller caller;
+  private final Mailbox mailbox;
+
+  protected ReplyChannel(Caller caller, Mailbox mailbox) {
+    this.caller = caller;
+    this.mailbox = mailbox;
+  }
+
+  /** Any thread may call this. */
+  public final Caller caller() {
+    return caller;
+  }
+
+  /** Any thread may call this. */
+  public final Mailbox mailbox() {
+    return mailbox;
+  }
+
+  public abstract void reply(Reply reply);
+
+  /** The client is about to be told that this write is Pending, and does not follow it itself. */
+  public void answeredPending(TxId id) {}
+
+  /** Throws if a current read may lack one of the client's writes. Any thread may call this. */
+  public void requireOwnWrites(TxId version, ReadOptions options) {}
+
+  /** Tells the final status of a write that was answered as Pending, where there is a way to. */
+  public void settled(TxReply status) {}
+
+  /** A write that was answered as Pending will get no final status from here. */
+  public void cannotSettle(TidemarkException reason) {}
+
+  /** Learns the ID of a write that is not answered yet. Any thread may call this. */
+  public void issued(TxId id) {}
+
+  /** One of its writes has left the queue. Any thread may call this. */
+  public void writeStarted() {}
+
+  /** Whether the client no longer waits for answers. Any thread may call this. */
+  public boolean isGone() {
+    return false;
+  }
+
+  /** Holds the client back, so that it cannot send its next request at once. */
+  public void slowDown(long nanos) {}
+
+  /** Whether the client has left too many replies untaken. Any thread may call this. */
+  public boolean isBackedUp() {
+    return false;
+  }
+
+  /** Whether the request has a whole call to itself. */
+  public boolean isSingle() {
+    return false;
+  }
+
+  /** Whether another node passed the request on, so that this one must not. */
+  public boolean isForwarded() {
+    return false;
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.server.app;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.log.disk.FileDisk;
+import io.tidemark.store.watch.RunningCall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CallQuarantineTest {
+  @TempDir Path folder;
+  private Instant now = Instant.parse("2030-01-01T00:00:00Z");
+
+  private CallQuarantine start(String node) {
+    return new CallQuarantine(new FileDisk(folder.resolve(node)), () -> now);
+  }
+
+  private static RunningCall call(String requestId) {
+    var bank = new Principal("bank", Role.MEMBER);
+    return new RunningCall(
+        "hog", Bytes.utf8("{}"), bank, Bytes.utf8(requestId), RunningCall.Kind.FIRST_RUN);
+  }
+
+  private static void assertRuns(CallQuarantine node, RunningCall call) {
+    assertThatCode(() -> node.refuseIfSuspect(call)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aCallThatNeverEndedIsRefusedEverywhereForADayAlsoAfterRestarts() {
+    CallQuarantine victim = start("victim");
+    CallQuarantine peer = start("peer");
+    victim.setRunning(Set.of(call("1").fingerprint()));
+    peer.hear("victim", victim.own());
+    victim.save();
+    peer.save();
+
+    for (String node : Set.of("victim", "peer")) {
+      CallQuarantine restarted = start(node);
+      assertThatThrownBy(() -> restarted.refuseIfSuspect(call("1"))).hasMessageContaining("hog");
+      assertRuns(restarted, call("2"));
+    }
+    now = now.plus(Duration.ofHours(25));
+    assertRuns(start("peer"), call("1"));
+  }
+
+  @Test
+  void oneThatEndedIsNot() {
+    CallQuarantine first = start("first");
+    CallQuarantine peer = start("peer");
+    first.setRunning(Set.of(call("1").fingerprint()));
+    first.save();
+    peer.hear("first", first.own());
+    first.setRunning(Set.of());
+    first.save();
+    peer.hear("first", first.own());
+
+    assertRuns(peer, call("1"));
+    assertRuns(start("first"), call("1"));
+  }
+
+  @Test
+  void aDamagedFileIsRebuiltFromWhatThePeersSay() throws IOException {
+    CallQuarantine victim = start("victim");
+    victim.setRunning(Set.of(call("1").fingerprint()));
+    Files.writeString(Files.createDirectory(folder.resolve("peer")).resolve("suspects"), "{\"ow");
+
+    CallQuarantine peer = start("peer");
+    peer.hear("victim", victim.own());
+    peer.save();
+
+    assertThatThrownBy(() -> start("peer").refuseIfSuspect(call("1"))).hasMessageContaining("hog");
+  }
+}

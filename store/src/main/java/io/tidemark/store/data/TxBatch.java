@@ -1,0 +1,30 @@
+package io.tidemark.store.data;
+
+import io.tidemark.api.Check;
+import io.tidemark.api.TxId;
+
+/**
+ * The write sets of {@code count} consecutive transactions of one term, as {@link
+ * io.tidemark.store.data.batch.BatchWriter} sealed them. An empty payload stands for transactions
+ * that wrote nothing.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Shared with the log uncopied, and never compared.
+public record TxBatch(long term, long firstSeqno, int count, byte[] payload) {
+  private static final byte[] NO_WRITES = new byte[0];
+
+  public TxBatch {
+    Check.that(firstSeqno > 0 && count > 0, "a batch holds a transaction", firstSeqno, count);
+  }
+
+  public static TxBatch empty(TxId id) {
+    return new TxBatch(id.term(), id.seqno(), 1, NO_WRITES);
+  }
+
+  public long lastSeqno() {
+    return firstSeqno + count - 1;
+  }
+
+  public TxId last() {
+    return new TxId(term, lastSeqno());
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.store.engine.rocks.db;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.os.Scheduler;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** The engine's own threads. */
+public final class EngineThreads {
+  /** Below the write path, but not so low that a saturated node would never compact. */
+  private static final int COMPACTION_NICENESS = 7;
+
+  private EngineThreads() {}
+
+  public static ExecutorService named(String prefix, int count) {
+    return Executors.newFixedThreadPool(
+        count, Thread.ofPlatform().daemon().name(prefix, 0).factory());
+  }
+
+  /** One thread at the priority of compactions. */
+  public static ExecutorService yielding(String prefix) {
+    ExecutorService thread = named(prefix, 1);
+    thread.execute(() -> Scheduler.yieldBy(COMPACTION_NICENESS));
+    return thread;
+  }
+
+  /** Waits for a task, and throws the engine's own errors as they were. */
+  public static void await(Future<?> task) {
+    try {
+      Futures.getUnchecked(task);
+    } catch (UncheckedExecutionException e) {
+      throw switch (e.getCause()) {
+        case EngineException failure -> failure;
+        case TidemarkException refusal -> refusal;
+        case null, default -> e;
+      };
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.store.engine.rocks.files;
+
+import com.google.common.hash.Hashing;
+import io.tidemark.api.TxId;
+import io.tidemark.store.engine.DamagedState.Reach;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.EngineFailures;
+import io.tidemark.store.engine.rocks.db.StateHeader;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.LiveFileMetaData;
+
+/**
+ * Says how far a database's files have come, for when those that hold the {@link StateHeader} are
+ * damaged. It is overwritten in place, so that it needs no room on a full disk.
+ *
+ * @param sequence RocksDB's own count of writes, which a list of files that is too old falls short
+ *     of
+ */
+public record ReachFile(Reach reach, long sequence) {
+  private static final String NAME = "reach";
+  private static final int BODY_BYTES = 5 * Long.BYTES;
+
+  /** Records that every column has all that was written through a position, and nothing later. */
+  public static ReachFile settle(Database database, TxId position) {
+    long sequence =
+        database.call(
+            db ->
+                db.getLiveFilesMetaData().stream()
+                    .mapToLong(LiveFileMetaData::largestSeqno)
+                    .max()
+                    .orElse(0));
+    var settled = new ReachFile(new Reach(position, position), sequence);
+    settled.write(database.folder());
+    return settled;
+  }
+
+  /** Records that writes through a later position may be in the files from now on. */
+  public void extend(Path folder, TxId position) {
+    new ReachFile(new Reach(reach.least(), position), sequence).write(folder);
+  }
+
+  /** Throws {@code DAMAGED} unless the file is whole. */
+  public static ReachFile read(Path folder) {
+    Path file = folder.resolve(NAME);
+    ByteBuffer in;
+    try {
+      in = ByteBuffer.wrap(Files.readAllBytes(file));
+    } catch (IOException e) {
+      throw EngineFailures.ofReading(e, file);
+    }
+    if (in.limit() != BODY_BYTES + Integer.BYTES || in.getInt(BODY_BYTES) != checksum(in)) {
+      throw new EngineException(EngineException.Kind.DAMAGED, file + " is damaged", null);
+    }
+    var least = new TxId(in.getLong(), in.getLong());
+    var most = new TxId(in.getLong(), in.getLong());
+    return new ReachFile(new Reach(least, most), in.getLong());
+  }
+
+  /** Throws {@code DAMAGED} if it tells of other files than this database's. */
+  public void requireDescribes(Database database) {
+    if (database.call(db -> db.getLatestSequenceNumber()) < sequence || isBeliedBy(database)) {
+      throw new EngineException(
+          EngineException.Kind.DAMAGED, database.folder() + " holds files of different ages", null);
+    }
+  }
+
+  private boolean isBeliedBy(Database database) {
+    try {
+      long seqno = StateHeader.read(database.live()).position().seqno();
+      return seqno < reach.least().seqno() || seqno > reach.most().seqno();
+    } catch (EngineException e) {
+      if (e.kind() != EngineException.Kind.DAMAGED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void write(Path folder) {
+    var out = ByteBuffer.allocate(BODY_BYTES + Integer.BYTES);
+    out.putLong(reach.least().term()).putLong(reach.least().seqno());
+    out.putLong(reach.most().term()).putLong(reach.most().seqno()).putLong(sequence);
+    out.putInt(checksum(out));
+    try (var file = new RandomAccessFile(folder.resolve(NAME).toFile(), "rwd")) {
+      file.write(out.array());
+    } catch (IOException e) {
+      throw EngineFailures.of(e, folder);
+    }
+  }
+
+  private static int checksum(ByteBuffer content) {
+    return Hashing.crc32c().hashBytes(content.slice(0, BODY_BYTES)).asInt();
+  }
+}

@@ -1,0 +1,138 @@
+package io.tidemark.store.txn.request;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
+import io.tidemark.store.txn.Mutation;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
+import java.io.IOException;
+import java.util.List;
+
+/** Tells a resend from another request under the same ID. The numbers are stored, and so frozen. */
+public final class Fingerprints {
+  private static final HashFunction FINGERPRINT = Hashing.farmHashFingerprint64();
+
+  /** Field names come from callers, so none may stay in a table. */
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .build();
+
+  private Fingerprints() {}
+
+  /** The same for calls whose arguments differ only in spacing, escapes and the order of fields. */
+  public static long of(Request request) {
+    if (request.operation() instanceof Operation.Call(String procedure, Bytes arguments)) {
+      try (JsonParser parser = JSON.createParser(arguments.array())) {
+        if (parser.nextToken() != null) {
+          long value = valueAt(parser);
+          if (parser.nextToken() == null) {
+            return withRole(31 * value + procedure.hashCode(), request);
+          }
+        }
+      } catch (IOException notJson) {
+        // The call will be refused for that, unless its ID is taken.
+      }
+    }
+    return ofBytes(request);
+  }
+
+  /** What release 0.1.0 stored, to which a call's arguments were only bytes. */
+  static long ofBytes(Request request) {
+    return withRole(fingerprint(request.operation()), request);
+  }
+
+  /** The rows of release 0.1.0 hold the role nowhere else. */
+  private static long withRole(long fingerprint, Request request) {
+    return 31 * fingerprint + request.caller().role().name().hashCode();
+  }
+
+  /** Reads to the end of the value. The parser limits how deep that goes. */
+  private static long valueAt(JsonParser parser) throws IOException {
+    long hash = 0;
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        while (parser.nextToken() != JsonToken.END_OBJECT) {
+          long name = textAt(parser);
+          parser.nextToken();
+          hash += mix(name, valueAt(parser));
+        }
+        yield mix('{', hash);
+      }
+      case START_ARRAY -> {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          hash = mix(hash, valueAt(parser));
+        }
+        yield mix('[', hash);
+      }
+      default -> mix(parser.hasToken(JsonToken.VALUE_STRING) ? '"' : ' ', textAt(parser));
+    };
+  }
+
+  private static long textAt(JsonParser parser) throws IOException {
+    return FINGERPRINT.hashUnencodedChars(parser.getText()).asLong();
+  }
+
+  private static long mix(long first, long second) {
+    return FINGERPRINT.newHasher(2 * Long.BYTES).putLong(first).putLong(second).hash().asLong();
+  }
+
+  private static long fingerprint(Operation operation) {
+    return switch (operation) {
+      case Operation.Call(String procedure, Bytes arguments) ->
+          31 * FINGERPRINT.hashBytes(arguments.array()).asLong() + procedure.hashCode();
+      case Operation.Commit commit -> fingerprint(commit.mutations()) + fingerprintOfReads(commit);
+      case Operation.Inline _, Operation.Shipped _, Operation.Cancel _ -> 0;
+      case Operation.ServerWrite write -> fingerprint(write.mutations());
+    };
+  }
+
+  /** The same writes after other reads are another request: its success would vouch for them. */
+  private static long fingerprintOfReads(Operation.Commit commit) {
+    if (commit.reads().isEmpty() && commit.ranges().isEmpty()) {
+      return 0;
+    }
+    Hasher hasher = FINGERPRINT.newHasher();
+    for (Operation.Read read : commit.reads()) {
+      putSized(hasher.putChar('k'), Bytes.utf8(read.table()));
+      putSized(hasher, read.key());
+      putSized(hasher, Bytes.utf8(String.valueOf(read.version())));
+    }
+    for (Operation.Range range : commit.ranges()) {
+      Bytes to = range.keys().to();
+      putSized(hasher.putChar('r'), Bytes.utf8(range.table()));
+      putSized(hasher, range.keys().from());
+      putSized(hasher.putBoolean(to == null), to == null ? Bytes.EMPTY : to);
+    }
+    return hasher.hash().asLong();
+  }
+
+  private static long fingerprint(List<Mutation> mutations) {
+    Hasher hasher = FINGERPRINT.newHasher();
+    for (Mutation mutation : mutations) {
+      putSized(hasher, Bytes.utf8(mutation.table()));
+      putSized(hasher, mutation.key());
+      switch (mutation) {
+        case Mutation.Put put -> putSized(hasher.putChar('p'), put.value());
+        case Mutation.Delete _ -> hasher.putChar('d');
+        case Mutation.Add add ->
+            hasher
+                .putChar('a')
+                .putLong(add.delta())
+                .putLong(add.bound().min())
+                .putLong(add.bound().max());
+      }
+    }
+    return hasher.hash().asLong();
+  }
+
+  private static void putSized(Hasher hasher, Bytes bytes) {
+    hasher.putInt(bytes.length()).putBytes(bytes.array());
+  }
+}

@@ -1,0 +1,66 @@
+package io.tidemark.store.txn.request;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.StoredTable;
+import io.tidemark.store.txn.StoredTransaction;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * The procedure by which an admin declares that nothing from the time of release 0.1.0 is
+ * outstanding: no request will be resent, and no ended hold captured or released. That ends the
+ * refusals of an {@link UnfinishedUpgrade}. The first declaration stays on record as a row.
+ */
+public final class FinishUpgrade implements Application {
+  public static final String PROCEDURE = "sys.finish_upgrade";
+
+  private static final Table TABLE = Table.of("sys.upgrades", Table.Layout.LARGE);
+  private static final Bytes KEY = Bytes.utf8("0.1.0");
+
+  /** The procedure takes no arguments. */
+  public record NoArguments() {}
+
+  /** Who made the declaration, and when. It is both the row and the procedure's result. */
+  public record Finished(String by, Instant at) {}
+
+  @Override
+  public String name() {
+    return PROCEDURE;
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of();
+  }
+
+  @Override
+  public List<Procedure<?>> procedures() {
+    return List.of(new Procedure<>(PROCEDURE, NoArguments.class, (tx, _) -> declare(tx)));
+  }
+
+  /** Makes the declaration, or returns the one that was made before. */
+  public static Finished declare(Transaction tx) {
+    if (tx.caller().role() != Role.ADMIN) {
+      throw TidemarkException.forbidden("only an admin may finish the upgrade");
+    }
+    Bytes earlier = tx.get(TABLE, KEY);
+    if (earlier != null) {
+      return Json.read(earlier, Finished.class);
+    }
+    var finished = new Finished(tx.caller().name(), tx.now());
+    ((StoredTransaction) tx).set(new StoredTable(TABLE).key(KEY), Json.write(finished).array());
+    return finished;
+  }
+
+  static boolean isDeclared(Reader state) {
+    return state.get(TABLE, KEY) != null;
+  }
+}

@@ -1,0 +1,40 @@
+package io.tidemark.store.txn.time;
+
+import java.util.function.LongSupplier;
+
+/**
+ * The time for which this process has been running. It stands still while the whole process does,
+ * which is no fault of a procedure that it times. One thread ticks it, and any may read it.
+ */
+public final class RunningClock {
+  /** With no tick for longer than this, the process is taken to stand still. */
+  private static final long LONGEST_GAP_NANOS = 250_000_000;
+
+  private static final long TICK_NANOS = 25_000_000;
+
+  private record Tick(long atNanos, long runningNanos) {
+    long runningAt(long nanos) {
+      return runningNanos + Math.min(nanos - atNanos, LONGEST_GAP_NANOS);
+    }
+  }
+
+  private final LongSupplier clock;
+  private volatile Tick last;
+
+  public RunningClock(LongSupplier clock) {
+    this.clock = clock;
+    last = new Tick(clock.getAsLong(), 0);
+  }
+
+  public long nowNanos() {
+    return last.runningAt(clock.getAsLong());
+  }
+
+  /** Returns how many nanoseconds may pass before the next call. */
+  public long tick() {
+    Tick before = last;
+    long nanos = clock.getAsLong();
+    last = new Tick(nanos, before.runningAt(nanos));
+    return TICK_NANOS;
+  }
+}

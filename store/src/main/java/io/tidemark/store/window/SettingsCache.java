@@ -1,0 +1,73 @@
+package io.tidemark.store.window;
+
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Versioned;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of {@linkplain Table#settings settings tables} and of the revocations, between one write
+ * to any of them and the next. The window starts a new instance at each such write.
+ *
+ * <p>A transaction's reads of these rows are not recorded one by one. They all hold as long as its
+ * snapshot is no older than {@link #since}, which the sequencer checks with one comparison.
+ */
+public final class SettingsCache {
+  private static final byte[] REVOKED = Space.of(Table.REVOKED).start();
+  private static final byte[] DECLARED = withoutEnd(Space.of(Table.settings("")).start());
+
+  /** Callers choose which keys are asked for, so the cache starts afresh once it has this many. */
+  private static final int CACHED_KEYS = 4096;
+
+  /** Larger values are read from the store each time, which bounds the cache's memory. */
+  private static final int CACHED_VALUE_BYTES = 1024;
+
+  private final long since;
+  private final Map<StoredKey, Optional<Versioned>> cache = new ConcurrentHashMap<>();
+
+  SettingsCache(long since) {
+    this.since = since;
+  }
+
+  /** Whether the first {@code length} bytes are the stored key of a setting. */
+  public static boolean covers(byte[] key, int length) {
+    return key[0] == DECLARED[0]
+        && (startsWith(key, length, DECLARED) || startsWith(key, length, REVOKED));
+  }
+
+  /** No setting was written above this sequence number. */
+  public long since() {
+    return since;
+  }
+
+  /** The key's value, which {@code stored} reads at a version no older than {@link #since}. */
+  public @Nullable Versioned get(StoredKey key, Function<StoredKey, @Nullable Versioned> stored) {
+    Optional<Versioned> known = cache.get(key);
+    if (known != null) {
+      return known.orElse(null);
+    }
+    Versioned value = stored.apply(key);
+    if (cache.size() >= CACHED_KEYS) {
+      cache.clear();
+    }
+    if (value == null || value.value().length <= CACHED_VALUE_BYTES) {
+      cache.put(key, Optional.ofNullable(value));
+    }
+    return value;
+  }
+
+  private static boolean startsWith(byte[] key, int length, byte[] prefix) {
+    return length >= prefix.length
+        && key[1] == prefix[1]
+        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  private static byte[] withoutEnd(byte[] space) {
+    return Arrays.copyOf(space, space.length - 1);
+  }
+}

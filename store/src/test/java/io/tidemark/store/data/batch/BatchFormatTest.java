@@ -1,0 +1,235 @@
+package io.tidemark.store.data.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Principal;
+import io.tidemark.api.RequestId;
+import io.tidemark.api.Role;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.FormatException;
+import io.tidemark.store.data.RequestKeys;
+import io.tidemark.store.data.RequestRow;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.Versioned;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class BatchFormatTest {
+  private static final Space TABLE = new Space(Family.SMALL, "t");
+
+  /** What release 0.1.0 made of {@link #sample}. */
+  private static final String FIRST_FORMAT =
+      "01e807" + "09000300740001610331303501a146020001300500016203" + "6e6577000002000162" + "00";
+
+  @Test
+  void theFormatIsFrozen() {
+    assertThat(HexFormat.of().formatHex(payments().payload()))
+        .isEqualTo(
+            "02e80724010100056e6f727468010370617911000000000003e7700180000000000000020000"
+                + "0000000000030b030074000102610901a146311d03047000010505736f757468000470616964"
+                + "0064010100010401726566000000000000000321313131313131313131313131313131313131"
+                + "3131313131313131313131313131310b0102610901a246311d010500047061696400");
+  }
+
+  @Test
+  void anEntryOfTheFirstReleaseIsStillRead() {
+    TxBatch old = new TxBatch(2, 9000, 3, HexFormat.of().parseHex(FIRST_FORMAT));
+    assertThat(describe(old)).isEqualTo(describe(sample()));
+  }
+
+  @Test
+  void aTransactionComesBackTheSameWhateverBatchItWasIn() {
+    BatchReader together = new BatchReader().open(payments());
+    for (int i = 0; i < 2; i++) {
+      BatchWriter writer = new BatchWriter();
+      writer.begin(2, 9000 + i, 77L * i);
+      pay(writer, i);
+      BatchReader alone = new BatchReader().open(writer.seal());
+      assertThat(together.nextTransaction() && alone.nextTransaction()).isTrue();
+      assertThat(together.envelope()).isEqualTo(alone.envelope()).isEqualTo(envelope(i));
+      assertThat(together.body()).isEqualTo(alone.body()).isEqualTo(result(i));
+      RequestRow row = RequestRow.of(envelope(i), Verdict.RETURNED, result(i), 9000 + i);
+      List<Bytes> expected = new ArrayList<>();
+      expected.add(Bytes.wrap(RequestKeys.of("north", envelope(i).packedId())));
+      expected.add(row.value());
+      if (row.bodyKey() != null) {
+        expected.addAll(List.of(Bytes.wrap(row.bodyKey()), result(i)));
+      }
+      expected.addAll(List.of(Bytes.wrap(key("north/a")), Bytes.ofLong(-5)));
+      expected.addAll(List.of(Bytes.wrap(paymentKey(i)), Bytes.utf8("paid")));
+      assertThat(keysAndValues(together)).isEqualTo(keysAndValues(alone)).isEqualTo(expected);
+    }
+    assertThat(together.nextTransaction()).isFalse();
+  }
+
+  @Test
+  void anyKeyValueAndPriorComeBackWithMoreNamesThanHaveCodes() {
+    Random random = new Random(2);
+    long[] numbers = {0, -1, 1L << 47, 1L << 48, Long.MIN_VALUE, Long.MAX_VALUE};
+    BatchWriter writer = new BatchWriter();
+    writer.begin(2, 9000, 0);
+    List<Bytes> written = new ArrayList<>();
+    for (int i = 0; i < 5000; i++) {
+      var caller = new Principal("n" + random.nextInt(100, 999), Role.MEMBER);
+      writer.describe(new Envelope(i, caller, "", Bytes.EMPTY, 0), Verdict.RETURNED, Bytes.EMPTY);
+      byte[] key = key("n%d/n%d/".formatted(random.nextInt(999), i % 7).repeat(random.nextInt(3)));
+      Bytes value = Bytes.ofLong(numbers[random.nextInt(numbers.length)]);
+      Bytes prior = Bytes.ofLong(numbers[random.nextInt(numbers.length)]);
+      writer.replace(key, value.array(), new Versioned(1, 7, prior.array()));
+      writer.endTransaction();
+      written.addAll(List.of(Bytes.utf8(caller.name()), Bytes.wrap(key), value, prior));
+    }
+    List<Bytes> read = new ArrayList<>();
+    for (BatchReader reader = new BatchReader().open(writer.seal()); reader.next(); ) {
+      ByteWriter prior = new ByteWriter(8);
+      reader.appendPriorValue(prior);
+      read.add(Bytes.utf8(reader.envelope().caller().name()));
+      read.addAll(List.of(Bytes.wrap(reader.copyKey()), Bytes.wrap(reader.copyValue())));
+      read.add(Bytes.wrap(prior.toArray()));
+    }
+    assertThat(read).isEqualTo(written);
+  }
+
+  @Test
+  void writesComeBackWithTheirTransactionsAndPriors() {
+    assertThat(describe(sample()))
+        .containsExactly(
+            "9000 a=105 PRESENT 100@1.7", "9000 b=new ABSENT", "9002 b deleted UNKNOWN");
+  }
+
+  @Test
+  void aBatchCanBeCutAfterAnyTransaction() {
+    assertThat(describe(BatchReader.prefix(sample(), 9001)))
+        .isEqualTo(describe(sample()).subList(0, 2));
+    assertThat(BatchReader.prefix(sample(), 9002).payload()).isEqualTo(sample().payload());
+  }
+
+  @Test
+  void aBatchMayNameAnyNumberOfTables() {
+    BatchWriter writer = new BatchWriter();
+    writer.begin(1, 1, 0);
+    List<Bytes> written = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      written.add(Bytes.wrap(new Space(Family.LARGE, "t" + i % 300).key(Bytes.ofLong(i))));
+      writer.write(written.getLast().array(), null);
+    }
+    writer.endTransaction();
+    List<Bytes> read = new ArrayList<>();
+    for (BatchReader reader = new BatchReader().open(writer.seal()); reader.next(); ) {
+      read.add(Bytes.wrap(reader.copyKey()));
+    }
+    assertThat(read).isEqualTo(written);
+  }
+
+  @Test
+  void anUnknownFormatIsRefusedByNumber() {
+    assertThatThrownBy(() -> describe(new TxBatch(1, 1, 1, new byte[] {9, 0, 0})))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining("format 9");
+  }
+
+  @Test
+  void malformedBytesFailOnlyAsAFormatError() {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 100_000; i++) {
+      TxBatch whole = i % 2 == 0 ? sample() : payments();
+      byte[] payload = whole.payload();
+      payload[random.nextInt(payload.length)] = (byte) random.nextInt();
+      int length = random.nextBoolean() ? payload.length : 1 + random.nextInt(payload.length + 3);
+      try {
+        describe(new TxBatch(2, 9000, whole.count(), Arrays.copyOf(payload, length)));
+      } catch (FormatException expected) {
+        refused++;
+      }
+    }
+    assertThat(refused).isPositive();
+  }
+
+  private static TxBatch payments() {
+    BatchWriter writer = new BatchWriter();
+    writer.begin(2, 9000, 1000);
+    pay(writer, 0);
+    pay(writer, 1);
+    return writer.seal();
+  }
+
+  private static void pay(BatchWriter writer, int number) {
+    writer.describe(envelope(number), Verdict.RETURNED, result(number));
+    var before = new Versioned(1, 7, Bytes.ofLong(20).array());
+    writer.replace(key("north/a"), Bytes.ofLong(-5).array(), before);
+    writer.insert(paymentKey(number), text("paid"));
+    writer.endTransaction();
+  }
+
+  private static Envelope envelope(int number) {
+    Bytes id = number == 0 ? RequestId.uuid7(999, 1, 2) : Bytes.utf8("ref");
+    return new Envelope(999, new Principal("north", Role.MEMBER), "pay", RequestId.pack(id), 3);
+  }
+
+  private static Bytes result(int number) {
+    return Bytes.utf8("1".repeat(number * (RequestRow.LONGEST_BODY + 1)));
+  }
+
+  private static byte[] paymentKey(int number) {
+    return new Space(Family.RECORD, "p")
+        .key(RecordKey.of(Bytes.utf8("north/south/"), 9000 + number, 0));
+  }
+
+  private static List<Bytes> keysAndValues(BatchReader reader) {
+    List<Bytes> all = new ArrayList<>();
+    while (reader.nextWrite()) {
+      all.addAll(List.of(Bytes.wrap(reader.copyKey()), Bytes.wrap(reader.copyValue())));
+    }
+    return all;
+  }
+
+  private static TxBatch sample() {
+    BatchWriter writer = new BatchWriter();
+    writer.begin(2, 9000, 1000);
+    writer.replace(key("a"), text("105"), new Versioned(1, 7, text("100")));
+    writer.insert(key("b"), text("new"));
+    writer.endTransaction();
+    writer.endTransaction();
+    writer.write(key("b"), null);
+    writer.endTransaction();
+    return writer.seal();
+  }
+
+  private static List<String> describe(TxBatch batch) {
+    List<String> writes = new ArrayList<>();
+    for (BatchReader reader = new BatchReader().open(batch); reader.next(); ) {
+      String line = reader.seqno() + " " + Space.userKey(reader.copyKey()).asUtf8();
+      line += reader.isDelete() ? " deleted" : "=" + new String(reader.copyValue(), UTF_8);
+      line += " " + reader.prior();
+      if (reader.prior() == BatchReader.Prior.PRESENT) {
+        ByteWriter out = new ByteWriter(16);
+        reader.appendPriorValue(out);
+        String version = reader.priorTerm() + "." + reader.priorSeqno();
+        line += " " + new String(out.array(), 0, reader.priorLength(), UTF_8) + "@" + version;
+      }
+      writes.add(line);
+    }
+    return writes;
+  }
+
+  private static byte[] key(String name) {
+    return TABLE.key(Bytes.utf8(name));
+  }
+
+  private static byte[] text(String text) {
+    return text.getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,221 @@
+package io.tidemark.store.txn.sequence;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Declaration;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import io.tidemark.store.StoredTable;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.txn.execute.Prepared;
+import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.execute.WriteCodec;
+import io.tidemark.store.window.WindowLimits;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** A leader's store on one thread, with fake clocks, whose every step a test takes by hand. */
+public final class Leader implements Sequencer.Output<Leader.Reply> {
+  public static final Principal ADMIN = new Principal("root", Role.ADMIN);
+
+  public record App(String name, List<Table> tables, List<Procedure<?>> procedures)
+      implements Application {}
+
+  public static final class Reply {
+    final Request request;
+    public Outcome outcome;
+
+    Reply(Request request) {
+      this.request = request;
+    }
+
+    public Outcome.Applied applied() {
+      return (Outcome.Applied) outcome;
+    }
+  }
+
+  final Store store;
+  final Catalogs catalogs;
+  final List<TxBatch> log = new ArrayList<>();
+  final List<Reply> answered = new ArrayList<>();
+  final List<Rerun<Reply>> reruns = new ArrayList<>();
+  Sequencer<Reply> sequencer;
+  boolean commitsByItself;
+  boolean keepsDatesInOrder = true;
+  long ledgerAheadMillis;
+  long nanos;
+  long millis = 1_800_000_000_000L;
+  final Preparer preparer;
+  private long term = 1;
+
+  public Leader(WindowLimits limits, Application... applications) {
+    this(limits, _ -> Catalog.of(List.of(applications)));
+  }
+
+  Leader(WindowLimits limits, Function<Store, Catalogs> catalogsOf) {
+    store = new Store(new MemoryEngine(), limits);
+    catalogs = catalogsOf.apply(store);
+    preparer =
+        new Preparer(
+            catalogs,
+            TransactionOptions.DEFAULT.withClocks(() -> Instant.ofEpochMilli(millis), () -> nanos));
+    sequencer = new Sequencer<>(store, term, this);
+  }
+
+  /** A leader whose indexes have numbered builds, as an activated application's have. */
+  static Leader withDeclared(WindowLimits limits, Application application) {
+    var catalog = new Catalog.Builder();
+    catalog.serve(application, table -> new StoredTable(table, declaration(table)));
+    var leader = new Leader(limits, _ -> catalog.build());
+    for (Table table : application.tables()) {
+      Bytes row = declaration(table).encode();
+      leader.execute(
+          new Operation.Inline(tx -> tx.put(Declaration.TABLE, Bytes.utf8(table.name()), row)));
+    }
+    leader.store.commit(leader.store.head());
+    leader.answered.clear();
+    return leader;
+  }
+
+  private static Declaration declaration(Table table) {
+    var builds = new TreeMap<String, String>();
+    table.indexes().forEach(index -> builds.put(index.name(), Declaration.build(index.name(), 1)));
+    return new Declaration(table.layout(), builds);
+  }
+
+  static Operation call(String procedure, Object arguments) {
+    return new Operation.Call(procedure, Json.write(arguments));
+  }
+
+  Prepared<Reply> prepare(Request request) {
+    try (Snapshot snapshot = store.snapshot()) {
+      return preparer.prepare(snapshot, request, new Reply(request));
+    }
+  }
+
+  /** Runs the request as a follower at this version would, and returns what it would send. */
+  Request ship(Request request) {
+    return ship(preparer, request);
+  }
+
+  Request ship(Preparer follower, Request request) {
+    try (Snapshot snapshot = store.snapshot()) {
+      var out = new ByteWriter(16);
+      return WriteCodec.putRun(snapshot, follower.prepare(snapshot, request, request), out)
+          ? WriteCodec.get(new ByteReader(out.toArray()))
+          : request;
+    }
+  }
+
+  Prepared<Reply> prepare(Operation operation) {
+    return prepare(Request.of(ADMIN, operation));
+  }
+
+  Reply submit(Prepared<Reply> prepared) {
+    sequencer.submit(prepared);
+    sequencer.flush(nanos);
+    return prepared.token();
+  }
+
+  public Reply execute(Request request) {
+    Reply reply = submit(prepare(request));
+    finishReruns();
+    return reply;
+  }
+
+  Reply execute(Operation operation) {
+    return execute(Request.of(ADMIN, operation));
+  }
+
+  void finishReruns() {
+    flushAll();
+    while (!reruns.isEmpty()) {
+      Rerun<Reply> rerun = reruns.removeFirst();
+      rerun.run();
+      sequencer.resume(rerun);
+      flushAll();
+    }
+  }
+
+  private void flushAll() {
+    do {
+      sequencer.flush(nanos);
+    } while (sequencer.hasWork());
+  }
+
+  /** Loses leadership, undoes all above the position, and leads again. */
+  void newTerm(TxId position) {
+    sequencer.close();
+    for (Rerun<Reply> rerun : reruns) {
+      rerun.run();
+      sequencer.resume(rerun);
+    }
+    reruns.clear();
+    store.rollbackTo(position);
+    log.removeIf(batch -> batch.firstSeqno() > position.seqno());
+    sequencer = new Sequencer<>(store, ++term, this);
+  }
+
+  Bytes get(Table table, Bytes key) {
+    try (Snapshot snapshot = store.snapshot()) {
+      return snapshot.get(table, key);
+    }
+  }
+
+  @Override
+  public void append(TxBatch batch) {
+    log.add(batch);
+  }
+
+  @Override
+  public void outcome(Reply reply, Outcome outcome) {
+    if (reply.outcome != null) {
+      throw new AssertionError("two outcomes for " + reply.request);
+    }
+    if (outcome instanceof Outcome.Applied applied
+        && applied.id().seqno() > log.getLast().lastSeqno()) {
+      throw new AssertionError(applied + " came before its batch");
+    }
+    reply.outcome = outcome;
+    answered.add(reply);
+  }
+
+  @Override
+  public boolean commitsByItself() {
+    return commitsByItself;
+  }
+
+  @Override
+  public boolean keepsDatesInOrder() {
+    return keepsDatesInOrder;
+  }
+
+  @Override
+  public long dateAfter(long latestMillis, long wallMillis) {
+    return wallMillis + ledgerAheadMillis;
+  }
+
+  @Override
+  public void rerun(Rerun<Reply> rerun) {
+    reruns.add(rerun);
+  }
+}
