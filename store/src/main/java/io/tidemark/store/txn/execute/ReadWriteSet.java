@@ -80,7 +80,7 @@ final class ReadWriteSet implements StoredReader {
   /**
    * Starts with nothing read or written.
    *
-   * @param prediction the writes of the runs ahead of this one in a rerun, not yet sequenced
+   * @param predicted the writes of the runs ahead of this one in a rerun, not yet sequenced
    * @param onProgress called for each row of a scan, so that a long one can be stopped
    */
   ReadWriteSet(Snapshot snapshot, ReadTimer reads, PredictedWrites predicted, Runnable onProgress) {
