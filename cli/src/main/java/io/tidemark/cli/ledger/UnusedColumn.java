@@ -1,6 +1,7 @@
 package io.tidemark.cli.ledger;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.tidemark.cli.user.Text;
 import java.util.Locale;
 import java.util.Set;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells whether a column that the import does not read could hold the balances' signs or units.
  * Banks mark those in any language or code, such as {@code Af}, {@code Dare} or {@code 40}, so it
- * goes by what all such columns share: they have only a few different values.
+ * goes by what all such columns share: they have only a few different values, or they repeat each
+ * balance with a mark beside it.
  */
 final class UnusedColumn {
   /** This many different values are few in any sheet. */
@@ -41,12 +43,24 @@ final class UnusedColumn {
       Pattern.compile(
           "(?iu)\\(?((dr|db|dbit|(in )?d[eé]b[ie]t|soll|overdrawn|negative)(.?(bal(ance)?|saldo))?|od|o/d)\\.?\\)?");
 
+  /** An amount with such a word, as in {@code 100,00 DR}. */
+  private static final Pattern DEBIT_AMOUNT =
+      Pattern.compile("\\d[\\d\\h.,'’]*+" + DEBIT.pattern());
+
+  private static final Pattern UNSIGNED_AMOUNT = Pattern.compile("[\\d\\h.,'’+\\p{Sc}]*");
+
   private static final int SHOWN_CHARS = 30;
 
   private final String headingLetters;
   private final Set<String> values = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private long cells;
+  private boolean hasGaps;
   private @Nullable String debitWord;
+
+  /** How many cells repeat their row's balance, and the first that adds a mark, as -100 does. */
+  private long copies;
+
+  private @Nullable String markedCopy;
 
   UnusedColumn(String heading) {
     headingLetters = heading.toLowerCase(Locale.ROOT).replaceAll("[-_.\\h\\v]", "");
@@ -58,17 +72,28 @@ final class UnusedColumn {
   }
 
   /** Takes the cell beside a balance that is not zero. */
-  void add(String cell) {
+  void add(String cell, long balance, String currency) {
     if (cell.isEmpty()) {
+      hasGaps = true;
       return;
     }
     cells++;
     if (values.size() <= FEW_IF_REPEATED) {
       values.add(cell);
     }
-    if (debitWord == null && saysDebit(cell)) {
+    if (debitWord == null && (saysDebit(cell) || DEBIT_AMOUNT.matcher(cell).matches())) {
       debitWord = cell;
     }
+    if (significantDigits(cell).equals(significantDigits(Long.toString(balance)))) {
+      copies++;
+      if (markedCopy == null && !UNSIGNED_AMOUNT.matcher(cell.replace(currency, "")).matches()) {
+        markedCopy = cell;
+      }
+    }
+  }
+
+  private static String significantDigits(String text) {
+    return CharMatcher.is('0').trimFrom(CharMatcher.inRange('0', '9').retainFrom(text));
   }
 
   /** What is suspect about the column, as in {@code holds only "Af", "Bij"}, or null. */
@@ -77,6 +102,13 @@ final class UnusedColumn {
       return values.stream()
           .map(UnusedColumn::quoted)
           .collect(Collectors.joining(", ", "holds only ", ""));
+    }
+    // In a long sheet, some reference or house number equals its row's balance by chance.
+    if (markedCopy != null && 2 * copies > cells) {
+      return "holds " + quoted(markedCopy);
+    }
+    if (hasGaps && copies > 0 && copies == cells) {
+      return "repeats only some of the balances"; // As a column of debits does, beside the credits.
     }
     return debitWord == null ? null : "holds " + quoted(debitWord);
   }

@@ -134,6 +134,19 @@ class ImportCommandTest {
     assertPasses(run(sheetWith(column)));
   }
 
+  /** Each is how a debit and a credit are written. No two cells are alike. */
+  @ParameterizedTest
+  @ValueSource(strings = {"#,00 DR;#,00 CR", "Af #;Bij #", "-#,00;#,00", "(#);#", "#;", "7#5 Dr;7#5 Cr"})
+  void aColumnOfSignedAmountsStopsTheImportHoweverManyValuesItHas(String marks) throws IOException {
+    assertStops(run(sheetWithAmounts(marks)), "\"booked\"", "could be a balance's sign");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#,00;#,00", "EUR #;+# €", "-7#5;7#5"})
+  void aPlainCopyOfTheBalancesAndAColumnOfOtherAmountsPass(String marks) throws IOException {
+    assertPasses(run(sheetWithAmounts(marks)));
+  }
+
   @Test
   void aSignBesideNoMoneyDoesNotMatter() throws IOException {
     assertPasses(run("account;currency;balance;sign\na/1;EUR;0;D\na/2;EUR;5;\n"));
@@ -235,6 +248,16 @@ class ImportCommandTest {
     var sheet = new StringBuilder("account;currency;balance;" + cells[0] + "\n");
     for (int i = 1; i < cells.length; i++) {
       sheet.append("a/%d;EUR;100,00;%s\n".formatted(i, cells[i]));
+    }
+    return sheet.toString();
+  }
+
+  /** Twenty different balances. Each replaces the # in one of the two patterns, in turn. */
+  private static String sheetWithAmounts(String patterns) {
+    var sheet = new StringBuilder("account;currency;balance;Booked\n");
+    for (int balance = 21; balance <= 40; balance++) {
+      String cell = patterns.split(";", -1)[balance % 2].replace("#", String.valueOf(balance));
+      sheet.append("a/%d;EUR;%d;%s\n".formatted(balance, balance, cell));
     }
     return sheet.toString();
   }
