@@ -49,8 +49,12 @@ final class GuardedLogDisk implements Disk {
    */
   private boolean linksAreCurrent() {
     List<String> names = log.list();
-    String marked = Segment.fileName(new NewestMark(log, names).number(), Segment.SUFFIX);
+    long mark = new NewestMark(log, names).number();
+    String marked = Segment.fileName(mark, Segment.SUFFIX);
+    // The mark may have been deleted too. A flushed segment that is left says nothing of the links.
+    String oldestLink = links.list().stream().findFirst().orElse("");
     return names.reversed().stream()
+        .filter(name -> mark > 0 || name.compareTo(oldestLink) >= 0)
         .filter(name -> name.endsWith(Segment.SUFFIX) && name.compareTo(marked) >= 0)
         .limit(1)
         .allMatch(this::isLinked);

@@ -57,6 +57,19 @@ class DeletedSegmentTest {
   }
 
   @Test
+  void theNewestSegmentsComeBackThoughTheirMarkWentTooAndAFlushedOneIsLeft() {
+    long flushed = written.get(39).lastSeqno();
+    log.writer().maintain(flushed, 0);
+    segments().stream().skip(1).forEach(byHand::delete);
+    byHand.list().stream().filter(name -> name.startsWith("newest-")).forEach(byHand::delete);
+
+    log.close();
+    log = SegmentedLog.open(folder.logDisk(), SHORT, random, flushed);
+
+    assertThat(log.log().last()).isEqualTo(written.getLast().lastId());
+  }
+
+  @Test
   void aRunningLogPutsBackItsWholeFolderAndGoesOn() throws IOException {
     List<String> before = segments();
     byHand.list().forEach(byHand::delete);
