@@ -42,7 +42,8 @@ final class UnreadParts {
       return;
     }
     currencies.add(account.currency());
-    columns.forEach((index, column) -> column.add(cells.apply(index), account.balance(), account.currency()));
+    columns.forEach(
+        (index, column) -> column.add(cells.apply(index), account.balance(), account.currency()));
     String details = account.details();
     if (inDetails == null && details != null && UnusedColumn.saysDebit(details)) {
       inDetails =

@@ -136,7 +136,8 @@ class ImportCommandTest {
 
   /** Each is how a debit and a credit are written. No two cells are alike. */
   @ParameterizedTest
-  @ValueSource(strings = {"#,00 DR;#,00 CR", "Af #;Bij #", "-#,00;#,00", "(#);#", "#;", "7#5 Dr;7#5 Cr"})
+  @ValueSource(
+      strings = {"#,00 DR;#,00 CR", "Af #;Bij #", "-#,00;#,00", "(#);#", "#;", "7#5 Dr;7#5 Cr"})
   void aColumnOfSignedAmountsStopsTheImportHoweverManyValuesItHas(String marks) throws IOException {
     assertStops(run(sheetWithAmounts(marks)), "\"booked\"", "could be a balance's sign");
   }

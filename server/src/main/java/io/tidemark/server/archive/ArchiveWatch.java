@@ -3,7 +3,11 @@ package io.tidemark.server.archive;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
+import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.disk.Disk;
+import io.tidemark.log.meta.MetaFile;
+import io.tidemark.log.meta.Stored;
 import io.tidemark.server.archive.ArchiveAccess.Decision;
 import io.tidemark.server.archive.ArchiveAccess.Use;
 import java.io.IOException;
@@ -26,20 +30,30 @@ final class ArchiveWatch {
   private static final ArchiveEvidence SILENT = without(State.NOT_REACHED, "it has not answered");
   private static final ArchiveEvidence WAIVED = without(State.WAIVED, "");
 
+  private static final FileEnvelope STOP_NOTE = new FileEnvelope("TMAS", 1, "note of a take-over");
+
   private record Look(@Nullable Use use, ArchiveEvidence evidence, long nanos) {}
 
   private final Archive archive;
   private final ArchiveAccess access;
   private final LongSupplier clock;
+  private final MetaFile<String> stopNote;
   private volatile Look latest = new Look(null, SILENT, 0);
   private volatile boolean isWaived;
   private volatile Optional<LogPosition> end = Optional.empty();
   private volatile Optional<LogPosition> contradiction = Optional.empty();
 
-  ArchiveWatch(Archive archive, ArchiveAccess access, LongSupplier nanoClock) {
+  /** A node that was stopped when it last reached the archive finds that in its {@code notes}. */
+  ArchiveWatch(Archive archive, ArchiveAccess access, Disk notes, LongSupplier nanoClock) {
     this.archive = archive;
     this.access = access;
     this.clock = nanoClock;
+    stopNote = MetaFile.ofText(notes, "stopped", STOP_NOTE, text -> text, text -> text);
+    Stored<String> noted = stopNote.read();
+    if (!noted.isAbsent()) {
+      String reason = noted.ifSound().orElse("another history had the archive at the last look");
+      latest = new Look(Use.STOPS, without(State.TAKEN_OVER, reason), 0);
+    }
   }
 
   /**
@@ -58,6 +72,11 @@ final class ArchiveWatch {
           };
       publish(decision.use(), found);
       isWaived = false;
+      if (decision.use() == Use.STOPS) {
+        stopNote.tryUpdate(decision.reason());
+      } else {
+        stopNote.delete();
+      }
     } catch (IOException | RuntimeException e) {
       // An outage neither ends a stop, nor makes a rehearsal wait for its parent's archive.
       if (latest.use == null || latest.use == Use.WRITES) {

@@ -124,10 +124,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     this.signer = signer;
     this.clock = clock;
     archive = Archive.open(settings.url(), settings.key(), config);
-    watch = new ArchiveWatch(archive, new ArchiveAccess(archive, NewArchive.of(config)), clock);
-    health = new ArchiveHealth(settings.delay());
     Path folder = NewArchive.of(config).folder();
-    bookmark = new Bookmark(new FileDisk(folder), settings.url());
+    var notes = new FileDisk(folder);
+    watch =
+        new ArchiveWatch(archive, new ArchiveAccess(archive, NewArchive.of(config)), notes, clock);
+    health = new ArchiveHealth(settings.delay());
+    bookmark = new Bookmark(notes, settings.url());
     archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
     retention = new ArchiveRetention(archive, settings.retention(), lasting);

@@ -11,6 +11,7 @@ import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.history.SignedHead;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.archive.ArchiveAccess.Self;
 import io.tidemark.server.archive.ArchiveAccess.Use;
 import io.tidemark.server.heads.HeadSigner;
@@ -202,6 +203,24 @@ class ArchiveAccessTest {
     assertThat(watch.evidence().state()).isEqualTo(State.TAKEN_OVER);
   }
 
+  @Test
+  void aTakeOverOutlastsARestartWithoutTheArchiveUntilItIsUndone() throws IOException {
+    found();
+    Succession.of(successors).takeOver(RESTORED_AT, CUT);
+    watch(archive).look(FOUNDED, TxId.ZERO);
+
+    ArchiveWatch restarted = watch(archive);
+    failALook(restarted);
+    assertThat(restarted.waive()).isFalse();
+    assertThat(restarted.evidence().state()).isEqualTo(State.TAKEN_OVER);
+    assertThat(restarted.evidence().detail()).contains("restored through " + CUT);
+
+    store.names("-takeover-").forEach(store.objects::remove);
+    restarted.look(FOUNDED, TxId.ZERO);
+    assertThat(restarted.evidence().state()).isEqualTo(State.REACHED);
+    assertThat(watch(archive).evidence().state()).isEqualTo(State.NOT_REACHED);
+  }
+
   private void failALook(ArchiveWatch watch) {
     store.faults = 1;
     assertThatThrownBy(() -> watch.look(FOUNDED, TxId.ZERO)).hasMessage("it is down");
@@ -218,7 +237,8 @@ class ArchiveAccessTest {
   }
 
   private ArchiveWatch watch(Archive place) {
-    return new ArchiveWatch(place, new ArchiveAccess(place, permit()), () -> nanos);
+    return new ArchiveWatch(
+        place, new ArchiveAccess(place, permit()), new FileDisk(permit().folder()), () -> nanos);
   }
 
   private NewArchive permit() {
