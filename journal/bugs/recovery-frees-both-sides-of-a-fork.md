@@ -16,6 +16,9 @@ Kind: loss. State: fixed. No release had it.
 **Fix.** A node that knows of a fork serves nothing until it has committed the break. A node that a floor had barred must call the roll when it hears of a recovery, and so must copy the chosen log before it votes.
 If its own commits are in the way, it asks for an empty data folder.
 
+That fix missed a node that was cut off for the whole recovery. Nobody spoke of the recovery any more when it returned, and the first head of the new epoch made it forget the fork.
+It then served its own side until it had caught up. Such a head now counts as news of the recovery. The seeds leave no member out of a recovery, so this was found by reading, and then shown by a test.
+
 **Tests.** `EndOfForkTest`, and the planted `serve-before-the-break`.
 
 **Cost.** If the given-up side is a majority, the operator runs `recover` again after emptying it.

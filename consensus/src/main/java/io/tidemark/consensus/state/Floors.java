@@ -16,6 +16,7 @@ import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,11 +97,15 @@ public final class Floors {
 
   /** Lets a recovery begin an epoch. Floors of earlier terms bind nobody from now on. */
   public void giveUpBefore(Epoch next) {
-    if (mayBegin(next) && (recovering == null || next.firstTerm() > recovering.firstTerm())) {
+    if (isNewRecovery(next)) {
       recovering = next;
       changed = true;
       review();
     }
+  }
+
+  private boolean isNewRecovery(Epoch next) {
+    return mayBegin(next) && (recovering == null || next.firstTerm() > recovering.firstTerm());
   }
 
   private boolean mayBegin(Epoch next) {
@@ -202,10 +207,7 @@ public final class Floors {
       recovering = null;
     }
     all.removeIf(this::judgeAgain);
-    long latestEpoch = latestEpoch();
-    // A fork is remembered until the break is committed here, and not only on the leader.
-    all.removeIf(
-        kept -> kept.floor.id().term() < latestEpoch && (recovering == null || !kept.contradicted));
+    latestEpoch().ifPresent(this::dropFloorsBefore);
     lacksAny = false;
     forked = false;
     long proved = 0;
@@ -220,6 +222,20 @@ public final class Floors {
       }
     }
     log.protect(proved);
+  }
+
+  /**
+   * A fork is remembered until the break is committed on this member, and not only on the leader. A
+   * member that was cut off during the recovery learns of it only from a head of the new epoch.
+   */
+  private void dropFloorsBefore(Epoch epoch) {
+    if (forked && isNewRecovery(epoch)) {
+      recovering = epoch;
+    }
+    all.removeIf(
+        kept ->
+            kept.floor.id().term() < epoch.firstTerm()
+                && (recovering == null || !kept.contradicted));
   }
 
   /** Returns whether the floor is settled. */
@@ -274,13 +290,18 @@ public final class Floors {
     return !floor.serial().isEmpty() && host.isRevoked(floor.holder(), floor.serial());
   }
 
-  /** The first term of the latest epoch that a floor shows this history to have begun. */
-  private long latestEpoch() {
-    long latest = 0;
+  /** The latest epoch that a floor shows this history to have begun. */
+  private Optional<Epoch> latestEpoch() {
+    Epoch latest = null;
     for (Kept kept : all) {
-      latest = kept.floor.isOf(log.history()) ? Math.max(latest, epochOf(kept.floor)) : latest;
+      Head head = kept.floor.head();
+      if (head != null
+          && kept.floor.isOf(log.history())
+          && (latest == null || head.epoch().firstTerm() > latest.firstTerm())) {
+        latest = head.epoch();
+      }
     }
-    return latest;
+    return Optional.ofNullable(latest);
   }
 
   private static long epochOf(Floor floor) {

@@ -1,5 +1,6 @@
 package io.tidemark.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,6 +62,27 @@ class EndOfForkTest {
     s.run(ofSeconds(5));
 
     assertThat(s.cluster.leaders()).isEmpty();
+  }
+
+  @Test
+  void aMemberThatMissedTheRecoveryAnswersNothingUntilItHasCommittedTheBreak() {
+    Machine away = pair.getFirst();
+    List<Machine> rest = s.allBut(away);
+    pair.getLast().toTheDataOnly(Machine::wipe);
+    s.cluster.heal(all);
+    s.cluster.setTap((from, to, _) -> !from.equals(away) && !to.equals(away));
+    s.run(ofSeconds(2));
+    rest.forEach(machine -> s.recover(machine, rest, givenUp.id()));
+    s.commit(s.leaderAmong(rest));
+
+    s.cluster.setTap((_, to, message) -> !to.equals(away) || message instanceof Message.Hello);
+    var _ = s.show(away, s.commitAndSign(s.leaderAmong(rest)), holder);
+
+    for (int step = 0; step < 30; step++) {
+      s.run(ofMillis(100));
+      assertThat(away.running().replicaStatus().serving()).isFalse();
+      assertThat(away.running().replicaStatus().status(givenUp.id(), 0)).isNull();
+    }
   }
 
   @Test
