@@ -33,6 +33,27 @@ Each has its page under [bugs](bugs/README.md).
 | 2435b1c, aimed at the fixes | 2 | 2 | 4 |
 | d93cfc0, aimed at the fixes, briefly | 0 | 1 | 0 |
 
+## Heads, founding and the archive's identity
+
+A tester ran eleven scenarios on real nodes, at f34ac58f, f4f3a703 and 375e2156. In the seven with several nodes, two HTTPS clients carried heads and wrote a few dozen rows a second, in six of them beside a Java client.
+After each fault, every write that they had seen Committed had to be there under its ID, or answer `LOST` after a `recover` or restore. Images were copies of files, and a power cut was a kill that also dropped the witnesses.
+
+| Promise | What was done | Result |
+| --- | --- | --- |
+| Bad heads stop nothing | 164 garbled or forged heads; heads of a revoked signer, of a rehearsal, and from before a restore or recovery | Held |
+| A sound cluster never stops | Rotation and revocation; adding, promoting, removing and replacing members; hand-overs; an empty mount that returns; `archive move` and `waive` | Held |
+| A power cut ends unattended | Seven nodes, twice with an archive and twice without; three nodes in and after an upgrade from 0.2.0; a lone node beside emptied archive objects | Held |
+| History cannot go back unnoticed | Two snapshots whose holder returns before or after new commits; old images of all nodes, with and without an archive; a power cut during the stop | Held |
+| What is given up is `LOST` | `recover` to either side of a fork, and after two emptied disks; restores | Held, but for [the restore of a fork](bugs/restored-fork-calls-a-commit-invalid.md) |
+| A cluster is founded once | `found` and `recover` on reinstalled machines | Held |
+| A rehearsal changes nothing, and a take-over stops the parent | Four kinds of `archive move` from a rehearsal; take-overs, and their undoing | [A restart ended the stop](bugs/restart-forgets-a-take-over.md) |
+| A final statement never changes | 75 spans with 80 payments, under steps of all clocks from -30 s to 2 h, pauses and a power cut | Held |
+| Damage is noticed, and a deleted log file loses nothing | Five small files damaged on all nodes; a missing last chunk; deleted segments | [One loss](bugs/second-links-are-taken-for-stale.md) |
+
+It also read the changes to existing tests. One case had become weaker, and hid [a wrong import](bugs/import-misses-signed-amounts.md).
+
+These runs did not exercise S3, retired rows, `restore --to TIME`, `advance-time`, a repair from the archive, a partition, a cut during a removal, one wrong clock among right ones, or heads on unary gRPC.
+
 ## Leads that nobody has tried
 
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.

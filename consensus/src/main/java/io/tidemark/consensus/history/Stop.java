@@ -37,7 +37,7 @@ public record Stop(Kind kind, List<Missing> missing, String reason) {
         Kind.FORKED,
         missing,
         ("the history has forked: some nodes lack the Committed writes through %s, and have committed"
-                + " others in their place. Keep every data folder. Restore a backup, or choose the"
+                + " others in their place. Keep every data folder. Choose the"
                 + " writes to lose with 'tidemark recover --give-up'")
             .formatted(Missing.describe(missing)));
   }
