@@ -21,6 +21,9 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import io.tidemark.api.json.JsonCodecs;
+import io.tidemark.api.json.JsonConversion;
+import io.tidemark.api.json.JsonDocument;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -28,6 +31,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -35,6 +39,8 @@ import java.util.stream.Collectors;
  * How records become JSON and back. Field names are in snake case and nulls are left out. Reading
  * is strict, because a guess here moves money: an unknown or repeated field, a missing number, a
  * fraction where an integer belongs, and a value of another type than its field's are all refused.
+ *
+ * <p>{@link #MAPPER} defines these rules. Ordinary records take a faster path to the same result.
  */
 public final class Json {
   public static final JsonMapper MAPPER =
@@ -59,6 +65,36 @@ public final class Json {
           .addModule(iso(LocalDate.class, LocalDate::parse))
           .addModule(iso(Duration.class, Duration::parse))
           .build();
+
+  /** The fast path. It must be told of each type that the mapper's modules make a string. */
+  static final JsonCodecs CODECS =
+      new JsonCodecs(
+          MAPPER,
+          List.of(
+              JsonConversion.ofText(Instant.class, Instant::parse),
+              JsonConversion.ofText(LocalDate.class, LocalDate::parse),
+              JsonConversion.ofText(Duration.class, Duration::parse),
+              JsonConversion.ofText(TxId.class, TxId::parse),
+              JsonConversion.ofBytes(Bytes.class, Bytes::wrap, Bytes::array)));
+
+  /** The three ways of reading. */
+  enum Strictness {
+    EXACT,
+    ARGUMENTS,
+    STORED;
+
+    private ObjectReader readerFor(Class<?> type) {
+      ObjectReader exact = READERS.get(type);
+      return switch (this) {
+        case EXACT -> exact;
+        case ARGUMENTS -> exact.withAttribute(StrictBinding.ONLY_FINITE, true);
+        case STORED ->
+            exact.withoutFeatures(
+                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+      };
+    }
+  }
 
   /** Spares each read the mapper's search for its type. */
   private static final ClassValue<ObjectReader> READERS =
@@ -92,7 +128,8 @@ public final class Json {
 
   public static Bytes write(Object value) {
     try {
-      return Bytes.wrap(MAPPER.writeValueAsBytes(value));
+      byte[] ordinary = CODECS.tryWrite(value);
+      return Bytes.wrap(ordinary != null ? ordinary : MAPPER.writeValueAsBytes(value));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
@@ -111,12 +148,20 @@ public final class Json {
    * code throws is thrown as it is.
    */
   public static <T> T read(Bytes json, Class<T> type) {
-    return read(json, READERS.get(type));
+    return read(json, type, Strictness.EXACT);
   }
 
   /** Like {@link #read}, and refuses NaN and the infinities, which would slip through checks. */
   public static <T> T readArguments(Bytes json, Class<T> type) {
-    return read(json, READERS.get(type).withAttribute(StrictBinding.ONLY_FINITE, true));
+    return read(json, type, Strictness.ARGUMENTS);
+  }
+
+  /** The same, for the store, which has already scanned the arguments for their fingerprint. */
+  public static <T> T readArguments(JsonDocument json, Class<T> type) {
+    T ordinary = CODECS.tryRead(json, type, false);
+    return ordinary != null
+        ? ordinary
+        : readWithJackson(Bytes.wrap(json.source()), type, Strictness.ARGUMENTS);
   }
 
   /**
@@ -124,19 +169,20 @@ public final class Json {
    * that the type lacks is skipped, and a missing number is zero.
    */
   public static <T> T readStored(Bytes json, Class<T> type) {
-    return read(
-        json,
-        READERS
-            .get(type)
-            .withoutFeatures(
-                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-                DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES));
+    return read(json, type, Strictness.STORED);
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals") // The reader was made for the type.
-  private static <T> T read(Bytes json, ObjectReader reader) {
+  private static <T> T read(Bytes json, Class<T> type, Strictness strictness) {
+    T ordinary =
+        CODECS.binds(type)
+            ? CODECS.tryRead(JsonDocument.scan(json.array()), type, strictness == Strictness.STORED)
+            : null;
+    return ordinary != null ? ordinary : readWithJackson(json, type, strictness);
+  }
+
+  static <T> T readWithJackson(Bytes json, Class<T> type, Strictness strictness) {
     try {
-      return bind(json, reader);
+      return bind(json, strictness.readerFor(type));
     } catch (TidemarkException e) {
       throw e.causedBy(json);
     }

@@ -7,6 +7,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.json.JsonDocument;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
@@ -28,19 +29,36 @@ public final class Fingerprints {
 
   /** The same for calls whose arguments differ only in spacing, escapes and the order of fields. */
   public static long of(Request request) {
-    if (request.operation() instanceof Operation.Call(String procedure, Bytes arguments)) {
-      try (JsonParser parser = JSON.createParser(arguments.array())) {
-        if (parser.nextToken() != null) {
-          long value = valueAt(parser);
-          if (parser.nextToken() == null) {
-            return withRole(31 * value + procedure.hashCode(), request);
-          }
+    return request.operation() instanceof Operation.Call call
+        ? of(request, JsonDocument.scan(call.arguments().array()))
+        : ofBytes(request);
+  }
+
+  /** The same, for a call whose arguments have been scanned. */
+  public static long of(Request request, JsonDocument arguments) {
+    return arguments.hasTokens()
+        ? ofCall(valueAt(arguments, JsonDocument.ROOT), request)
+        : withJackson(request, arguments.source());
+  }
+
+  /** Defines the fingerprint of any call, however unusual its arguments. */
+  private static long withJackson(Request request, byte[] arguments) {
+    try (JsonParser parser = JSON.createParser(arguments)) {
+      if (parser.nextToken() != null) {
+        long value = valueAt(parser);
+        if (parser.nextToken() == null) {
+          return ofCall(value, request);
         }
-      } catch (IOException notJson) {
-        // The call will be refused for that, unless its ID is taken.
       }
+    } catch (IOException notJson) {
+      // The call will be refused for that, unless its ID is taken.
     }
     return ofBytes(request);
+  }
+
+  private static long ofCall(long arguments, Request request) {
+    String procedure = ((Operation.Call) request.operation()).procedure();
+    return withRole(31 * arguments + procedure.hashCode(), request);
   }
 
   /** What release 0.1.0 stored, to which a call's arguments were only bytes. */
@@ -51,6 +69,33 @@ public final class Fingerprints {
   /** The rows of release 0.1.0 hold the role nowhere else. */
   private static long withRole(long fingerprint, Request request) {
     return 31 * fingerprint + request.caller().role().name().hashCode();
+  }
+
+  private static long valueAt(JsonDocument json, int token) {
+    long hash = 0;
+    int end = json.next(token);
+    return switch (json.kind(token)) {
+      case OBJECT -> {
+        for (int name = token + 1; name < end; name = json.next(name + 1)) {
+          hash += mix(textAt(json, name), valueAt(json, name + 1));
+        }
+        yield mix('{', hash);
+      }
+      case ARRAY -> {
+        for (int item = token + 1; item < end; item = json.next(item)) {
+          hash = mix(hash, valueAt(json, item));
+        }
+        yield mix('[', hash);
+      }
+      case ASCII, UNICODE -> mix('"', textAt(json, token));
+      case INTEGER, FRACTION, TRUE, FALSE, NULL -> mix(' ', textAt(json, token));
+    };
+  }
+
+  private static long textAt(JsonDocument json, int token) {
+    return json.kind(token) == JsonDocument.Kind.UNICODE
+        ? FINGERPRINT.hashUnencodedChars(json.text(token)).asLong()
+        : FarmHash.ofAscii(json.texts(), json.start(token), json.end(token));
   }
 
   /** Reads to the end of the value. The parser limits how deep that goes. */
@@ -80,7 +125,7 @@ public final class Fingerprints {
   }
 
   private static long mix(long first, long second) {
-    return FINGERPRINT.newHasher(2 * Long.BYTES).putLong(first).putLong(second).hash().asLong();
+    return FarmHash.ofPair(first, second);
   }
 
   private static long fingerprint(Operation operation) {
