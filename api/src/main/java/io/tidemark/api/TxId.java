@@ -2,8 +2,6 @@ package io.tidemark.api;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Names one transaction, and the version of the store that it produced. Sequence numbers are reused
@@ -13,7 +11,7 @@ public record TxId(long term, long seqno) implements Comparable<TxId> {
   /** The version of an empty store, before any transaction. */
   public static final TxId ZERO = new TxId(0, 0);
 
-  private static final Pattern TEXT = Pattern.compile("([0-9]{1,18})\\.([0-9]{1,18})");
+  private static final int MAX_DIGITS = 18;
 
   public TxId {
     if (term < 0 || seqno < 0) {
@@ -24,12 +22,30 @@ public record TxId(long term, long seqno) implements Comparable<TxId> {
   /** Reads the form {@code TERM.SEQNO}, such as {@code 2.451}. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static TxId parse(String text) {
-    Matcher matcher = TEXT.matcher(text);
-    if (!matcher.matches()) {
+    int dot = text.indexOf('.');
+    long term = digits(text, 0, dot);
+    long seqno = digits(text, dot + 1, text.length());
+    if (term < 0 || seqno < 0) {
       throw TidemarkException.badRequest(
           "a transaction ID looks like 2.451, not " + Bytes.utf8(text));
     }
-    return new TxId(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
+    return new TxId(term, seqno);
+  }
+
+  /** The number that this part of the text spells in 1 to 18 ASCII digits, or else -1. */
+  private static long digits(String text, int from, int to) {
+    if (to <= from || to - from > MAX_DIGITS) {
+      return -1;
+    }
+    long number = 0;
+    for (int i = from; i < to; i++) {
+      int digit = text.charAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      number = 10 * number + digit;
+    }
+    return number;
   }
 
   @Override

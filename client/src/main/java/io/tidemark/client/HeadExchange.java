@@ -45,6 +45,7 @@ final class HeadExchange {
   private @Nullable Epoch confirmedIn;
 
   private @Nullable Head nodesHead;
+  private String epochText = "";
   private ByteString keyLine = ByteString.EMPTY;
 
   HeadExchange(HeadKeeper keeper, Environment.Connection connection) {
@@ -89,7 +90,7 @@ final class HeadExchange {
       answered(message.getHeadsChecked());
     }
     if (!message.getHead().isEmpty()) {
-      nodesHead = CarriedHead.parse(message.getHead()).head();
+      nodesHead = CarriedHead.parse(message.getHead(), this::readEpoch).head();
       noticeEpoch(nodesHead.epoch());
     }
     if (nodesHead != null) {
@@ -103,6 +104,15 @@ final class HeadExchange {
         keeper.add(signed, confirmed);
       }
     }
+  }
+
+  /** Nearly every reply brings a head, and all but never a new epoch. */
+  private Epoch readEpoch(String text) {
+    if (nodesHead != null && text.equals(epochText)) {
+      return nodesHead.epoch();
+    }
+    epochText = text;
+    return Epoch.parse(text);
   }
 
   /** The answer to a new showing says what a recovery has given up. */

@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import java.util.Base64;
+import java.util.function.Function;
 
 /**
  * A head as clients get it, keep it and show it. A signed one that the cluster lacks stops the
@@ -27,6 +28,11 @@ public record CarriedHead(Head head, Bytes note) {
 
   /** Reads a {@link #token}, or refuses it with {@code BAD_REQUEST}. */
   public static CarriedHead parse(String token) {
+    return parse(token, Epoch::parse);
+  }
+
+  /** The same for one who reads many, and remembers what {@link Epoch#parse} made of a text. */
+  public static CarriedHead parse(String token, Function<String, Epoch> epochs) {
     String[] parts = token.split(":", UNSIGNED_PARTS + 1);
     try {
       if (parts.length != UNSIGNED_PARTS) {
@@ -39,7 +45,7 @@ public record CarriedHead(Head head, Bytes note) {
       }
       long logHash = Long.parseUnsignedLong(parts[2], 16);
       long termHash = Long.parseUnsignedLong(parts[4], 16);
-      return unsigned(new Head(Epoch.parse(parts[0]), id, logHash, termStart, termHash));
+      return unsigned(new Head(epochs.apply(parts[0]), id, logHash, termStart, termHash));
     } catch (IllegalArgumentException e) {
       throw notAHead(token).withCause(e);
     }

@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,11 +44,8 @@ public record HeadNote(Head head, Bytes text, List<Signature> signatures) {
           term-start ([0-9]{1,18}) ([0-9a-f]{16})
           """);
 
-  private static final Pattern SIGNATURE_LINE =
-      Pattern.compile("— ([^\\s+]+) ([A-Za-z0-9+/]{7,}={0,2})");
-
-  /** Control characters but the newline, and what Java decodes ill-formed UTF-8 to. */
-  private static final Pattern NOT_TEXT = Pattern.compile("[\\x00-\\x09\\x0b-\\x1f\\ufffd]");
+  private static final String SIGNATURE_MARK = "— ";
+  private static final int KEY_ID_BYTES = 4;
 
   /**
    * One signature line.
@@ -77,7 +75,7 @@ public record HeadNote(Head head, Bytes text, List<Signature> signatures) {
   public static HeadNote parse(Bytes note) {
     require(note.length() <= MAX_BYTES, "it is longer than " + MAX_BYTES + " bytes");
     String whole = note.asUtf8();
-    require(!NOT_TEXT.matcher(whole).find(), "it is not plain UTF-8 text");
+    require(isText(whole), "it is not plain UTF-8 text");
     int gap = whole.indexOf("\n\n");
     require(gap >= 0 && whole.endsWith("\n"), "it is cut short");
     String text = whole.substring(0, gap + 1);
@@ -90,10 +88,15 @@ public record HeadNote(Head head, Bytes text, List<Signature> signatures) {
             HexFormat.fromHexDigitsToLong(lines.group(3)),
             Long.parseLong(lines.group(4)),
             HexFormat.fromHexDigitsToLong(lines.group(5)));
-    List<Signature> signatures = whole.substring(gap + 2).lines().map(HeadNote::signature).toList();
+    List<Signature> signatures = new ArrayList<>();
+    for (int from = gap + 2; from < whole.length(); ) {
+      int to = whole.indexOf('\n', from);
+      signatures.add(signature(whole.substring(from, to)));
+      from = to + 1;
+    }
     require(!signatures.isEmpty(), "it has no signature");
     require(signatures.size() <= MAX_SIGNATURES, "it has too many signatures");
-    return new HeadNote(head, Bytes.utf8(text), signatures);
+    return new HeadNote(head, Bytes.utf8(text), List.copyOf(signatures));
   }
 
   /** What {@link #parse} reads. */
@@ -122,10 +125,33 @@ public record HeadNote(Head head, Bytes text, List<Signature> signatures) {
         .value();
   }
 
+  /** No control character but the newline, and none that Java decodes ill-formed UTF-8 to. */
+  private static boolean isText(String note) {
+    for (int i = 0; i < note.length(); i++) {
+      char each = note.charAt(i);
+      if ((each < ' ' && each != '\n') || each == '\ufffd') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Clients read ten notes a second, and a pattern would be slow over the long line of a key. */
   private static Signature signature(String line) {
-    Matcher parts = SIGNATURE_LINE.matcher(line);
-    require(parts.matches() && parts.group(2).length() % 4 == 0, "a signature line is damaged");
-    return new Signature(parts.group(1), Bytes.wrap(Base64.getDecoder().decode(parts.group(2))));
+    String damaged = "a signature line is damaged";
+    int space = line.indexOf(' ', SIGNATURE_MARK.length());
+    require(line.startsWith(SIGNATURE_MARK) && space > SIGNATURE_MARK.length(), damaged);
+    String name = line.substring(SIGNATURE_MARK.length(), space);
+    String base64 = line.substring(space + 1);
+    byte[] value;
+    try {
+      value = Base64.getDecoder().decode(base64);
+    } catch (IllegalArgumentException e) {
+      throw malformed(damaged).withCause(e);
+    }
+    require(!name.contains("+") && base64.length() % 4 == 0, damaged);
+    require(value.length > KEY_ID_BYTES, damaged);
+    return new Signature(name, Bytes.wrap(value));
   }
 
   private static void require(boolean holds, String otherwise) {
