@@ -46,6 +46,16 @@ final class Alarm {
     return false;
   }
 
+  /** Runs a part of a step, and returns the first time that it asked about and was not due. */
+  long nextWantedBy(Runnable part) {
+    long othersNanos = wantedNanos;
+    wantedNanos = NEVER;
+    part.run();
+    long partsNanos = wantedNanos;
+    wantedNanos = Math.min(othersNanos, partsNanos);
+    return partsNanos;
+  }
+
   /** Ends a step. A timer that is early is left alone, which is cheaper than moving it. */
   void set() {
     if (wantedNanos < setForNanos) {

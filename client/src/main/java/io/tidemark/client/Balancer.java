@@ -81,8 +81,8 @@ final class Balancer {
     this.random = random;
   }
 
-  /** Chooses the home anew. Call it at each step, before asking for a link. */
-  void update() {
+  /** Chooses the home anew. Call it whenever a link has changed, before asking for one. */
+  void choose() {
     collectUsable(best);
     if (!heardEnough && !best.isEmpty()) {
       firstGreetedAtNanos = Math.min(firstGreetedAtNanos, alarm.now());
@@ -109,8 +109,6 @@ final class Balancer {
     mostChoices = best.contains(home) ? Math.max(mostChoices, best.size()) : best.size();
     if (home == null || joining || !best.contains(home)) {
       home = best.get(random.nextInt(best.size()));
-    } else {
-      rebalance(home);
     }
   }
 
@@ -119,7 +117,11 @@ final class Balancer {
    * chance of half the relative difference. If all clients do, the loads meet, whereas moving for
    * certain would send them all back and forth together.
    */
-  private void rebalance(Link current) {
+  void rebalance() {
+    Link current = home;
+    if (current == null) {
+      return;
+    }
     int load = current.leadership().getLoad();
     if (asked != null && asked.leadershipAtNanos() > askedAtNanos) {
       int gain = load - asked.leadership().getLoad();
@@ -321,7 +323,7 @@ final class Balancer {
   }
 
   private boolean isUnshunned(Link link) {
-    return link.shunnedUntilNanos <= alarm.now();
+    return alarm.isDue(link.shunnedUntilNanos);
   }
 
   private boolean isFollower(Link link) {

@@ -58,6 +58,9 @@ final class Link implements Environment.Listener {
     /** The session has ended or gone silent, and its node may have led. */
     default void lostTouch() {}
 
+    /** The link's state, distance, lateness or leader has changed, and with it its worth. */
+    void changed();
+
     /** An event has been handled, and there may be more to do. */
     void step();
   }
@@ -77,9 +80,6 @@ final class Link implements Environment.Listener {
 
   /** Other nodes are preferred until then, because this one could not answer. */
   long shunnedUntilNanos;
-
-  /** The end of its grace, once another node has answered in time while it was overdue. */
-  long outdoneAtNanos = Alarm.NEVER;
 
   /** Whether all that it holds has been queued to go elsewhere too. */
   boolean left;
@@ -110,6 +110,11 @@ final class Link implements Environment.Listener {
   private long quietSinceNanos;
   private long pingedAtNanos = Alarm.NEVER;
   private long nextPingNanos;
+  private boolean overdue;
+
+  /** The end of its grace, once another node has answered in time while it was overdue. */
+  private long outdoneAtNanos = Alarm.NEVER;
+
   private int pongs;
   private long roundTripNanos;
 
@@ -189,8 +194,37 @@ final class Link implements Environment.Listener {
     return error;
   }
 
+  /** Whether its answers to writes were overdue at the last {@link #watch}. */
   boolean isOverdue() {
-    return exchange != null && alarm.isDue(exchange.overdueAtNanos(lateness));
+    return overdue;
+  }
+
+  boolean owesAnswer() {
+    return exchange != null && (awaited || !exchange.outstanding.isEmpty());
+  }
+
+  /** Another node has answered in time, so this one has no excuse for being late. */
+  void startGraceIfOverdue() {
+    if (outdoneAtNanos == Alarm.NEVER && overdueAtNanos() <= alarm.now()) {
+      outdoneAtNanos = alarm.now() + lateness.graceNanos(roundTripNanos, alarm.now());
+      owner.changed();
+    }
+  }
+
+  void endGrace() {
+    if (outdoneAtNanos != Alarm.NEVER) {
+      outdoneAtNanos = Alarm.NEVER;
+      owner.changed();
+    }
+  }
+
+  /** Whether its grace has run out. */
+  boolean isOutdone() {
+    return alarm.isDue(outdoneAtNanos);
+  }
+
+  private long overdueAtNanos() {
+    return exchange == null ? Alarm.NEVER : exchange.overdueAtNanos(lateness);
   }
 
   /** The session's requests. The link must be connected. */
@@ -226,7 +260,10 @@ final class Link implements Environment.Listener {
       quietSinceNanos = alarm.now();
     }
     operation.link = this;
-    left = false;
+    if (left) {
+      left = false;
+      owner.changed();
+    }
   }
 
   void forEachAttempt(Consumer<Operation<?>> action) {
@@ -235,22 +272,33 @@ final class Link implements Environment.Listener {
     }
   }
 
-  /** Dials, pings or gives up, if it is time to. */
-  void check() {
+  /** Dials, or gives up on a connection, if it is time to. */
+  void keepConnected() {
     switch (state) {
       case DOWN -> {
         if (alarm.isDue(dialAtNanos)) {
           dial();
-          check();
+          keepConnected();
         }
       }
       case CONNECTING, SILENT -> {
         if (alarm.isDue(quietSinceNanos + REDIAL_AFTER_NANOS)) {
           drop(TidemarkException.unavailable("no answer for 10 s"));
-          check();
+          keepConnected();
         }
       }
-      case OPEN -> watchForSilence();
+      case OPEN -> {}
+    }
+  }
+
+  /** Notices silence and lateness. Call it at each step while the link {@link #owesAnswer}. */
+  void watch() {
+    if (state == State.OPEN && owesAnswer()) {
+      watchForSilence();
+    }
+    if (overdue != alarm.isDue(overdueAtNanos())) {
+      overdue = !overdue;
+      owner.changed();
     }
   }
 
@@ -259,7 +307,7 @@ final class Link implements Environment.Listener {
     if (state == State.OPEN) {
       exchange().flush();
     }
-    check();
+    watch();
   }
 
   private void dial() {
@@ -272,9 +320,6 @@ final class Link implements Environment.Listener {
   }
 
   private void watchForSilence() {
-    if (exchange().outstanding.isEmpty() && !awaited) {
-      return;
-    }
     long overdueNanos = Math.max(nextPingNanos, quietSinceNanos + lateness.timeoutNanos());
     if (!alarm.isDue(overdueNanos)) {
       return;
@@ -285,8 +330,9 @@ final class Link implements Environment.Listener {
     }
     if (alarm.isDue(pingedAtNanos + lateness.graceNanos(roundTripNanos, alarm.now()))) {
       state = State.SILENT;
+      owner.changed();
       owner.lostTouch();
-      check();
+      keepConnected();
     }
   }
 
@@ -306,6 +352,9 @@ final class Link implements Environment.Listener {
     alarm.advance();
     quietSinceNanos = alarm.now();
     pingedAtNanos = Alarm.NEVER;
+    if (state != State.OPEN || message.hasWelcome() || message.getPong() != 0) {
+      owner.changed();
+    }
     if ((!message.hasWelcome() || welcome(message.getWelcome())) && takeHeads(message)) {
       state = State.OPEN;
       exchange().grant(message.getWriteCredit());
@@ -378,6 +427,7 @@ final class Link implements Environment.Listener {
     if (news.getTerm() != leadership.getTerm()
         || !news.getLeader().equals(leadership.getLeader())) {
       exchange().heads.show();
+      owner.changed();
     }
     leadership = news;
     if (news.getLoad() >= FULL_LOAD) {
@@ -412,7 +462,7 @@ final class Link implements Environment.Listener {
   }
 
   private void timeWrite(long sentAtNanos, boolean succeeded) {
-    outdoneAtNanos = Alarm.NEVER;
+    endGrace();
     if (exchange().writeAnswered(sentAtNanos, alarm.now()) && succeeded) {
       long waitNanos = alarm.now() - sentAtNanos;
       if (waitNanos <= lateness.timeoutNanos()) {
@@ -440,6 +490,8 @@ final class Link implements Environment.Listener {
     state = State.DOWN;
     exchange = null;
     outdoneAtNanos = Alarm.NEVER;
+    overdue = false;
+    owner.changed();
     if (ended != null) {
       ended.connection.close();
       ended.outstanding.forEach(operation -> owner.abandoned(this, operation));

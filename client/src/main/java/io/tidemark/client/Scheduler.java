@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Sees each operation through: sends it as soon as a node can take it, sends it again if that node
  * is lost or late, retries it, and ends it at its deadline. Each event changes some state, and
  * {@link #step} then does all that has become possible or due. Belongs to the loop.
+ *
+ * <p>An ordinary call or reply touches only the links that are in use. All links are {@linkplain
+ * #review reviewed} only when one of them has {@linkplain #changed changed}, or at a time that the
+ * last review asked for.
  */
 final class Scheduler implements Link.Owner {
   /** A search for operations past their deadline visits all, so it is made no more often. */
@@ -39,6 +43,11 @@ final class Scheduler implements Link.Owner {
   /** All but writes. They need no credit, so they never wait behind the writes. */
   private final List<Operation<?>> others = new ArrayList<>();
 
+  /** The links that {@linkplain Link#owesAnswer owe an answer}, which is usually one or none. */
+  private final List<Link> inUse = new ArrayList<>();
+
+  private long reviewAtNanos;
+  private boolean writesWaited;
   private long submitted;
   private long firstDeadlineNanos = Alarm.NEVER;
   private long nextSweepNanos;
@@ -52,7 +61,7 @@ final class Scheduler implements Link.Owner {
         new Nodes(
             settings,
             (name, url) -> new Link(name, url, environment, alarm, lateness, keeper, this));
-    secondOpinions = new SecondOpinions(settings, environment, alarm, nodes, keeper, this::step);
+    secondOpinions = new SecondOpinions(settings, environment, alarm, nodes, keeper, this);
     balancer =
         new Balancer(
             nodes, secondOpinions, settings.region(), alarm, lateness, environment.random());
@@ -88,9 +97,40 @@ final class Scheduler implements Link.Owner {
     if (closed) {
       return;
     }
-    nodes.links().forEach(Link::check);
-    secondOpinions.check();
-    balancer.update();
+    for (int i = 0; i < inUse.size(); i++) {
+      inUse.get(i).watch();
+    }
+    if (alarm.isDue(reviewAtNanos)) {
+      reviewAtNanos = alarm.nextWantedBy(this::review);
+    }
+    balancer.rebalance();
+    endHopeless();
+    retries.releaseDue(enqueue);
+    sendOthers();
+    sendWrites();
+    if (writesWaited || !writes.isEmpty()) {
+      awaitLeader();
+    }
+    for (int i = inUse.size() - 1; i >= 0; i--) {
+      Link link = inUse.get(i);
+      link.flush();
+      if (!link.owesAnswer()) {
+        inUse.remove(i);
+      }
+    }
+    alarm.set();
+  }
+
+  @Override
+  public void changed() {
+    reviewAtNanos = 0;
+  }
+
+  /** Dials the links that are down, chooses among the rest, and leaves those that are lost. */
+  private void review() {
+    nodes.links().forEach(Link::keepConnected);
+    secondOpinions.keepConnected();
+    balancer.choose();
     int connected = 0;
     for (Link link : nodes.links()) {
       connected += link.isConnected() ? 1 : 0;
@@ -100,18 +140,23 @@ final class Scheduler implements Link.Owner {
       }
       link.left = lost;
     }
-    if (connections != connected) {
-      connections = connected;
-    }
-    endHopeless(connected);
-    retries.releaseDue(enqueue);
-    sendOthers();
-    sendWrites();
+    connections = connected;
+  }
+
+  private void awaitLeader() {
+    writesWaited = !writes.isEmpty();
     for (Link link : nodes.links()) {
-      link.awaited = !writes.isEmpty() && !balancer.isInTouch(link);
-      link.flush();
+      link.awaited = writesWaited && !balancer.isInTouch(link);
+      if (link.awaited) {
+        use(link);
+      }
     }
-    alarm.set();
+  }
+
+  private void use(Link link) {
+    if (!inUse.contains(link)) {
+      inUse.add(link);
+    }
   }
 
   void close() {
@@ -137,6 +182,7 @@ final class Scheduler implements Link.Owner {
       nodes.links().forEach(link -> link.shunnedUntilNanos = 0);
       retries.releaseAll(enqueue);
       lateness.forgetLeast();
+      changed();
     }
   }
 
@@ -154,11 +200,8 @@ final class Scheduler implements Link.Owner {
 
   @Override
   public void punctual() {
-    for (Link link : nodes.links()) {
-      if (link.isOverdue()) {
-        long graceNanos = lateness.graceNanos(link.roundTripNanos(), alarm.now());
-        link.outdoneAtNanos = Math.min(link.outdoneAtNanos, alarm.now() + graceNanos);
-      }
+    for (int i = 0; i < inUse.size(); i++) {
+      inUse.get(i).startGraceIfOverdue();
     }
   }
 
@@ -190,7 +233,7 @@ final class Scheduler implements Link.Owner {
 
   /** Whether what the node holds would be answered sooner by another. */
   private boolean isLost(Link link) {
-    return link.isSilent() || balancer.isStranded(link) || alarm.isDue(link.outdoneAtNanos);
+    return link.isSilent() || balancer.isStranded(link) || link.isOutdone();
   }
 
   /** The attempts stay open, so a node that was only slow can still be the first to answer. */
@@ -250,10 +293,11 @@ final class Scheduler implements Link.Owner {
     operation.waiting = false;
     Link holder = operation.link;
     if (holder == null || (!holder.equals(link) && isLost(holder))) {
+      use(link);
       link.send(operation);
     } else {
       // The node that has it is the best after all.
-      holder.outdoneAtNanos = Alarm.NEVER;
+      holder.endGrace();
     }
   }
 
@@ -276,6 +320,7 @@ final class Scheduler implements Link.Owner {
     operation.failed(error);
     if (link != null && failure.code() == ErrorCode.UNAVAILABLE) {
       balancer.shun(link);
+      changed();
     }
     // Only the node that holds a pin need keep its version, and that node may be back in a moment.
     boolean pinnedElsewhere =
@@ -311,8 +356,8 @@ final class Scheduler implements Link.Owner {
   }
 
   /** Ends the operations that are past their deadline, or all if no node accepts this client. */
-  private void endHopeless(int connected) {
-    TidemarkException refusal = connected == 0 ? nodes.refusal() : null;
+  private void endHopeless() {
+    TidemarkException refusal = connections == 0 ? nodes.refusal() : null;
     if (refusal != null) {
       String message = "no node accepts this connection: " + refusal.getMessage();
       unfinished(any -> true).forEach(each -> refuse(each, TidemarkException.forbidden(message)));

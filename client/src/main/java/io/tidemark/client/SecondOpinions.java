@@ -8,7 +8,7 @@ import java.util.List;
 /** Links to nodes that get no request. Their greetings say which other nodes are revoked. */
 final class SecondOpinions implements Link.Owner {
   private final Nodes nodes;
-  private final Runnable step;
+  private final Link.Owner owner;
   private final List<Link> links;
 
   SecondOpinions(
@@ -17,9 +17,9 @@ final class SecondOpinions implements Link.Owner {
       Alarm alarm,
       Nodes nodes,
       HeadKeeper keeper,
-      Runnable step) {
+      Link.Owner owner) {
     this.nodes = nodes;
-    this.step = step;
+    this.owner = owner;
     var lateness = new Lateness();
     links =
         settings.secondOpinions().stream()
@@ -32,8 +32,8 @@ final class SecondOpinions implements Link.Owner {
     return links.stream().noneMatch(Link::isConnected) && links.stream().anyMatch(Link::isUntried);
   }
 
-  void check() {
-    links.forEach(Link::check);
+  void keepConnected() {
+    links.forEach(Link::keepConnected);
   }
 
   void close() {
@@ -47,7 +47,12 @@ final class SecondOpinions implements Link.Owner {
 
   @Override
   public void step() {
-    step.run();
+    owner.step();
+  }
+
+  @Override
+  public void changed() {
+    owner.changed();
   }
 
   @Override
