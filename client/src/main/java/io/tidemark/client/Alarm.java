@@ -9,6 +9,13 @@ import org.jspecify.annotations.Nullable;
 final class Alarm {
   static final long NEVER = Long.MAX_VALUE;
 
+  /**
+   * A timer that is no earlier than this is left alone, so that a busy client need not move it at
+   * each reply. Answers are given a wider margin, so it still does not ring while they come in time.
+   */
+  private static final long EARLY_NANOS = 2_000_000;
+
+  private final Runnable ring = this::ring;
   private final Environment environment;
   private final long startNanos;
   private final Runnable step;
@@ -56,12 +63,12 @@ final class Alarm {
     return partsNanos;
   }
 
-  /** Ends a step. A timer that is early is left alone, which is cheaper than moving it. */
+  /** Ends a step. Moving the timer costs far less than waking the thread for nothing. */
   void set() {
-    if (wantedNanos < setForNanos) {
+    if (wantedNanos < setForNanos || wantedNanos - setForNanos > EARLY_NANOS) {
       stop();
       setForNanos = wantedNanos;
-      cancel = environment.schedule(this::ring, wantedNanos - nowNanos);
+      cancel = wantedNanos == NEVER ? null : environment.schedule(ring, wantedNanos - nowNanos);
     }
     wantedNanos = NEVER;
   }
