@@ -11,7 +11,8 @@ final class Alarm {
 
   /**
    * A timer that is no earlier than this is left alone, so that a busy client need not move it at
-   * each reply. Answers are given a wider margin, so it still does not ring while they come in time.
+   * each reply. Answers are given a wider margin, so it still does not ring while they come in
+   * time.
    */
   private static final long EARLY_NANOS = 2_000_000;
 

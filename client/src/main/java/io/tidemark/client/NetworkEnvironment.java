@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.tidemark.client.grpc.DirectChannel;
 import java.net.URI;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -39,6 +40,6 @@ record NetworkEnvironment(EventLoop loop, SslContext tls, RandomGenerator random
 
   @Override
   public Connection connect(URI url, Listener listener) {
-    return Session.open(Transport.dial(url, tls, loop), listener);
+    return Session.open(DirectChannel.open(url, tls, loop, listener::receiving), listener);
   }
 }

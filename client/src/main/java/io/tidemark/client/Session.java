@@ -5,13 +5,12 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
-import io.grpc.ClientStreamTracer;
 import io.grpc.Grpc;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.client.grpc.DirectChannel;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.Failure;
@@ -32,22 +31,20 @@ final class Session extends ClientCall.Listener<ServerMessage> implements Enviro
   private static final Pattern CERTIFICATE_ALERT =
       Pattern.compile("(?i)alert.*(certificate|unknown_ca)");
 
-  private final ManagedChannel connection;
-  private final Channel channel;
+  private final DirectChannel channel;
   private final ClientCall<ClientMessage, ServerMessage> call;
   private final Environment.Listener listener;
   private @Nullable String serial;
   private boolean closed;
 
-  private Session(ManagedChannel connection, Environment.Listener listener) {
-    this.connection = connection;
+  private Session(DirectChannel channel, Environment.Listener listener) {
+    this.channel = channel;
     this.listener = listener;
-    channel = watched(connection, listener::receiving);
     call = channel.newCall(TidemarkGrpc.getSessionMethod(), CallOptions.DEFAULT);
   }
 
-  static Session open(ManagedChannel connection, Environment.Listener listener) {
-    Session session = new Session(connection, listener);
+  static Session open(DirectChannel channel, Environment.Listener listener) {
+    Session session = new Session(channel, listener);
     session.call.start(session, new Metadata());
     // Replies are bounded by the requests in flight, so they need no flow control of their own.
     session.call.request(Integer.MAX_VALUE);
@@ -56,26 +53,13 @@ final class Session extends ClientCall.Listener<ServerMessage> implements Enviro
 
   /** The channel, with a task that runs on the loop whenever any of its calls receives bytes. */
   static Channel watched(Channel channel, Runnable onBytes) {
-    var tracers =
-        new ClientStreamTracer.Factory() {
-          @Override
-          public ClientStreamTracer newClientStreamTracer(
-              ClientStreamTracer.StreamInfo info, Metadata headers) {
-            return new ClientStreamTracer() {
-              @Override
-              public void inboundWireSize(long bytes) {
-                onBytes.run();
-              }
-            };
-          }
-        };
     return ClientInterceptors.intercept(
         channel,
         new ClientInterceptor() {
           @Override
           public <Q, R> ClientCall<Q, R> interceptCall(
               MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-            return next.newCall(method, options.withStreamTracerFactory(tracers));
+            return next.newCall(method, options.withOption(DirectChannel.ON_BYTES, onBytes));
           }
         });
   }
@@ -116,7 +100,7 @@ final class Session extends ClientCall.Listener<ServerMessage> implements Enviro
   @Override
   public void close() {
     closed = true;
-    connection.shutdownNow();
+    channel.close();
   }
 
   @Override
