@@ -6,6 +6,8 @@ import com.google.common.collect.Multiset;
 import com.sun.management.OperatingSystemMXBean;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.load.CallerTime;
 import io.tidemark.lab.load.report.Figures;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Counters;
@@ -18,13 +20,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the nodes' counters over a run, and says what was spent between two times. Thread-safe. */
 final class Meter {
   private static final OperatingSystemMXBean DRIVER =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+  private static final String CLIENT_THREADS = "tidemark-client";
+  private static final String CLIENT_ON_CALLERS = "client-on-callers";
+
   private final List<Sample> samples = new ArrayList<>();
+  private final Map<String, ThreadMeter> nodeThreads = new HashMap<>();
+  private final ThreadMeter driverThreads;
 
   /** One node's status, and the processor time that the driver had used by then. */
   private record Sample(
@@ -44,7 +53,38 @@ final class Meter {
     }
   }
 
+  /** Only the nodes of a local cluster are measured by thread. */
+  Meter(@Nullable LocalCluster local, CallerTime callerTime) {
+    var driver = new ThreadTimes(ProcessHandle.current().pid());
+    driverThreads =
+        new ThreadMeter(
+            () -> {
+              var groups = new HashMap<>(driver.read());
+              long onCallers = callerTime.nanos();
+              groups.put(CLIENT_ON_CALLERS, onCallers);
+              groups.merge("load", -onCallers, Long::sum);
+              return groups;
+            });
+    if (local != null) {
+      for (String node : local.file().names()) {
+        local
+            .process(node)
+            .pid()
+            .ifPresent(pid -> nodeThreads.put(node, new ThreadMeter(new ThreadTimes(pid)::read)));
+      }
+    }
+  }
+
   synchronized void record(NodeStatus status) {
+    long commits = status.getCommitted().getSeqno();
+    ThreadMeter threads = nodeThreads.get(status.getNode());
+    if (threads != null) {
+      threads.sampleIfDue(commits);
+    }
+    if (status.getRole().equals("leader")) {
+      driverThreads.sampleIfDue(commits);
+    }
+
     samples.add(
         new Sample(
             System.nanoTime(),
@@ -108,8 +148,37 @@ final class Meter {
       figures
           .put("leader", last.node())
           .put("leader_connections", last.counters().getConnections());
+      threads(last.node(), fromNanos, toNanos)
+          .ifPresent(groups -> figures.set("leader_threads", groups));
     }
+    following.stream()
+        .collect(
+            Collectors.groupingBy(
+                step -> step.last().node(),
+                Collectors.collectingAndThen(
+                    Collectors.toList(),
+                    steps -> perCommit(steps, s -> s.counters().getCpuMicros()))))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .ifPresent(
+            busiest -> {
+              figures
+                  .put("busiest_follower", busiest.getKey())
+                  .put("busiest_follower_cpu_us_per_tx", busiest.getValue());
+              threads(busiest.getKey(), fromNanos, toNanos)
+                  .ifPresent(groups -> figures.set("busiest_follower_threads", groups));
+            });
+    ObjectNode driver = driverThreads.between(fromNanos, toNanos);
+    double client =
+        driver.path(CLIENT_THREADS).asDouble(0) + driver.path(CLIENT_ON_CALLERS).asDouble(0);
+    figures.put("client_cpu_us_per_tx", Figures.rounded(client)).set("driver_threads", driver);
     return figures;
+  }
+
+  private Optional<ObjectNode> threads(String node, long fromNanos, long toNanos) {
+    return Optional.ofNullable(nodeThreads.get(node))
+        .map(meter -> meter.between(fromNanos, toNanos));
   }
 
   private static List<Step> steps(List<Sample> span, boolean leading) {

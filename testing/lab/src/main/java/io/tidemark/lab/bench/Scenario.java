@@ -107,7 +107,8 @@ abstract class Scenario implements Callable<Integer> {
       if (vary) {
         report.summary().put("shape", shape);
       }
-      try (var session = new Session(load, report, progress)) {
+      var meter = new Meter(cluster.local(), load.callerTime());
+      try (var session = new Session(load, meter, report, progress)) {
         session.prepare();
         play(session);
         session.check(!skipDigest);

@@ -29,7 +29,7 @@ final class Session implements AutoCloseable {
   private final Load load;
   private final Report report;
   private final Consumer<String> progress;
-  private final Meter meter = new Meter();
+  private final Meter meter;
   private final Rendezvous drivers;
 
   /** The counts and implied balances of all rounds and all drivers. */
@@ -41,7 +41,8 @@ final class Session implements AutoCloseable {
   private long leaderChanges;
   private boolean finished;
 
-  Session(Load load, Report report, Consumer<String> progress) {
+  Session(Load load, Meter meter, Report report, Consumer<String> progress) {
+    this.meter = meter;
     this.load = load;
     this.report = report;
     this.progress = progress;

@@ -29,6 +29,7 @@ final class Venue {
   private static final Set<String> LOCAL_ONLY =
       Set.of(
           "--dir",
+          "--install",
           "--base-port",
           "--voters",
           "--round-trips",
@@ -57,6 +58,12 @@ final class Venue {
 
   @Option(names = "--dir", description = "Keep the local cluster here, for the next run to use.")
   private @Nullable Path folder;
+
+  @Option(
+      names = "--install",
+      paramLabel = "FOLDER",
+      description = "Its nodes run the release unpacked here. The banks keep this one's client.")
+  private @Nullable Path install;
 
   @Option(names = "--base-port", description = "Its first port; 0 picks free ones.")
   private int basePort;
@@ -167,6 +174,9 @@ final class Venue {
             .seed(seed);
     if (folder != null) {
       options.folder(folder);
+    }
+    if (install != null) {
+      options.install(install);
     }
     if (heapMegabytes != null) {
       options.heap((long) heapMegabytes << 20);

@@ -45,6 +45,7 @@ public final class ClusterOptions {
   NodeConfig.Budget budget = BUDGET;
   final List<String> jvmOptions = new ArrayList<>();
   @Nullable Path patches;
+  Install install = Install.own();
   final List<Path> applications = new ArrayList<>();
 
   ClusterOptions() {}
@@ -196,6 +197,13 @@ public final class ClusterOptions {
   @CanIgnoreReturnValue
   public ClusterOptions patches(Path parent) {
     patches = parent.toAbsolutePath();
+    return this;
+  }
+
+  /** Has the nodes run the release that is unpacked in this folder, in place of this build. */
+  @CanIgnoreReturnValue
+  public ClusterOptions install(Path home) throws IOException {
+    install = Install.in(home);
     return this;
   }
 

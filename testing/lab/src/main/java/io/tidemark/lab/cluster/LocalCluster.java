@@ -77,7 +77,11 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-nodes"));
     try {
       List<String> all = cluster.file.names();
-      cluster.startAndFound();
+      if (options.install.needsFounding()) {
+        cluster.startAndFound();
+      } else {
+        cluster.start(all);
+      }
       cluster.await("the cluster to take writes", all, () -> cluster.nodes.isHealthy(all));
       if (options.lease.compareTo(ConsensusSettings.DEFAULT_LEASE) > 0) {
         cluster.pinLeader();

@@ -4,17 +4,15 @@ import com.google.common.collect.Maps;
 import io.tidemark.admin.Await;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.server.config.Logbooks;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -170,38 +168,21 @@ public final class NodeProcess {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     for (String file : OPTION_FILES) {
       Path copy = configFile.resolveSibling(file);
-      try (InputStream in = shipped(file)) {
-        Files.copy(in, copy, StandardCopyOption.REPLACE_EXISTING);
-      }
+      Files.write(copy, options.install.shipped(file));
       command.add("@" + copy);
     }
     command.addAll(List.of("-Xmx" + options.heapBytes, "-XX:ActiveProcessorCount=" + cores));
     command.add("-D" + ConsensusSettings.LEASE_PROPERTY + "=" + options.lease.toMillis());
     options.jvmOptions.forEach(option -> command.add(option.replace("{node}", name)));
     String patch = options.patches == null ? "" : options.patches.resolve(name) + ":";
-    command.addAll(List.of("-cp", patch + classPath(), MAIN, configFile.toString()));
+    command.addAll(
+        List.of("-cp", patch + options.install.classPath(), MAIN, configFile.toString()));
     return command;
   }
 
-  private static Map<String, String> environment() throws IOException {
+  private Map<String, String> environment() throws IOException {
     var variables = new Properties();
-    try (InputStream in = shipped("node.env")) {
-      variables.load(in);
-    }
+    variables.load(new ByteArrayInputStream(options.install.shipped("node.env")));
     return Maps.fromProperties(variables);
-  }
-
-  /** One of the files in {@code conf/}, from which the launcher starts a node too. */
-  private static InputStream shipped(String file) {
-    return Objects.requireNonNull(NodeProcess.class.getResourceAsStream(file), file);
-  }
-
-  /** This process's class path, made absolute because the node runs in its own folder. */
-  private static String classPath() {
-    return String.join(
-        ":",
-        List.of(System.getProperty("java.class.path").split(":", -1)).stream()
-            .map(entry -> Path.of(entry).toAbsolutePath().toString())
-            .toList());
   }
 }

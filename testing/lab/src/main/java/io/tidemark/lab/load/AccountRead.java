@@ -31,7 +31,7 @@ record AccountRead(TidemarkClient client, Generator.Shared shared, Account accou
   /** Most wide reads take whole records. One in this many reads the index, and one a statement. */
   private static final int SCAN_EVERY = 20;
 
-  CompletableFuture<Reading> start() {
+  CompletableFuture<Reading> start(CallerTime callerTime) {
     Application application = Application.of(shared.traffic());
     Application.Schema schema = application.schema();
     var random = ThreadLocalRandom.current();
@@ -47,7 +47,9 @@ record AccountRead(TidemarkClient client, Generator.Shared shared, Account accou
     if (wide) {
       keys.add(new TableKey(schema.accounts(), Bytes.utf8(account.name())));
     }
+    long begun = callerTime.begin();
     CompletableFuture<Reading> funds = client.getAllAsync(keys, view).thenApply(AccountRead::funds);
+    callerTime.end(begun);
     String bank = Population.name(account.bank());
     return switch (wide ? random.nextInt(SCAN_EVERY) : -1) {
       case 0 ->

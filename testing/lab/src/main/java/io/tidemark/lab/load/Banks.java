@@ -48,6 +48,7 @@ final class Banks implements Target, AutoCloseable {
   private final Application application;
   private final Population population;
   private final Watch watch;
+  private final CallerTime callerTime;
   private final Transport transport;
   private final List<List<TidemarkClient>> byBank = new ArrayList<>();
   private final Map<String, List<TidemarkClient>> operators = new HashMap<>();
@@ -56,7 +57,13 @@ final class Banks implements Target, AutoCloseable {
 
   /** Starts connecting. {@code clientsInAll} is for all drivers together. */
   Banks(
-      Clients clients, Generator.Shared shared, List<Integer> mine, int clientsInAll, Watch watch) {
+      Clients clients,
+      Generator.Shared shared,
+      List<Integer> mine,
+      int clientsInAll,
+      Watch watch,
+      CallerTime callerTime) {
+    this.callerTime = callerTime;
     this.shared = shared;
     application = Application.of(shared.traffic());
     population = shared.population();
@@ -99,7 +106,10 @@ final class Banks implements Target, AutoCloseable {
         order instanceof Order.Netting
             ? requireNonNull(operators.get(population.region(bank)))
             : byBank.get(bank);
-    Write write = shared.traffic().requestIds.name(bank, application.call(order).toWrite());
+    Call call = application.call(order);
+    long begun = callerTime.begin();
+    Write write = shared.traffic().requestIds.name(bank, call.toWrite());
+    callerTime.end(begun);
     boolean followed =
         ThreadLocalRandom.current().nextDouble(100) < shared.traffic().followedPercent;
     return new Request() {
@@ -109,11 +119,13 @@ final class Banks implements Target, AutoCloseable {
       @Override
       public void send(Consumer<Answer> listener) {
         TidemarkClient client = senders.get(Math.floorMod(turn++, senders.size()));
+        long sending = callerTime.begin();
         if (followed && order instanceof Order.Transfer transfer) {
           follow(client, write, transfer.from(), listener);
         } else {
           write(client, write, listener);
         }
+        callerTime.end(sending);
       }
     };
   }
@@ -191,7 +203,7 @@ final class Banks implements Target, AutoCloseable {
     List<TidemarkClient> clients = byBank.get(account.bank());
     TidemarkClient client = clients.get(Math.floorMod(turn(), clients.size()));
     new AccountRead(client, shared, account, committed ? View.COMMITTED : View.CURRENT)
-        .start()
+        .start(callerTime)
         .whenComplete(
             (read, failure) ->
                 reader.accept(failure == null ? read : new Failed(failure.toString())));

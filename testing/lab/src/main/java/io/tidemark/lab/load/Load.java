@@ -67,6 +67,7 @@ public final class Load implements AutoCloseable {
   private final Watch watch;
   private final TidemarkClient admin;
   private final Violations violations = new Violations();
+  private final CallerTime callerTime = new CallerTime();
   private @Nullable Banks banks;
   private @Nullable Reckoning checked;
   private int drives;
@@ -138,7 +139,7 @@ public final class Load implements AutoCloseable {
   @CanIgnoreReturnValue
   public Held connectBanks() {
     if (banks == null) {
-      banks = new Banks(clients, shared, myBanks, clientsInAll, watch);
+      banks = new Banks(clients, shared, myBanks, clientsInAll, watch, callerTime);
       int wanted = banks.clients() * statuses().size();
       int stalls = 0;
       for (int held = 0; held < wanted && stalls < 100; ) {
@@ -266,6 +267,10 @@ public final class Load implements AutoCloseable {
 
   public TidemarkClient admin() {
     return admin;
+  }
+
+  public CallerTime callerTime() {
+    return callerTime;
   }
 
   public Watch watch() {
