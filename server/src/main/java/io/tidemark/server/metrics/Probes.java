@@ -64,6 +64,7 @@ public final class Probes {
         .description("When this node's certificate runs out")
         .register(registry);
     List.of(
+            new StageMeters(),
             new ProcessorMetrics(),
             new UptimeMetrics(),
             new FileDescriptorMetrics(),
