@@ -177,7 +177,7 @@ class ReadsTest {
             Proxy.newProxyInstance(
                 ReplicaService.class.getClassLoader(),
                 new Class<?>[] {ReplicaService.class},
-                (_, method, _) -> method.getName().equals("standing") ? replicaStatus : null);
+                (_, method, _) -> method.getName().equals("replicaStatus") ? replicaStatus : null);
     var preparer = new Preparer(catalogs);
     var revocations = new Revocations(store, Catalog.of(List.of()));
     var sources =

@@ -94,7 +94,7 @@ class TimeWaitsTest {
                 new Class<?>[] {ReplicaService.class},
                 (_, method, _) ->
                     switch (method.getName()) {
-                      case "standing" -> replicaStatus;
+                      case "replicaStatus" -> replicaStatus;
                       case "prepareRead" -> completedFuture(true);
                       case "open" -> store.snapshotAt(HEAD);
                       case "vouch" -> true;

@@ -37,7 +37,7 @@ import org.yaml.snakeyaml.Yaml;
 @Timeout(180)
 class OpenApiIT {
   private static final Path ROUTES =
-      Path.of("../../server/src/main/java/io/tidemark/server/front/http/Routes.java");
+      Path.of("../../server/src/main/java/io/tidemark/server/front/http/HttpRoutes.java");
 
   /**
    * Operations that a cluster with no archive and no application refuses. Their errors are checked
