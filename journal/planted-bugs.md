@@ -89,7 +89,7 @@ and the healed nodes were then no majority.
 
 The first check to run all 96 patches, at 931d4f9e, spent longer on them than on the real nodes. It showed three things.
 
-- **More kinds of fault make each one rarer.** `no-check-quorum` was first caught near seed 18,000, `promote-without-staging` near 14,100, `replaced-machine-answers` near 10,700,
+- **More kinds of fault make each one rarer.** `no-check-quorum` was first caught near seed 18,000, `roll-call-keeps-vote` near 16,800, `promote-without-staging` near 14,100, `replaced-machine-answers` near 10,700,
   `roll-call-of-latest-list` near 7,200, `non-voter-elects` at 6,522, `boots-forgotten-at-start` at 3,775 and `members-outlive-truncation` at 3,462.
   None is on the write path. They are marked `Rare:`, so the check only compiles them.
 - **One rule can hide another.** No seed in 20,000 caught `change-before-own-commit`, which seed 940 used to catch. That bug needs two leaders that change an even number of voters in different ways.
