@@ -32,6 +32,7 @@ import io.tidemark.replica.status.Utilization;
 import io.tidemark.replica.status.WallLease;
 import io.tidemark.replica.status.Watches;
 import io.tidemark.store.Store;
+import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,7 @@ public final class Replica {
       ConsensusSettings settings,
       Log log,
       Store store,
+      Preparer preparer,
       @Nullable WitnessState witness,
       Environment environment,
       LongSupplier clock,
@@ -97,7 +99,7 @@ public final class Replica {
     }
     TxId known = environment.hasState() ? store.head() : log.base();
     consensus = new Consensus(settings, log, known, witness, new Outlet(), clock, random);
-    writes = new WritePath(consensus, log, store, environment, settings.inFlightBytes());
+    writes = new WritePath(consensus, log, store, preparer, environment, settings.inFlightBytes());
     readIndexes = new ReadIndexClient(random.nextLong() >>> 2, this::sendLater);
     readIndexServer = new ReadIndexServer(consensus, this::sendLater);
     headChecks = new HeadChecks(consensus, log, environment);
@@ -122,10 +124,7 @@ public final class Replica {
     }
   }
 
-  /**
-   * Takes this node's own proposal, or another's after {@link
-   * io.tidemark.replica.propose.Proposer#unpack}.
-   */
+  /** Takes a proposal, this node's own or another's. */
   public void receive(String from, Proposal proposal) {
     writes.receive(from, proposal);
   }

@@ -2,6 +2,7 @@ package io.tidemark.replica.lead;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
+import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.store.Snapshot;
@@ -9,13 +10,15 @@ import io.tidemark.store.Store;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
 import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 
 /**
@@ -90,27 +93,40 @@ public final class JitWarmUp {
     if (span > 0) {
       scratch.apply(term, floor.seqno() + 1, span, new byte[0]);
     }
-    var sequencer = new Sequencer<>(scratch, term, new Discard());
+    var discard = new Discard();
+    var sequencer = new Sequencer<>(scratch, term, discard);
     for (Proposal proposal : proposals) {
       sequencer.submitAll(
-          Slot.unpack(preparer, head, proposal).stream()
-              .map(slot -> slot.run)
-              .filter(Objects::nonNull)
-              .toList());
+          new ProposedWrites<>(proposal.flat(), proposal.count(), preparer.wallMillis(), discard),
+          preparer);
       sequencer.flush(0);
     }
   }
 
-  private final class Discard implements Sequencer.Output<Slot> {
+  private final class Discard implements Sequencer.Output<Result>, ProposedWrites.Sender<Result> {
     @Override
     public void append(TxBatch batch) {
       rehearsed += batch.count();
     }
 
     @Override
-    public void outcome(Slot slot, Outcome outcome) {}
+    public void outcome(Result token, Outcome outcome) {}
 
     @Override
-    public void rerun(Rerun<Slot> rerun) {}
+    public void rerun(Rerun<Result> rerun) {}
+
+    @Override
+    public void passed(int index, int count, long firstSeqno) {}
+
+    @Override
+    public void unrun(int index, Request request) {}
+
+    @Override
+    public void returned(int index, ProposedWrites.Setback why) {}
+
+    @Override
+    public Result token(int index, Principal caller, Result proposed) {
+      return proposed;
+    }
   }
 }

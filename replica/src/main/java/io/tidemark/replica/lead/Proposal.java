@@ -17,9 +17,8 @@ import java.util.List;
  * @param urgent whether somebody waits for the IDs themselves, and not only for their commit
  * @param count how many writes it holds
  * @param flat the writes as they cross a link, in the encoding of {@link
- *     io.tidemark.store.txn.execute.WriteCodec}. The leader's own are never encoded
- * @param slots the writes as the sequencer takes them: see {@link
- *     io.tidemark.replica.propose.Proposer#unpack}
+ *     io.tidemark.store.txn.execute.WriteCodec}. Empty in the leader's own proposals
+ * @param slots the leader's own runs. Empty in another node's proposals
  */
 @SuppressWarnings("ArrayRecordComponent") // Shared uncopied, and never compared.
 public record Proposal(
@@ -45,10 +44,6 @@ public record Proposal(
 
   public static Proposal confirmation(long term, long boot, long oldest, long serial) {
     return new Proposal(term, boot, 0, oldest, serial, true, 0, new byte[0], List.of());
-  }
-
-  public Proposal with(List<Slot> unpacked) {
-    return new Proposal(term, boot, number, oldest, confirmed, urgent, count, flat, unpacked);
   }
 
   @Override

@@ -2,26 +2,22 @@ package io.tidemark.replica.lead;
 
 import io.tidemark.api.Principal;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.data.ByteReader;
-import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
-import io.tidemark.store.txn.execute.WriteCodec;
 import io.tidemark.store.txn.time.ReadTimer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One write of a proposal, at the leader. It is the token that comes back with the outcome. */
+/**
+ * The token that comes back with a write's outcome, at the leader. Another node's write has one
+ * only if it does not simply pass.
+ */
 public final class Slot {
   final Principal caller;
 
-  /** The run, unless nobody has made one yet and {@link #request} is set. */
+  /** The leader's own run, until the sequencer has it. */
   public @Nullable Prepared<Slot> run;
-
-  @Nullable Request request;
 
   /** The result that the proposer has, and so need not be told. */
   public @Nullable Result proposed;
@@ -34,7 +30,7 @@ public final class Slot {
     this.caller = caller;
   }
 
-  /** Runs the request, or takes over the run that it carries. */
+  /** Runs the request on the leader. */
   public static Slot prepare(Preparer preparer, Snapshot head, Request request, ReadTimer reads) {
     var slot = new Slot(request.caller());
     slot.run = preparer.prepare(head, request, slot, reads);
@@ -42,22 +38,16 @@ public final class Slot {
     return slot;
   }
 
-  /** Decodes a proposal that has crossed a link. It runs no user code and reads no disk. */
-  public static List<Slot> unpack(Preparer preparer, Snapshot head, Proposal proposal) {
-    List<Slot> slots = new ArrayList<>(proposal.count());
-    var in = new ByteReader(proposal.flat());
-    while (slots.size() < proposal.count()) {
-      slots.add(arrived(preparer, head, WriteCodec.get(in)));
-    }
-    return slots;
-  }
-
-  private static Slot arrived(Preparer preparer, Snapshot head, Request request) {
-    if (request.operation() instanceof Operation.Shipped) {
-      return prepare(preparer, head, request, preparer.newReadTimer());
-    }
-    var slot = new Slot(request.caller());
-    slot.request = request;
+  /** For a write of another node's proposal. It proposes no result if nobody has run it. */
+  static Slot arrived(
+      ProposalDeduplicator.Answers answers,
+      int index,
+      Principal caller,
+      @Nullable Result proposed) {
+    var slot = new Slot(caller);
+    slot.proposalAnswers = answers;
+    slot.index = index;
+    slot.proposed = proposed;
     return slot;
   }
 }

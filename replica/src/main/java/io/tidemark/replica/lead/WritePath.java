@@ -3,6 +3,7 @@ package io.tidemark.replica.lead;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.log.Log;
@@ -19,9 +20,11 @@ import io.tidemark.store.Store;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,6 +77,7 @@ public final class WritePath {
   private final Consensus consensus;
   private final Log log;
   private final Store store;
+  private final Preparer preparer;
   private final Environment environment;
   private final long mostCredit;
 
@@ -90,10 +94,16 @@ public final class WritePath {
    * @param inFlightBytes what replication may have on its way to one follower
    */
   public WritePath(
-      Consensus consensus, Log log, Store store, Environment environment, int inFlightBytes) {
+      Consensus consensus,
+      Log log,
+      Store store,
+      Preparer preparer,
+      Environment environment,
+      int inFlightBytes) {
     this.consensus = consensus;
     this.log = log;
     this.store = store;
+    this.preparer = preparer;
     this.environment = environment;
     mostCredit = Math.max(LEAST_CREDIT, 2L * inFlightBytes);
   }
@@ -181,7 +191,11 @@ public final class WritePath {
   private record Boot(String node, long boot) {}
 
   private record Waiting(
-      Proposal proposal, Answers proposalAnswers, long bytes, long arrivedSeqno) {}
+      Proposal proposal,
+      Answers proposalAnswers,
+      long bytes,
+      long arrivedSeqno,
+      long arrivedMillis) {}
 
   /** One term of leadership, and its sequencer. */
   private final class Term implements Sequencer.Output<Slot> {
@@ -223,7 +237,9 @@ public final class WritePath {
         if (bytes == 0) {
           bytes = proposal.slots().stream().mapToLong(own -> requireNonNull(own.run).bytes()).sum();
         }
-        waiting.add(new Waiting(proposal, proposalAnswers, bytes, store.drained().seqno()));
+        waiting.add(
+            new Waiting(
+                proposal, proposalAnswers, bytes, store.drained().seqno(), preparer.wallMillis()));
         holdFloor();
         waitingBytes += bytes;
       }
@@ -236,21 +252,21 @@ public final class WritePath {
       }
       resumeReturned();
       List<Prepared<Slot>> runs = new ArrayList<>();
+      int writes = 0;
       int keys = 0;
-      while (runs.size() < STEP_TRANSACTIONS
+      while (writes < STEP_TRANSACTIONS
           && keys < STEP_KEYS
           && !waiting.isEmpty()
           && !store.isFull()) {
-        for (Prepared<Slot> run : place(takeWaiting())) {
-          keys += run.keys();
-          runs.add(run);
-        }
+        Waiting next = takeWaiting();
+        writes += next.proposal().count();
+        keys += next.proposal().slots().isEmpty() ? submitArrived(next) : placeOwn(next, runs);
       }
       sequencer.submitAll(runs); // Together, so that one pass checks all their ranges.
       holdFloor();
       sequencer.flush(nowNanos);
       // A step that was cut short goes on at once.
-      if (!runs.isEmpty() && waiting.isEmpty()) {
+      if (writes > delegated.size() && waiting.isEmpty()) {
         lastEntryNanos = nowNanos;
         if (timedSeqno == 0 && log.last().seqno() > committedSeqno) {
           timedSeqno = log.last().seqno();
@@ -265,23 +281,29 @@ public final class WritePath {
       return lastEntryNanos + (synced ? spacing : Math.max(spacing, LONGEST_SYNC_NANOS));
     }
 
-    /** Returns the proposal's runs, and delegates the requests that nobody has run yet. */
-    private List<Prepared<Slot>> place(Waiting next) {
+    /** Sequences another node's proposal, and returns how many keys it has. */
+    private int submitArrived(Waiting next) {
+      Proposal proposal = next.proposal();
+      var sender = new Arrived(next.proposalAnswers());
+      return sequencer.submitAll(
+          new ProposedWrites<>(proposal.flat(), proposal.count(), next.arrivedMillis(), sender),
+          preparer);
+    }
+
+    /** Adds the runs of this node's own proposal, and returns how many keys they have. */
+    private int placeOwn(Waiting next, List<Prepared<Slot>> runs) {
       List<Slot> slots = next.proposal().slots();
-      List<Prepared<Slot>> runs = new ArrayList<>(slots.size());
+      int keys = 0;
       for (int index = 0; index < slots.size(); index++) {
         Slot slot = slots.get(index);
         slot.proposalAnswers = next.proposalAnswers();
         slot.index = index;
-        if (slot.run != null) {
-          runs.add(slot.run);
-          slot.run = null; // The slot may outlive this run, as the token of the next.
-        } else {
-          Request request = requireNonNull(slot.request);
-          delegated.add(new Delegated(number, request, outcome -> outcome(slot, outcome)));
-        }
+        Prepared<Slot> run = requireNonNull(slot.run);
+        slot.run = null; // The slot may outlive this run, as the token of the next.
+        runs.add(run);
+        keys += run.keys();
       }
-      return runs;
+      return keys;
     }
 
     @Override
@@ -314,10 +336,9 @@ public final class WritePath {
           proposalAnswers.await(applied.id().seqno());
           proposalAnswers.decide(slot.index, slot.caller, outcome);
         }
-        case Outcome.Refused _ when outcome == Preparer.RUN_IT_HERE -> {
-          Why why = slot.proposed == null ? Why.FOREIGN : Why.STALE;
-          proposalAnswers.add(new Sequenced.Returned(proposalAnswers.number, slot.index, why));
-        }
+        case Outcome.Refused _ when outcome == Preparer.RUN_IT_HERE ->
+            proposalAnswers.add(
+                new Sequenced.Returned(proposalAnswers.number, slot.index, Why.STALE));
         case Outcome.Refused(var error) when isNotTaken(error.code()) ->
             proposalAnswers.add(
                 new Sequenced.Returned(proposalAnswers.number, slot.index, Why.NOT_TAKEN));
@@ -414,6 +435,44 @@ public final class WritePath {
     private void resumeReturned() {
       for (var rerun = returned.poll(); rerun != null; rerun = returned.poll()) {
         sequencer.resume(rerun);
+      }
+    }
+
+    /** Turns what the sequencer says of another node's proposal into answers. */
+    private final class Arrived implements ProposedWrites.Sender<Slot> {
+      private final Answers answers;
+
+      Arrived(Answers answers) {
+        this.answers = answers;
+      }
+
+      @Override
+      public void passed(int index, int count, long firstSeqno) {
+        for (int i = 0; i < count; i++) {
+          answers.pass(index + i, firstSeqno + i);
+        }
+      }
+
+      @Override
+      public void unrun(int index, Request request) {
+        Slot slot = Slot.arrived(answers, index, request.caller(), null);
+        delegated.add(new Delegated(number, request, outcome -> outcome(slot, outcome)));
+      }
+
+      @Override
+      public void returned(int index, ProposedWrites.Setback setback) {
+        Why why =
+            switch (setback) {
+              case NOT_TAKEN -> Why.NOT_TAKEN;
+              case STALE -> Why.STALE;
+              case FOREIGN -> Why.FOREIGN;
+            };
+        answers.add(new Sequenced.Returned(answers.number, index, why));
+      }
+
+      @Override
+      public Slot token(int index, Principal caller, Result proposed) {
+        return Slot.arrived(answers, index, caller, proposed);
       }
     }
   }

@@ -6,11 +6,9 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.lead.Proposal;
-import io.tidemark.replica.lead.Slot;
 import io.tidemark.replica.message.Delegated;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.status.ReplicaStatus;
-import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
@@ -22,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes this node's writes to their answers. Every node has one, the leader too, and every write
@@ -269,18 +266,6 @@ public final class Proposer {
       host.wake();
     }
     noticed = now;
-  }
-
-  /**
-   * Decodes another node's proposal for {@link Replica#receive}. The thread that received it calls
-   * this, to spare the core. It takes no lock, and returns null while the state is being replaced.
-   */
-  public @Nullable Proposal unpack(Proposal arrived) {
-    try (Snapshot head = store.snapshot()) {
-      return arrived.with(Slot.unpack(preparer, head, arrived));
-    } catch (TidemarkException noSnapshot) {
-      return null;
-    }
   }
 
   /** For an executor that the host was asked to start. A spare one stops at its first quick run. */

@@ -108,12 +108,10 @@ public final class Runner {
         return;
       }
       if (mode == Mode.EARLY && WriteCodec.isWorthRunning(request.operation())) {
-        Snapshot head = head();
-        Prepared<?> run = preparer.prepareEarly(head, request, reads);
-        duplicate = run.duplicate();
-        result = WriteCodec.putRun(head, run, flat) ? run.result() : null;
-      }
-      if (result == null) {
+        Prepared.Ending ending = preparer.propose(head(), request, reads, flat);
+        duplicate = ending.duplicate();
+        result = ending.result();
+      } else {
         WriteCodec.putRequest(request, flat);
       }
     } catch (TidemarkException refusal) {

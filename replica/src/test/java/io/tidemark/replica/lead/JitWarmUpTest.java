@@ -15,7 +15,6 @@ import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.execute.Preparer;
-import io.tidemark.store.txn.execute.WriteCodec;
 import io.tidemark.store.window.WindowLimits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,8 +66,8 @@ class JitWarmUpTest {
             Request.of(
                 new Principal("admin", Role.ADMIN),
                 new Operation.Commit(List.of(), List.of(), List.of(put)));
-        assertThat(WriteCodec.putRun(head, preparer.prepare(head, request, request), flat))
-            .isTrue();
+        assertThat(preparer.propose(head, request, preparer.newReadTimer(), flat).result())
+            .isNotNull();
       }
     }
     return new Proposal(HEAD.term(), 1, 1, 1, 0, false, count, flat.toArray(), List.of());

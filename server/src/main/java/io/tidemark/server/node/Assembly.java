@@ -300,6 +300,7 @@ final class Assembly implements AutoCloseable {
             settings,
             storage.log().log(),
             store,
+            preparer,
             storage.decision().resumed(),
             environment,
             BootClock::nowNanos,

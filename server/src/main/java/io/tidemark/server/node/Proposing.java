@@ -122,11 +122,8 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   }
 
   private void receive(String from, PeerProposal message) {
-    Proposal proposal =
-        proposer.isDone() ? proposer.join().unpack(ProposalCodec.decode(message)) : null;
-    if (proposal != null) {
-      core.postSoon(replica -> replica.receive(from, proposal));
-    }
+    Proposal proposal = ProposalCodec.decode(message);
+    core.postSoon(replica -> replica.receive(from, proposal));
   }
 
   /** Until the proposer has started, an answer can only be for an earlier process. */

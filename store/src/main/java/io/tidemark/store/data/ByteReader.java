@@ -41,11 +41,17 @@ public final class ByteReader {
   }
 
   public long getNumber() {
+    return position < end && array[position] >= 0 ? array[position++] : getLongerNumber();
+  }
+
+  private long getLongerNumber() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
-      byte next = array[position++];
+    int at = position;
+    for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+      byte next = array[at++];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
+        position = at;
         return value;
       }
     }
@@ -82,6 +88,12 @@ public final class ByteReader {
     }
     position += length;
     return position - length;
+  }
+
+  /** Reads a length, and points the slice at that many bytes. */
+  public void getSized(ByteSlice into) {
+    int length = getLength();
+    into.set(array, skip(length), length);
   }
 
   public byte[] getBytes(int length) {

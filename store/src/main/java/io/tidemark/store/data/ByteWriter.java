@@ -28,12 +28,15 @@ public final class ByteWriter {
   /** Seven bits to a byte, least significant first. */
   public ByteWriter putNumber(long value) {
     reserve(LONGEST_NUMBER);
+    byte[] bytes = array;
+    int at = size;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      array[size++] = (byte) (rest | 0x80);
+      bytes[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    array[size++] = (byte) rest;
+    bytes[at] = (byte) rest;
+    size = at + 1;
     return this;
   }
 
@@ -65,6 +68,27 @@ public final class ByteWriter {
   /** The length, then the bytes. */
   public ByteWriter putSized(byte[] source, int offset, int length) {
     return putNumber(length).put(source, offset, length);
+  }
+
+  public ByteWriter put(ByteSlice source) {
+    return put(source.array(), source.offset(), source.length());
+  }
+
+  public ByteWriter putSized(ByteSlice source) {
+    return putSized(source.array(), source.offset(), source.length());
+  }
+
+  /** The length and the bytes of a valid name, which is ASCII. */
+  public ByteWriter putName(String name) {
+    int length = name.length();
+    putNumber(length).reserve(length);
+    byte[] bytes = array;
+    int at = size;
+    for (int i = 0; i < length; i++) {
+      bytes[at + i] = (byte) name.charAt(i);
+    }
+    size = at + length;
+    return this;
   }
 
   /**

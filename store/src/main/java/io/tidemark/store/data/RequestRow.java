@@ -40,11 +40,22 @@ public record RequestRow(Bytes value) {
 
   public static byte[] encode(
       int role, long fingerprint, Verdict verdict, byte[] body, int from, int length, long seqno) {
-    boolean apart = length > LONGEST_BODY;
-    ByteBuffer value = ByteBuffer.allocate(HEAD_BYTES + (apart ? Long.BYTES : length));
-    value.put((byte) (role << ROLE_SHIFT | (apart ? BODY_APART : 0) | verdict.code()));
-    value.putLong(fingerprint);
-    return (apart ? value.putLong(seqno) : value.put(body, from, length)).array();
+    var value = new ByteWriter(HEAD_BYTES + (length > LONGEST_BODY ? Long.BYTES : length));
+    encode(role, fingerprint, verdict, new ByteSlice().set(body, from, length), seqno, value);
+    return value.array();
+  }
+
+  /** Appends the value. */
+  public static void encode(
+      int role, long fingerprint, Verdict verdict, ByteSlice body, long seqno, ByteWriter out) {
+    boolean apart = body.length() > LONGEST_BODY;
+    out.putByte(role << ROLE_SHIFT | (apart ? BODY_APART : 0) | verdict.code());
+    out.putLong(fingerprint);
+    if (apart) {
+      out.putLong(seqno);
+    } else {
+      out.put(body);
+    }
   }
 
   public Verdict verdict() {

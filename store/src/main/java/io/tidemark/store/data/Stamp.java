@@ -1,7 +1,6 @@
 package io.tidemark.store.data;
 
 import io.tidemark.api.procedure.RecordKey;
-import java.nio.ByteBuffer;
 
 /** The end of a stored key of {@link Family#RECORD}, which {@link RecordKey} describes. */
 public final class Stamp {
@@ -30,6 +29,10 @@ public final class Stamp {
     return key[0] == Family.RECORD.code() && seqno(key, key.length) == UNSEQUENCED;
   }
 
+  public static boolean isUnsequenced(ByteSlice key) {
+    return key.firstByte() == Family.RECORD.code() && seqno(key.array(), key.end()) == UNSEQUENCED;
+  }
+
   /** A copy of a key with another stamp. */
   public static byte[] restamped(byte[] key, long seqno, int number) {
     byte[] stamped = key.clone();
@@ -38,7 +41,7 @@ public final class Stamp {
   }
 
   public static int number(byte[] array, int end) {
-    return ByteBuffer.wrap(array).getChar(end - Character.BYTES);
+    return (array[end - 2] & 0xFF) << Byte.SIZE | (array[end - 1] & 0xFF);
   }
 
   public static void put(byte[] array, int offset, long seqno, int number) {

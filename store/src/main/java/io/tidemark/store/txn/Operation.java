@@ -16,10 +16,8 @@ public sealed interface Operation {
   record Call(String procedure, Bytes arguments) implements Operation {}
 
   /**
-   * A request that another replica has run, from {@link
-   * io.tidemark.store.txn.execute.WriteCodec#putRun}. Its outcome is {@link
-   * io.tidemark.store.txn.execute.Preparer#RUN_IT_HERE} if it cannot be validated here. Only nodes
-   * may send it.
+   * A run that another replica has made, without its request. It cannot be made again here, so its
+   * outcome is {@link io.tidemark.store.txn.execute.Preparer#RUN_IT_HERE} if it does not stand.
    */
   record Shipped(Bytes run) implements Operation {}
 

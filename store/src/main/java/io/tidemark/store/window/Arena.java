@@ -1,13 +1,14 @@
 package io.tidemark.store.window;
 
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Versions packed into large arrays and named by address, so that the collector has a few hundred
@@ -61,16 +62,10 @@ final class Arena {
     return allocatedBytes;
   }
 
-  /** Appends a version, a deletion if {@code value} is null, and returns its address. */
-  int append(
-      long term,
-      long seqno,
-      byte[] key,
-      int keyLength,
-      byte @Nullable [] value,
-      int valueOffset,
-      int valueLength) {
-    int size = KEY + keyLength + (value == null ? 0 : valueLength);
+  /** Appends a version, a deletion if {@code value} is absent, and returns its address. */
+  int append(long term, long seqno, ByteSlice key, ByteSlice value) {
+    int keyLength = key.length();
+    int size = KEY + keyLength + value.length();
     if (size > chunk.length - padded[USED]) {
       chunk =
           new byte[Math.max(size, Math.clamp(4 * allocatedBytes, FIRST_CHUNK_BYTES, CHUNK_BYTES))];
@@ -82,12 +77,10 @@ final class Arena {
     LONG.set(chunk, at + SEQNO, seqno);
     LONG.set(chunk, at + TERM, term);
 
-    INT.set(chunk, at + VALUE_LENGTH, value == null ? DELETED : valueLength);
+    INT.set(chunk, at + VALUE_LENGTH, value.isAbsent() ? DELETED : value.length());
     INT.set(chunk, at + KEY_LENGTH, keyLength);
-    System.arraycopy(key, 0, chunk, at + KEY, keyLength);
-    if (value != null) {
-      System.arraycopy(value, valueOffset, chunk, at + KEY + keyLength, valueLength);
-    }
+    System.arraycopy(key.array(), key.offset(), chunk, at + KEY, keyLength);
+    System.arraycopy(value.array(), value.offset(), chunk, at + KEY + keyLength, value.length());
     padded[USED] += size;
     return chunkNumber << OFFSET_BITS | at;
   }
@@ -145,6 +138,19 @@ final class Arena {
     int from = offsetOf(address) + KEY + intAt(address, KEY_LENGTH);
     long term = (long) LONG.get(bytes, offsetOf(address) + TERM);
     return new Versioned(term, seqno(address), Arrays.copyOfRange(bytes, from, from + length));
+  }
+
+  /** Points the slice at the version's value, which never changes. A deletion leaves it absent. */
+  void version(int address, VersionSlice into) {
+    byte[] bytes = chunkOf(address);
+    int at = offsetOf(address);
+    int length = (int) INT.get(bytes, at + VALUE_LENGTH);
+    into.setVersion((long) LONG.get(bytes, at + TERM), (long) LONG.get(bytes, at + SEQNO));
+    if (length == DELETED) {
+      into.setAbsent();
+    } else {
+      into.set(bytes, at + KEY + (int) INT.get(bytes, at + KEY_LENGTH), length);
+    }
   }
 
   private int intAt(int address, int field) {

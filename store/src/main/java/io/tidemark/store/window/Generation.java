@@ -1,7 +1,9 @@
 package io.tidemark.store.window;
 
 import com.google.common.primitives.Ints;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
 import java.lang.invoke.MethodHandles;
@@ -92,15 +94,8 @@ final class Generation {
   }
 
   /** Copies a write, and returns its address. No look-up finds it until it is linked. */
-  int append(
-      long term,
-      long seqno,
-      byte[] key,
-      int keyLength,
-      byte @Nullable [] value,
-      int valueOffset,
-      int valueLength) {
-    int address = arena.append(term, seqno, key, keyLength, value, valueOffset, valueLength);
+  int append(long term, long seqno, ByteSlice key, ByteSlice value) {
+    int address = arena.append(term, seqno, key, value);
     int count = size.getPlain();
     writes[count] = address;
     size.setRelease(count + 1);
@@ -151,6 +146,15 @@ final class Generation {
     return address == Arena.NONE ? null : arena.version(address);
   }
 
+  /** The same without a copy. Returns whether it found one. */
+  boolean find(ByteSlice key, int hash, long after, long upTo, VersionSlice into) {
+    int address = firstOf(key.array(), key.offset(), key.end(), chainOf(hash), after, upTo);
+    if (address != Arena.NONE) {
+      arena.version(address, into);
+    }
+    return address != Arena.NONE;
+  }
+
   /** The address of the newest write with this hash, if there is one. */
   private int chainOf(int hash) {
     if ((~filter[hash & (filter.length - 1)] & filterBits(hash)) != 0) {
@@ -167,12 +171,16 @@ final class Generation {
 
   /** The key's first write along a chain that is above {@code after} and at most {@code upTo}. */
   private int firstOf(byte[] key, int chain, long after, long upTo) {
+    return firstOf(key, 0, key.length, chain, after, upTo);
+  }
+
+  private int firstOf(byte[] key, int keyFrom, int keyTo, int chain, long after, long upTo) {
     for (int address = chain; address != Arena.NONE; address = arena.previous(address)) {
       long seqno = arena.seqno(address);
       if (seqno <= after) {
         break;
       }
-      if (seqno <= upTo && arena.hasKey(address, key, 0, key.length)) {
+      if (seqno <= upTo && arena.hasKey(address, key, keyFrom, keyTo)) {
         return address;
       }
     }

@@ -34,10 +34,10 @@ public final class SettingsCache {
     this.since = since;
   }
 
-  /** Whether the first {@code length} bytes are the stored key of a setting. */
-  public static boolean covers(byte[] key, int length) {
-    return key[0] == DECLARED[0]
-        && (startsWith(key, length, DECLARED) || startsWith(key, length, REVOKED));
+  /** Whether the bytes at this place are the stored key of a setting. */
+  public static boolean covers(byte[] key, int offset, int length) {
+    return key[offset] == DECLARED[0]
+        && (startsWith(key, offset, length, DECLARED) || startsWith(key, offset, length, REVOKED));
   }
 
   /** No setting was written above this sequence number. */
@@ -61,10 +61,10 @@ public final class SettingsCache {
     return value;
   }
 
-  private static boolean startsWith(byte[] key, int length, byte[] prefix) {
+  private static boolean startsWith(byte[] key, int offset, int length, byte[] prefix) {
     return length >= prefix.length
-        && key[1] == prefix[1]
-        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+        && key[offset + 1] == prefix[1]
+        && Arrays.equals(key, offset, offset + prefix.length, prefix, 0, prefix.length);
   }
 
   private static byte[] withoutEnd(byte[] space) {

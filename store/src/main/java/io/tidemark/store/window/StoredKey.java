@@ -1,5 +1,6 @@
 package io.tidemark.store.window;
 
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.KeyHash;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +12,12 @@ public final class StoredKey {
 
   public StoredKey(byte[] bytes) {
     this.bytes = bytes;
-    this.hash = hash(bytes, bytes.length);
+    this.hash = (int) KeyHash.of(bytes);
   }
 
-  static int hash(byte[] key, int length) {
-    return (int) KeyHash.of(key, 0, length);
+  /** The hash that a stored key of these bytes has. */
+  public static int hash(ByteSlice key) {
+    return (int) KeyHash.of(key.array(), key.offset(), key.length());
   }
 
   public byte[] bytes() {

@@ -2,7 +2,9 @@ package io.tidemark.store.window;
 
 import com.google.common.collect.Iterators;
 import io.tidemark.api.Order;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
 import java.util.ArrayList;
@@ -102,6 +104,19 @@ final class Versions {
       }
     }
     return null;
+  }
+
+  /** Points {@code into} at the key's newest write, if that is above {@code after}. */
+  boolean findAbove(ByteSlice key, int hash, long after, VersionSlice into) {
+    for (Slice slice : slices) {
+      if (slice.generation.find(key, hash, after, slice.limit, into)) {
+        return true;
+      }
+      if (slice.generation.firstSeqno() <= after) {
+        break;
+      }
+    }
+    return false;
   }
 
   byte @Nullable [] anyWritten(Spans spans, long after, long upTo) {

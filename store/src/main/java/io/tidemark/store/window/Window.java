@@ -2,12 +2,14 @@ package io.tidemark.store.window;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Family;
-import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.BatchReader;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ public final class Window {
 
   private final int generationWrites;
   private final BatchReader reader = new BatchReader();
+  private final ByteSlice readKey = new ByteSlice();
+  private final ByteSlice readValue = new ByteSlice();
 
   private Versions versions;
   private @Nullable Generation growing;
@@ -66,18 +70,17 @@ public final class Window {
     Check.that(writtenSeqno <= head.seqno(), "no batch is open", writtenSeqno, head.seqno());
     requireNext(batch);
     for (reader.open(batch); reader.next(); ) {
-      noteSetting(reader.seqno(), reader.keyArray(), reader.keyLength());
+      readKey.set(reader.keyArray(), 0, reader.keyLength());
+      if (reader.isDelete()) {
+        readValue.setAbsent();
+      } else {
+        readValue.set(reader.valueArray(), reader.valueOffset(), reader.valueLength());
+      }
+      noteSetting(reader.seqno(), readKey);
       Generation generation = growingFor(reader.seqno());
       generation.stage(
-          StoredKey.hash(reader.keyArray(), reader.keyLength()),
-          generation.append(
-              batch.term(),
-              reader.seqno(),
-              reader.keyArray(),
-              reader.keyLength(),
-              reader.isDelete() ? null : reader.valueArray(),
-              reader.valueOffset(),
-              reader.valueLength()));
+          StoredKey.hash(readKey),
+          generation.append(batch.term(), reader.seqno(), readKey, readValue));
     }
     linkStaged();
     if (reader.latestMillis() != 0) {
@@ -115,16 +118,19 @@ public final class Window {
 
   /** Appends one write of the open batch; a null value deletes. */
   public void write(long term, long seqno, StoredKey key, byte @Nullable [] value) {
-    noteSetting(seqno, key.bytes(), key.bytes().length);
-    int valueLength = value == null ? 0 : value.length;
+    write(term, seqno, ByteSlice.of(key.bytes()), key.hashCode(), ByteSlice.of(value));
+  }
+
+  /** The same from bytes where they lie, given the key's {@link StoredKey#hash}. */
+  public void write(long term, long seqno, ByteSlice key, int hash, ByteSlice value) {
+    noteSetting(seqno, key);
     Generation generation = growingFor(seqno);
-    int address =
-        generation.append(term, seqno, key.bytes(), key.bytes().length, value, 0, valueLength);
+    int address = generation.append(term, seqno, key, value);
     // An appended row's key holds its sequence number, so its slot could not be prefetched.
     if (isAppended(key)) {
-      generation.stage(key.hashCode(), address);
+      generation.stage(hash, address);
     } else {
-      generation.link(key.hashCode(), address);
+      generation.link(hash, address);
     }
   }
 
@@ -142,13 +148,22 @@ public final class Window {
 
   /** The key's newest write above {@code after}, the open batch included; null if it has none. */
   public @Nullable Versioned findAbove(StoredKey key, long after) {
+    var found = new VersionSlice();
+    return findAbove(ByteSlice.of(key.bytes()), key.hashCode(), after, found)
+        ? Objects.requireNonNullElse(found.toVersioned(), WindowView.DELETED)
+        : null;
+  }
+
+  /**
+   * The same without a copy. It points {@code into} at the write, as absent if that is a deletion.
+   *
+   * @return false if there is no such write. Then {@code into} is as it was
+   */
+  public boolean findAbove(ByteSlice key, int hash, long after, VersionSlice into) {
     if (isAppended(key)) {
-      if (Stamp.isUnsequenced(key.bytes())) {
-        return null;
-      }
       linkStaged();
     }
-    return versions.find(key, after, after, Long.MAX_VALUE);
+    return versions.findAbove(key, hash, after, into);
   }
 
   /**
@@ -248,14 +263,14 @@ public final class Window {
     return versions.bytesAbove(seqno);
   }
 
-  private void noteSetting(long seqno, byte[] key, int length) {
-    if (SettingsCache.covers(key, length)) {
+  private void noteSetting(long seqno, ByteSlice key) {
+    if (SettingsCache.covers(key.array(), key.offset(), key.length())) {
       settings = new SettingsCache(seqno);
     }
   }
 
-  private static boolean isAppended(StoredKey key) {
-    return key.bytes()[0] == Family.RECORD.code();
+  private static boolean isAppended(ByteSlice key) {
+    return key.firstByte() == Family.RECORD.code();
   }
 
   private void linkStaged() {

@@ -99,6 +99,7 @@ final class Node implements Core {
             settings,
             storage.log(),
             storage.store(),
+            preparer,
             storage.decision().resumed(),
             new NodeEnvironment(),
             this::coreClock,
@@ -225,11 +226,8 @@ final class Node implements Core {
   }
 
   /** Takes another node's proposal, as a peer thread does. */
-  void receive(String from, Proposal arrived) {
-    Proposal proposal = proposer.unpack(arrived);
-    if (proposal != null) {
-      deliver(core -> core.receive(from, proposal));
-    }
+  void receive(String from, Proposal proposal) {
+    deliver(core -> core.receive(from, proposal));
   }
 
   void deliver(Consumer<Replica> input) {

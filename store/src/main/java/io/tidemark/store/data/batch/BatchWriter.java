@@ -1,17 +1,18 @@
 package io.tidemark.store.data.batch;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Check;
 import io.tidemark.api.Limits;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.EnvelopeSlices;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.Words;
 import java.util.ArrayList;
@@ -24,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * its writes and {@link #endTransaction}; then {@link #seal}. A transaction writes each key at most
  * once.
  *
- * <p>A null value deletes. Prefer {@link #insert} and {@link #replace} to {@link #write} whenever
- * the key's state just before this transaction is known for certain.
+ * <p>A null or absent value deletes. The sequencer gives slices, and so makes no garbage. Prefer
+ * {@link #insert} and {@link #replace} to {@link #write} whenever the key's state just before this
+ * transaction is known for certain.
  */
 public final class BatchWriter {
   /** A prior that differs by more is cheaper for replicas to read than to be sent. */
@@ -42,8 +44,6 @@ public final class BatchWriter {
 
   /** As a signed number, a counter below this takes fewer bytes than its own eight. */
   private static final long COUNTER_LIMIT = 1L << 48;
-
-  private static final byte[] NOTHING = new byte[0];
 
   private final ByteWriter out = new ByteWriter(64 << 10);
   private final List<byte[]> spaces = new ArrayList<>();
@@ -94,67 +94,81 @@ public final class BatchWriter {
    * request's rows from these, so do not write them.
    */
   public void describe(Envelope envelope, Verdict verdict, Bytes body) {
-    Bytes id = envelope.packedId();
+    describe(EnvelopeSlices.of(envelope), verdict, ByteSlice.of(body.array()));
+  }
+
+  public void describe(EnvelopeSlices envelope, Verdict verdict, ByteSlice body) {
+    boolean hasId = envelope.packedId.length() > 0;
+    boolean hasBody = body.length() > 0;
     out.putByte(
         verdict.code() << BatchFormat.VERDICT_SHIFT
-            | (id.isEmpty() ? 0 : BatchFormat.HAS_REQUEST_ID)
-            | (body.isEmpty() ? 0 : BatchFormat.HAS_BODY));
-    out.putSigned(envelope.millis() - wallMillis);
-    out.putByte(Envelope.codeOf(envelope.caller().role()));
-    putName(envelope.caller().name());
-    putName(envelope.procedure());
-    if (!id.isEmpty()) {
-      out.putSized(id.array(), 0, id.length()).putLong(envelope.fingerprint());
+            | (hasId ? BatchFormat.HAS_REQUEST_ID : 0)
+            | (hasBody ? BatchFormat.HAS_BODY : 0));
+    out.putSigned(envelope.millis - wallMillis);
+    out.putByte(envelope.role);
+    putName(envelope.caller);
+    putName(envelope.procedure);
+    if (hasId) {
+      out.putSized(envelope.packedId).putLong(envelope.fingerprint);
     }
-    if (!body.isEmpty()) {
-      out.putSized(body.array(), 0, body.length());
+    if (hasBody) {
+      out.putSized(body);
     }
   }
 
   /** Writes a key whose earlier state is not known. */
   public void write(byte[] key, byte @Nullable [] value) {
-    putWrite(0, key, key.length, value);
+    write(ByteSlice.of(key), ByteSlice.of(value));
+  }
+
+  public void write(ByteSlice key, ByteSlice value) {
+    putWrite(0, key, key.end(), value);
   }
 
   /** Writes a key that was absent. */
   public void insert(byte[] key, byte @Nullable [] value) {
-    if (key[0] == Family.RECORD.code()
-        && Stamp.seqno(key, key.length) == firstSeqno + count
-        && Stamp.number(key, key.length) == appended) {
+    insert(ByteSlice.of(key), ByteSlice.of(value));
+  }
+
+  public void insert(ByteSlice key, ByteSlice value) {
+    if (key.firstByte() == Family.RECORD.code()
+        && Stamp.seqno(key.array(), key.end()) == firstSeqno + count
+        && Stamp.number(key.array(), key.end()) == appended) {
       appended++;
-      putWrite(BatchFormat.STAMPED, key, key.length - Stamp.BYTES, value);
+      putWrite(BatchFormat.STAMPED, key, key.end() - Stamp.BYTES, value);
     } else {
-      putWrite(BatchFormat.PRIOR_ABSENT, key, key.length, value);
+      putWrite(BatchFormat.PRIOR_ABSENT, key, key.end(), value);
     }
   }
 
   /** Writes a key that held {@code prior}, or was absent if that is null. */
   public void replace(byte[] key, byte @Nullable [] value, @Nullable Versioned prior) {
-    if (prior == null) {
+    replace(ByteSlice.of(key), ByteSlice.of(value), VersionSlice.of(prior));
+  }
+
+  public void replace(ByteSlice key, ByteSlice value, VersionSlice prior) {
+    if (prior.isAbsent()) {
       insert(key, value);
       return;
     }
     long age = firstSeqno + count - prior.seqno();
-    byte[] now = value == null ? NOTHING : value;
-    byte[] before = prior.value();
-    if (age < FRESH_VERSIONS || (isCounter(now) && before.length != Long.BYTES)) {
+    if (age < FRESH_VERSIONS || (isCounter(value) && prior.length() != Long.BYTES)) {
       write(key, value);
-    } else if (isCounter(now)) {
-      putWrite(BatchFormat.PRIOR_PATCH, key, key.length, value);
+    } else if (isCounter(value)) {
+      putWrite(BatchFormat.PRIOR_PATCH, key, key.end(), value);
       out.putNumber(term - prior.term()).putNumber(age);
-      out.putSigned(numberIn(now) - numberIn(before));
+      out.putSigned(value.asLong() - prior.asLong());
     } else {
-      int mismatch = Arrays.mismatch(now, before);
-      int head = mismatch < 0 ? now.length : mismatch;
-      int tail = sharedTail(now, before, Math.min(now.length, before.length) - head);
-      int middle = before.length - head - tail;
+      int head = sharedHead(value, prior);
+      int tail = sharedTail(value, prior, Math.min(value.length(), prior.length()) - head);
+      int middle = prior.length() - head - tail;
       if (middle > LONGEST_PATCH) {
         write(key, value);
         return;
       }
-      putWrite(BatchFormat.PRIOR_PATCH, key, key.length, value);
+      putWrite(BatchFormat.PRIOR_PATCH, key, key.end(), value);
       out.putNumber(term - prior.term()).putNumber(age);
-      out.putNumber(head).putNumber(tail).putSized(before, head, middle);
+      out.putNumber(head).putNumber(tail).putSized(prior.array(), prior.offset() + head, middle);
     }
   }
 
@@ -181,37 +195,41 @@ public final class BatchWriter {
     return batch;
   }
 
-  private void putWrite(int priorTag, byte[] key, int keyEnd, byte @Nullable [] value) {
+  private void putWrite(int priorTag, ByteSlice key, int keyEnd, ByteSlice value) {
     int kind =
-        value == null
+        value.isAbsent()
             ? BatchFormat.DELETE
             : isCounter(value) ? BatchFormat.COUNTER : BatchFormat.PUT;
-    putKey(key, putSpace(priorTag | kind, key), keyEnd);
-    if (value != null && kind == BatchFormat.COUNTER) {
-      out.putSigned(numberIn(value));
-    } else if (value != null) {
-      out.putSized(value, 0, value.length);
+    putKey(key.array(), key.offset() + putSpace(priorTag | kind, key), keyEnd);
+    if (kind == BatchFormat.COUNTER) {
+      out.putSigned(value.asLong());
+    } else if (kind == BatchFormat.PUT) {
+      out.putSized(value);
     }
   }
 
   /** Writes the tag and the key's space, and returns how many bytes of the key that covers. */
-  private int putSpace(int tag, byte[] key) {
-    long head = Words.head(key, 0, key.length);
+  private int putSpace(int tag, ByteSlice key) {
+    byte[] array = key.array();
+    int from = key.offset();
+    long head = Words.head(array, from, key.length());
     for (int i = Math.max(0, spaces.size() - SPACES_SEARCHED); i < spaces.size(); i++) {
       int length = spaceLengths[i % SPACES_SEARCHED];
       if ((head & Words.mask(length)) == spaceHeads[i % SPACES_SEARCHED]
-          && key.length >= length
-          && (length <= Long.BYTES || Arrays.equals(spaces.get(i), 0, length, key, 0, length))) {
+          && key.length() >= length
+          && array[from + length - 1] == 0 // Tells apart most names that begin alike.
+          && (length <= Long.BYTES
+              || Arrays.equals(spaces.get(i), 0, length, array, from, from + length))) {
         putTag(tag, i);
         return length;
       }
     }
-    int length = Space.prefixLength(key, 0);
+    int length = Space.prefixLength(array, from);
     putTag(tag, spaces.size());
-    out.putSized(key, 0, length);
+    out.putSized(array, from, length);
     spaceHeads[spaces.size() % SPACES_SEARCHED] = head & Words.mask(length);
     spaceLengths[spaces.size() % SPACES_SEARCHED] = length;
-    spaces.add(Arrays.copyOf(key, length));
+    spaces.add(Arrays.copyOfRange(array, from, from + length));
     return length;
   }
 
@@ -243,12 +261,11 @@ public final class BatchWriter {
     out.putNumber(2L * (end - at)).put(key, at, end - at);
   }
 
-  private void putName(String name) {
-    byte[] text = name.getBytes(US_ASCII);
-    int code = names.find(out.array(), text, 0, text.length);
+  private void putName(ByteSlice name) {
+    int code = names.find(out.array(), name.array(), name.offset(), name.length());
     out.putNumber(code == NameCodes.UNKNOWN ? names.next() : code);
     if (code == NameCodes.UNKNOWN) {
-      spell(text, 0, text.length);
+      spell(name.array(), name.offset(), name.length());
     }
   }
 
@@ -263,20 +280,28 @@ public final class BatchWriter {
     return slash < 0 ? 0 : slash - from;
   }
 
-  private static boolean isCounter(byte[] value) {
-    return value.length == Long.BYTES
-        && numberIn(value) < COUNTER_LIMIT
-        && numberIn(value) > -COUNTER_LIMIT;
+  private static boolean isCounter(ByteSlice value) {
+    return value.length() == Long.BYTES
+        && value.asLong() < COUNTER_LIMIT
+        && value.asLong() > -COUNTER_LIMIT;
   }
 
-  private static long numberIn(byte[] counter) {
-    return (long) ByteWriter.LONG.get(counter, 0);
+  private static int sharedHead(ByteSlice first, ByteSlice second) {
+    int mismatch =
+        Arrays.mismatch(
+            first.array(),
+            first.offset(),
+            first.end(),
+            second.array(),
+            second.offset(),
+            second.end());
+    return mismatch < 0 ? first.length() : mismatch;
   }
 
-  private static int sharedTail(byte[] first, byte[] second, int most) {
+  private static int sharedTail(ByteSlice first, ByteSlice second, int most) {
     int shared = 0;
     while (shared < most
-        && first[first.length - 1 - shared] == second[second.length - 1 - shared]) {
+        && first.array()[first.end() - 1 - shared] == second.array()[second.end() - 1 - shared]) {
       shared++;
     }
     return shared;

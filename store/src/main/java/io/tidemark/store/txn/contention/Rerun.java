@@ -5,14 +5,12 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.txn.KeyAccess;
 import io.tidemark.store.txn.execute.Attempt;
 import io.tidemark.store.txn.execute.PredictedWrites;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -106,17 +104,8 @@ public final class Rerun<T> {
     return runs;
   }
 
-  /** Whether the run with this number, now sequenced, left the values that those after it saw. */
-  public boolean wentAsForecast(int number, boolean wrote) {
-    if (wrote != forecastToWrite.get(number)) {
-      return false;
-    }
-    return !wrote
-        || runs.get(number).accesses.stream()
-            .allMatch(each -> !each.hasAdd() || each.isSet || startedAsSeen(each));
-  }
-
-  private static boolean startedAsSeen(KeyAccess access) {
-    return Arrays.equals(access.seen, access.prior == null ? null : access.prior.value());
+  /** Whether the runs after the one with this number saw its writes. */
+  public boolean wasForecastToWrite(int number) {
+    return forecastToWrite.get(number);
   }
 }

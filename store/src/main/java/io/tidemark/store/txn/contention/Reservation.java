@@ -4,11 +4,13 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.tidemark.api.Bytes;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.txn.execute.Attempt;
 import io.tidemark.store.txn.execute.LockRequest;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.RerunLimits;
 import io.tidemark.store.txn.execute.WaitQueue;
+import io.tidemark.store.txn.flat.FlatKey;
 import io.tidemark.store.window.SpaceFilter;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
@@ -140,14 +142,20 @@ final class Reservation<T> {
   /** Whether a write to the key would spoil the rerun. */
   boolean holds(StoredKey key) {
     byte[] bytes = key.bytes();
-    return (mayName(key) && reads.contains(key))
+    return (mayName(key.hashCode()) && reads.contains(key))
         || (scanned.mayHold(bytes, 0, bytes.length) && ranges.contains(Bytes.wrap(bytes)));
+  }
+
+  boolean holds(FlatKey write) {
+    ByteSlice key = write.key();
+    return (mayName(write.hash()) || scanned.mayHold(key.array(), key.offset(), key.length()))
+        && holds(write.toStoredKey());
   }
 
   /** Whether it would matter which of the two ran first. */
   boolean clashesWith(LockRequest lockRequest) {
     for (StoredKey key : lockRequest.reads()) {
-      if (mayName(key) && writes.contains(key)) {
+      if (mayName(key.hashCode()) && writes.contains(key)) {
         return true;
       }
     }
@@ -169,8 +177,8 @@ final class Reservation<T> {
     filter[key.hashCode() & (FILTER_WORDS - 1)] |= 1L << (key.hashCode() >>> 26);
   }
 
-  private boolean mayName(StoredKey key) {
-    return (filter[key.hashCode() & (FILTER_WORDS - 1)] & 1L << (key.hashCode() >>> 26)) != 0;
+  private boolean mayName(int hash) {
+    return (filter[hash & (FILTER_WORDS - 1)] & 1L << (hash >>> 26)) != 0;
   }
 
   private NavigableSet<Bytes> sortedWrites() {

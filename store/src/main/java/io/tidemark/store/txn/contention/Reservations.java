@@ -2,16 +2,18 @@ package io.tidemark.store.txn.contention;
 
 import io.tidemark.store.Store;
 import io.tidemark.store.data.Space;
-import io.tidemark.store.txn.KeyAccess;
 import io.tidemark.store.txn.execute.Attempt;
 import io.tidemark.store.txn.execute.LockRequest;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.RerunLimits;
+import io.tidemark.store.txn.flat.FlatKey;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,28 +67,18 @@ public final class Reservations<T> {
     return out.isEmpty() && woken.isEmpty() && lines.isEmpty();
   }
 
-  /** Whether a transaction that has not waited yet would be parked for writing the key. */
-  boolean blocks(StoredKey key) {
-    return holderOf(key, Attempt.NO_TICKET) != null;
+  /** Whether the run would write a key that is reserved under an older ticket than this. */
+  public boolean blocks(FlatRun run, long ticket) {
+    return !out.isEmpty() && blockerOf(run, ticket) != null;
   }
 
-  /** Takes the transaction over if it would write a key that an older one has reserved. */
-  public boolean parkIfBlocked(Prepared<T> prepared) {
-    if (out.isEmpty()) {
-      return false;
+  /** Takes over a transaction whose run this {@link #blocks}. */
+  public void park(Prepared<T> prepared, FlatRun run) {
+    Reservation<T> holder = Objects.requireNonNull(blockerOf(run, prepared.attempt.ticket));
+    if (admit(prepared, prepared.bytes(), holder.writers.size())) {
+      drawTicket(prepared.attempt);
+      holder.writers.add(prepared);
     }
-    for (KeyAccess access : prepared.accesses) {
-      Reservation<T> holder =
-          access.isWrite() ? holderOf(access.key, prepared.attempt.ticket) : null;
-      if (holder != null) {
-        if (admit(prepared, prepared.bytes(), holder.writers.size())) {
-          drawTicket(prepared.attempt);
-          holder.writers.add(prepared);
-        }
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
@@ -94,15 +86,15 @@ public final class Reservations<T> {
    *
    * @param contested the key on which it lost, or null if its snapshot is too old or undone
    */
-  public void lost(Prepared<T> prepared, @Nullable StoredKey contested) {
+  public void lost(Prepared<T> prepared, FlatRun run, @Nullable StoredKey contested) {
     Attempt<T> call = prepared.attempt;
     // A key that it had read before was lost to an older ticket or a lapse: tables would not help.
     if (call.defeats >= DEFEATS_BEFORE_TABLES
         && contested != null
         && !call.lockRequest().reads().contains(contested)) {
-      call.tables = tablesRead(prepared);
+      call.tables = tablesRead(prepared, run);
     }
-    LockRequest lockRequest = LockRequest.of(prepared, contested, call.tables);
+    LockRequest lockRequest = LockRequest.of(prepared, run, contested, call.tables);
     if (lockRequest.line() != null) {
       call.noteLoss(lockRequest.line());
     }
@@ -113,7 +105,7 @@ public final class Reservations<T> {
       }
       call.lockRequest = lockRequest;
       call.runNanos = prepared.runNanos;
-      call.wrote = prepared.accesses.stream().anyMatch(KeyAccess::isWrite);
+      call.wrote = run.keys().anyMatch(FlatKey::isWrite);
       lines.add(call);
     }
   }
@@ -238,17 +230,27 @@ public final class Reservations<T> {
     waitingBytes += attempt.chargedBytes;
   }
 
-  private static Set<Span> tablesRead(Prepared<?> prepared) {
+  private static Set<Span> tablesRead(Prepared<?> prepared, FlatRun run) {
     Set<Span> tables = new HashSet<>(prepared.attempt.tables);
     prepared.ranges.forEach(range -> tables.add(Span.of(range.space())));
-    prepared.accesses.stream()
-        .filter(KeyAccess::isRead)
-        .forEach(read -> tables.add(Span.of(Space.ofKey(read.key.bytes()))));
+    run.keys()
+        .filter(FlatKey::isRead)
+        .forEach(read -> tables.add(Span.of(Space.ofKey(read.key().toArray()))));
     return tables;
   }
 
+  private @Nullable Reservation<T> blockerOf(FlatRun run, long ticket) {
+    for (int i = 0; i < run.keyCount(); i++) {
+      Reservation<T> holder = run.key(i).isWrite() ? holderOf(run.key(i), ticket) : null;
+      if (holder != null) {
+        return holder;
+      }
+    }
+    return null;
+  }
+
   /** A reservation that covers the key, and is older than the ticket. */
-  private @Nullable Reservation<T> holderOf(StoredKey key, long ticket) {
+  private @Nullable Reservation<T> holderOf(FlatKey key, long ticket) {
     for (int i = 0; i < out.size(); i++) {
       Reservation<T> reservation = out.get(i);
       if (reservation.ticket < ticket && reservation.holds(key)) {

@@ -1,7 +1,8 @@
 package io.tidemark.store.txn.execute;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.store.txn.KeyAccess;
+import io.tidemark.store.txn.flat.FlatKey;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
 import java.util.ArrayList;
@@ -23,15 +24,17 @@ public record LockRequest(
 
   /** The claim of a run that found {@code contested} changed. */
   public static LockRequest of(
-      Prepared<?> lost, @Nullable StoredKey contested, Collection<Span> tables) {
-    List<StoredKey> reads = new ArrayList<>(lost.accesses.size());
-    List<StoredKey> writes = new ArrayList<>(lost.accesses.size() + 1);
-    for (KeyAccess access : lost.accesses) {
+      Prepared<?> lost, FlatRun run, @Nullable StoredKey contested, Collection<Span> tables) {
+    List<StoredKey> reads = new ArrayList<>(run.keyCount());
+    List<StoredKey> writes = new ArrayList<>(run.keyCount() + 1);
+    for (int i = 0; i < run.keyCount(); i++) {
+      FlatKey access = run.key(i);
+      StoredKey key = access.toStoredKey();
       if (access.isRead()) {
-        reads.add(access.key);
+        reads.add(key);
       }
       if (access.isWrite()) {
-        writes.add(access.key);
+        writes.add(key);
       }
     }
     // A call that writes what it scanned, as a queue's consumer does, will scan further next time.

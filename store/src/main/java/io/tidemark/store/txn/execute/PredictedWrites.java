@@ -1,14 +1,14 @@
 package io.tidemark.store.txn.execute;
 
 import io.tidemark.api.Order;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
-import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.OverlayCursor;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
-import io.tidemark.store.txn.KeyAccess;
+import io.tidemark.store.txn.flat.FlatKey;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowView;
@@ -29,15 +29,27 @@ public final class PredictedWrites {
   /** For a run that has none ahead of it. Nothing is ever added to it. */
   static final PredictedWrites NONE = new PredictedWrites();
 
-  private final Map<StoredKey, KeyAccess> writes = new HashMap<>();
+  /**
+   * What a run is going to leave under a key.
+   *
+   * @param value null for a delete
+   * @param isFetched whether the run looked the key up in the rerun's snapshot
+   * @param fetched what it found there
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Prediction(byte @Nullable [] value, boolean isFetched, @Nullable Versioned fetched) {}
+
+  private final FlatRun run = new FlatRun();
+  private final ByteSlice counter = ByteSlice.of(new byte[Long.BYTES]);
+  private final Map<StoredKey, Prediction> writes = new HashMap<>();
 
   /** The writes again, in order, from the first scan on. */
-  private @Nullable NavigableMap<byte[], KeyAccess> sorted;
+  private @Nullable NavigableMap<byte[], Prediction> sorted;
 
   /** The keys of appended rows, which lack their stamps. */
   private final List<byte[]> appended = new ArrayList<>();
 
-  /** How a prediction write is shown to a reader. */
+  /** How a predicted write is shown to a reader. */
   static Versioned shown(byte @Nullable [] value) {
     return value == null ? WindowView.DELETED : new Versioned(0, VersionNotYetKnown.SEQNO, value);
   }
@@ -46,28 +58,31 @@ public final class PredictedWrites {
     return writes.isEmpty() && appended.isEmpty();
   }
 
-  /** The last write to the key, with its value in {@link KeyAccess#resolved}. */
-  @Nullable KeyAccess find(StoredKey key) {
+  /** The last write to the key. */
+  @Nullable Prediction find(StoredKey key) {
     return writes.isEmpty() ? null : writes.get(key);
   }
 
   /** Adds the run's writes, or returns false if one of its adds is going to break a bound. */
-  public boolean add(Prepared<?> run) {
-    List<KeyAccess> written = run.accesses.stream().filter(KeyAccess::isWrite).toList();
+  public boolean add(Prepared<?> prepared) {
+    run.open(prepared.flat());
+    List<FlatKey> written = run.keys().filter(FlatKey::isWrite).toList();
     // Even if it is to be declined: nothing would show a later scan that it was not.
-    written.stream()
-        .map(write -> write.key.bytes())
-        .filter(Stamp::isUnsequenced)
-        .forEach(appended::add);
-    try {
-      written.forEach(write -> write.resolve(write.seen));
-    } catch (Decline | TidemarkException writesNothing) {
+    written.stream().filter(FlatKey::isAppended).forEach(row -> appended.add(row.key().toArray()));
+    if (!run.predictAdds()) {
       return false;
     }
-    for (KeyAccess write : written) {
-      writes.put(write.key, write);
+    for (FlatKey write : written) {
+      StoredKey key = write.toStoredKey();
+      ByteSlice value = write.written(counter);
+      var prediction =
+          new Prediction(
+              value.isAbsent() ? null : value.toArray(),
+              write.isPriorKnown(),
+              write.prior().toVersioned());
+      writes.put(key, prediction);
       if (sorted != null) {
-        sorted.put(write.key.bytes(), write);
+        sorted.put(key.bytes(), prediction);
       }
     }
     return true;
@@ -88,21 +103,21 @@ public final class PredictedWrites {
     if (writes.isEmpty()) {
       return rows;
     }
-    NavigableMap<byte[], KeyAccess> inSpan =
+    NavigableMap<byte[], Prediction> inSpan =
         sorted().subMap(span.from().array(), true, span.to().array(), false);
     return new OverlayCursor(
         rows,
         OverlayCursor.keysOf(inSpan, order),
         order,
         key -> {
-          KeyAccess write = inSpan.get(key);
-          return write == null ? null : shown(write.resolved);
+          Prediction write = inSpan.get(key);
+          return write == null ? null : shown(write.value());
         });
   }
 
-  private NavigableMap<byte[], KeyAccess> sorted() {
+  private NavigableMap<byte[], Prediction> sorted() {
     if (sorted == null) {
-      NavigableMap<byte[], KeyAccess> all = new TreeMap<>(Arrays::compareUnsigned);
+      NavigableMap<byte[], Prediction> all = new TreeMap<>(Arrays::compareUnsigned);
       writes.forEach((key, write) -> all.put(key.bytes(), write));
       sorted = all;
     }

@@ -2,10 +2,11 @@ package io.tidemark.store.txn.execute;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.txn.KeyAccess;
+import io.tidemark.store.data.Verdict;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.request.RequestRecord;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.Span;
@@ -21,12 +22,22 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the caller's token, which comes back with the outcome
  */
 public final class Prepared<T> {
-  static final long NEVER = Long.MAX_VALUE;
-
   /** How a run ended. */
   public sealed interface Ending {
     /** It becomes a transaction. */
-    record Ran(Result result, RequestRecord record) implements Ending {}
+    record Ran(Result result, RequestRecord record) implements Ending {
+      /** A call that only reads keeps its result if that costs about what a payment does. */
+      private static final int LONGEST_READ_RESULT = 1024;
+
+      Verdict verdict(boolean writes) {
+        if (result instanceof Result.Declined) {
+          return record.isCancellation() ? Verdict.CANCELLED : Verdict.DECLINED;
+        }
+        return !writes && result.json().length() > LONGEST_READ_RESULT
+            ? Verdict.READ
+            : Verdict.RETURNED;
+      }
+    }
 
     /** It did not run: its request ID was taken, or the run is of no use. */
     record Answered(Outcome outcome) implements Ending {}
@@ -37,62 +48,74 @@ public final class Prepared<T> {
      * @param record null if the request is too malformed to have one
      */
     record Failed(TidemarkException error, @Nullable RequestRecord record) implements Ending {}
+
+    /** What the run leaves on record about its request, if another attempt could matter to it. */
+    default @Nullable RequestRecord record() {
+      return null;
+    }
+
+    /** What the run returned, or null if it becomes no transaction. */
+    default @Nullable Result result() {
+      return null;
+    }
+
+    /** The earlier attempt that its snapshot holds, if that is why it did not run. */
+    default Outcome.@Nullable Applied duplicate() {
+      return this instanceof Answered(Outcome.Applied earlier) ? earlier : null;
+    }
   }
 
   public final Attempt<T> attempt;
   public final Ending ending;
   public final Lineage lineage;
-  public final long seqno;
-  public final List<KeyAccess> accesses;
   public final List<Span> ranges;
   public final Spans rangeUnion;
 
   /** The ranges to the ends that were asked for, which a scan with a limit may not have reached. */
-  List<Span> asked = List.of();
+  final List<Span> asked;
 
-  /** No write touched the ranges up to here, as has been checked already. */
+  /** The run's version, or a later one up to which no write has touched the ranges. */
   public long rangesSeqno;
 
   public final long runNanos;
 
-  /** The wall time from which on the run no longer holds. */
-  public long expiryMillis = NEVER;
-
-  /** The run holds only if it gets this date or a later one. */
-  public long earliestMillis;
+  private final byte[] flat;
+  private final int keys;
 
   Prepared(
       Attempt<T> attempt,
       Snapshot snapshot,
       Ending ending,
-      List<KeyAccess> accesses,
-      List<Span> ranges,
+      ReadWriteSet readWriteSet,
+      byte[] flat,
       long runNanos) {
     this.attempt = attempt;
     this.ending = ending;
     this.lineage = snapshot.lineage();
-    this.seqno = snapshot.version().seqno();
-    this.accesses = accesses;
-    this.ranges = ranges;
+    this.flat = flat;
+    this.keys = readWriteSet.accesses().size();
+    this.ranges = List.copyOf(readWriteSet.ranges());
+    this.asked = List.copyOf(readWriteSet.asked());
     this.rangeUnion = Spans.of(ranges);
     // The quick calls of a rerun are cheaper to check all at once.
     boolean later = attempt.wasDeferred() && runNanos <= RerunLimits.LATE_NANOS;
-    this.rangesSeqno = ranges.isEmpty() || later ? seqno : snapshot.unchangedUpTo(rangeUnion);
+    this.rangesSeqno =
+        ranges.isEmpty() || later ? snapshot.version().seqno() : snapshot.unchangedUpTo(rangeUnion);
     this.runNanos = runNanos;
   }
 
   /** Another replica's run, on a version that this lineage holds. */
-  Prepared(Attempt<T> attempt, Lineage lineage, RunCodec encoded) {
+  Prepared(Attempt<T> attempt, Lineage lineage, Ending ending, FlatRun run, byte[] flat) {
     this.attempt = attempt;
-    this.ending = encoded.ending();
+    this.ending = ending;
     this.lineage = lineage;
-    this.seqno = encoded.version().seqno();
-    this.accesses = encoded.accesses();
+    this.flat = flat;
+    this.keys = run.keyCount();
     this.ranges = List.of();
+    this.asked = List.of();
     this.rangeUnion = Spans.NONE;
-    this.rangesSeqno = seqno;
-    this.runNanos = encoded.runNanos();
-    this.expiryMillis = encoded.expiryMillis();
+    this.rangesSeqno = run.seqno();
+    this.runNanos = run.runNanos();
   }
 
   public T token() {
@@ -101,26 +124,22 @@ public final class Prepared<T> {
 
   /** What the run returned, or null if it ended in a refusal or as a duplicate. */
   public @Nullable Result result() {
-    return ending instanceof Ending.Ran ran ? ran.result() : null;
+    return ending.result();
   }
 
-  /** The earlier attempt that its snapshot holds, if that is why it did not run. */
-  public Outcome.@Nullable Applied duplicate() {
-    return ending instanceof Ending.Answered(Outcome.Applied earlier) ? earlier : null;
+  /** What it read and would write, for {@link FlatRun#open}. Do not change them. */
+  public byte[] flat() {
+    return flat;
   }
 
   /** How many keys the sequencer has to look at, which is what its time depends on. */
   public int keys() {
-    return accesses.size();
+    return keys;
   }
 
   /** About the heap that the run's keys, values and result take. */
   public long bytes() {
-    long bytes = result() instanceof Result.Returned(var json) ? json.length() : 0;
-    for (KeyAccess access : accesses) {
-      bytes += access.bytes();
-    }
-    return bytes;
+    return (long) flat.length + (result() instanceof Result.Returned(var json) ? json.length() : 0);
   }
 
   public boolean isClientTransaction() {

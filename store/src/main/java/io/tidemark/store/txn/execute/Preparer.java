@@ -1,6 +1,5 @@
 package io.tidemark.store.txn.execute;
 
-import com.google.common.collect.Iterables;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
@@ -17,26 +16,29 @@ import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.rights.Rights;
-import io.tidemark.store.txn.KeyAccess;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Prepared.Ending;
+import io.tidemark.store.txn.flat.FlatRun;
+import io.tidemark.store.txn.flat.RunHeader;
+import io.tidemark.store.txn.flat.RunWriter;
 import io.tidemark.store.txn.request.EarlierAttempt;
 import io.tidemark.store.txn.request.RequestRecord;
 import io.tidemark.store.txn.request.UnfinishedUpgrade;
 import io.tidemark.store.txn.time.Reach;
 import io.tidemark.store.txn.time.ReadTimer;
-import io.tidemark.store.txn.time.SequencerTime;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
+import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
-import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,55 +129,57 @@ public final class Preparer {
 
   /** The same, for a caller that watches the run from another thread. */
   public <T> Prepared<T> prepare(Snapshot snapshot, Request request, T token, ReadTimer reads) {
-    return begin(new Attempt<>(this, request, token, wallMillis()), snapshot, reads);
+    var attempt = new Attempt<>(this, request, token, wallMillis());
+    return runHere(attempt, snapshot, reads, PredictedWrites.NONE);
   }
 
   /** The same, for a caller in this process, whose own thread is there to run the request again. */
   public <T> Prepared<T> prepareEmbedded(Snapshot snapshot, Request request, T token) {
     var attempt = new Attempt<>(this, request, token, wallMillis());
     attempt.isEmbedded = true;
-    return begin(attempt, snapshot, newReadTimer());
-  }
-
-  private <T> Prepared<T> begin(Attempt<T> attempt, Snapshot snapshot, ReadTimer reads) {
-    Request request = attempt.request;
-    return request.operation() instanceof Operation.Shipped(Bytes run)
-        ? adopt(attempt, snapshot, RunCodec.decode(run.array(), code, request.caller()))
-        : run(attempt, snapshot, reads, PredictedWrites.NONE);
-  }
-
-  /** Runs the request on a follower. It stops at its first range, which only the leader checks. */
-  public Prepared<Request> prepareEarly(Snapshot snapshot, Request request, ReadTimer reads) {
-    var attempt = new Attempt<>(this, request, request, wallMillis());
-    attempt.isEarly = true;
-    return run(attempt, snapshot, reads, PredictedWrites.NONE);
+    return runHere(attempt, snapshot, newReadTimer(), PredictedWrites.NONE);
   }
 
   /**
-   * Encodes a run on a replica that does not lead, to spare the leader that work. The run has no
-   * effect until the leader has validated it like one of its own.
+   * Runs the request on a replica that does not lead, to spare the leader that work, and appends
+   * one write to a proposal. That is the run, which has no effect until the leader has validated it
+   * like one of its own. Or it is the request itself: only the leader may refuse one or answer a
+   * duplicate, and only it checks ranges, so a run here stops at its first.
    *
-   * @param out gets the bytes of an {@link Operation.Shipped}
-   * @return false if they are of no use, and the leader must run the request. Only it may refuse
-   *     one or answer a duplicate, and it checks ranges while it runs
+   * @return an ending that has a result if the run was appended, and none if the request was
    */
-  boolean ship(Snapshot snapshot, Prepared<?> prepared, ByteWriter out) {
-    Request request = prepared.attempt.request;
-    if (!(prepared.ending instanceof Ending.Ran ran)
-        || !prepared.ranges.isEmpty()
-        || prepared.earliestMillis > 0
-        || prepared.runNanos > RerunLimits.LAPSE_NANOS) {
-      return false;
+  public Ending propose(Snapshot snapshot, Request request, ReadTimer reads, ByteWriter proposal) {
+    var attempt = new Attempt<>(this, request, request, wallMillis());
+    var context =
+        new TransactionContext(catalogs, options, attempt, snapshot, reads, PredictedWrites.NONE);
+    context.readWriteSet().stopAtRanges();
+    Ending ending = run(attempt, context, snapshot, reads, PredictedWrites.NONE);
+    if (ending instanceof Ending.Ran && ship(attempt, context, snapshot, ending, proposal)) {
+      return ending;
     }
-    return new RunCodec(
-            snapshot.version(),
-            prepared.attempt.millis,
-            prepared.expiryMillis,
-            prepared.runNanos,
-            ran,
-            Iterables.any(prepared.accesses, KeyAccess::isRead) ? request : null,
-            prepared.accesses)
-        .encode(code, out);
+    WriteCodec.putRequest(request, proposal);
+    return ending instanceof Ending.Ran ? new Ending.Answered(RUN_IT_HERE) : ending;
+  }
+
+  /**
+   * Makes objects of another replica's run, which has to wait or does not end as it was proposed.
+   *
+   * @param lineage one that holds the run's version
+   * @param tokens makes its token, given its caller and the result that it proposed
+   */
+  public <T> Prepared<T> adopt(
+      FlatRun run, Lineage lineage, BiFunction<Principal, Result, T> tokens) {
+    byte[] flat = run.bytes().toArray();
+    Envelope envelope = run.envelope().toEnvelope();
+    Result result = Result.of(run.verdict(), Bytes.wrap(run.body().toArray()));
+    Request request = run.call(envelope.caller());
+    if (request == null) {
+      request = Request.of(envelope.caller(), new Operation.Shipped(Bytes.wrap(flat)));
+    }
+    var attempt =
+        new Attempt<>(this, request, tokens.apply(envelope.caller(), result), wallMillis());
+    var ending = new Ending.Ran(result, RequestRecord.shipped(envelope));
+    return new Prepared<>(attempt, lineage, ending, run, flat);
   }
 
   /**
@@ -236,6 +240,11 @@ public final class Preparer {
     return age.upgrade();
   }
 
+  /** Identifies this program in the runs that it makes. */
+  public long code() {
+    return code;
+  }
+
   public long wallMillis() {
     return options.wallClock().millis();
   }
@@ -248,22 +257,6 @@ public final class Preparer {
     return options.wallClockDoubt().get();
   }
 
-  private <T> Prepared<T> adopt(Attempt<T> attempt, Snapshot head, @Nullable RunCodec encoded) {
-    // One term has one log, so an earlier version of the head's term is in the head's history.
-    if (encoded == null
-        || encoded.version().term() != head.version().term()
-        || encoded.version().seqno() > head.version().seqno()
-        || Math.abs(encoded.wallMillis() - attempt.millis) > SequencerTime.TOLERANCE_MILLIS) {
-      return new Prepared<>(
-          attempt, head, new Ending.Answered(RUN_IT_HERE), List.of(), List.of(), 0);
-    }
-    Request call = encoded.call();
-    return new Prepared<>(
-        call == null ? attempt : new Attempt<>(this, call, attempt.token, attempt.millis),
-        head.lineage(),
-        encoded);
-  }
-
   /** Throws only {@link VersionNotYetKnown}, and only if there is a prediction. */
   public <T> Prepared<T> runAgain(
       Attempt<T> attempt, Snapshot snapshot, PredictedWrites predicted) {
@@ -274,59 +267,100 @@ public final class Preparer {
                 RunFailures.nameOf(attempt.request)
                     + " lost a race, and its earlier calls that did have not returned",
                 Duration.ofSeconds(1));
-        return new Prepared<>(
-            attempt, snapshot, new Ending.Failed(blocked, null), List.of(), List.of(), 0);
+        var context =
+            new TransactionContext(catalogs, options, attempt, snapshot, newReadTimer(), predicted);
+        return prepared(attempt, context, snapshot, new Ending.Failed(blocked, null));
       }
       attempt.moveOnTo(wallMillis());
-      return run(attempt, snapshot, newReadTimer(), predicted);
+      return runHere(attempt, snapshot, newReadTimer(), predicted);
     }
   }
 
-  private <T> Prepared<T> run(
+  private <T> Prepared<T> runHere(
       Attempt<T> attempt, Snapshot snapshot, ReadTimer reads, PredictedWrites predicted) {
-    TransactionContext context =
-        new TransactionContext(catalogs, options, attempt, snapshot, reads, predicted);
-    if (attempt.isEarly) {
-      context.readWriteSet().stopAtRanges();
-    }
+    var context = new TransactionContext(catalogs, options, attempt, snapshot, reads, predicted);
+    return prepared(attempt, context, snapshot, run(attempt, context, snapshot, reads, predicted));
+  }
+
+  private <T> Prepared<T> prepared(
+      Attempt<T> attempt, TransactionContext context, Snapshot snapshot, Ending ending) {
+    ReadWriteSet readWriteSet = context.readWriteSet();
+    var flat = new ByteWriter(readWriteSet.flatBytes());
+    RunWriter.putLocal(headerOf(attempt, context, snapshot, ending), readWriteSet.accesses(), flat);
+    return new Prepared<>(
+        attempt, snapshot, ending, readWriteSet, flat.toArray(), context.runNanos());
+  }
+
+  /** Returns false, and appends nothing, if the run would be of no use to the leader. */
+  private boolean ship(
+      Attempt<?> attempt,
+      TransactionContext context,
+      Snapshot snapshot,
+      Ending ending,
+      ByteWriter out) {
+    ReadWriteSet readWriteSet = context.readWriteSet();
+    return readWriteSet.ranges().isEmpty()
+        && context.earliestMillis() == 0
+        && context.runNanos() <= RerunLimits.LAPSE_NANOS
+        && WriteCodec.putRun(
+            headerOf(attempt, context, snapshot, ending),
+            readWriteSet.hasReads() ? attempt.request : null,
+            readWriteSet.accesses(),
+            out);
+  }
+
+  private RunHeader headerOf(
+      Attempt<?> attempt, TransactionContext context, Snapshot snapshot, Ending ending) {
+    RequestRecord record = ending.record();
+    Result result = ending.result();
+    return new RunHeader(
+        code,
+        snapshot.version(),
+        context.expiryMillis(),
+        context.earliestMillis(),
+        context.runNanos(),
+        record == null
+            ? new Envelope(attempt.millis, attempt.request.caller(), "", Bytes.EMPTY, 0)
+            : record.envelope(),
+        record == null ? null : record.key(),
+        ending instanceof Ending.Ran ran ? ran.verdict(context.readWriteSet().hasWrites()) : null,
+        result == null ? Bytes.EMPTY : result.body());
+  }
+
+  private Ending run(
+      Attempt<?> attempt,
+      TransactionContext context,
+      Snapshot snapshot,
+      ReadTimer reads,
+      PredictedWrites predicted) {
     Ending ending;
-    long runNanos;
     RequestRecord record = null;
     try {
       requireWriter(attempt.request);
       record = RequestRecord.of(attempt.request, attempt.millis);
       ending = execute(attempt, record, context, snapshot, reads);
-      runNanos = context.finish();
-      context.requireInTime(runNanos);
+      context.requireInTime(context.finish());
     } catch (Throwable e) { // Whatever user code throws, a stack overflow too, harms only itself.
-      runNanos = context.finish();
+      var _ = context.finish();
       if (context.readWriteSet().wasStopped()) {
-        return new Prepared<>(
-            attempt, snapshot, new Ending.Answered(RUN_IT_HERE), List.of(), List.of(), runNanos);
+        return new Ending.Answered(RUN_IT_HERE);
       }
       if (!predicted.isEmpty()) {
         VersionNotYetKnown.throwIfRaised();
       }
       ending =
           new Ending.Failed(failures.refusal(attempt.request, context.readWriteSet(), e), record);
+      // It may have failed on a prediction that never comes true. Then its reads must still hold.
+      context.readWriteSet().dropWrites();
       if (predicted.isEmpty()) {
-        return new Prepared<>(attempt, snapshot, ending, List.of(), List.of(), runNanos);
+        context.dropDependencies();
       }
-      // It may have failed on a prediction that never comes true, so its reads must still hold.
-      context.readWriteSet().accesses().forEach(KeyAccess::dropWrites);
     }
     if (!predicted.isEmpty()) {
       VersionNotYetKnown.throwIfRaised();
     }
-    ReadWriteSet readWriteSet = context.readWriteSet();
-    readWriteSet.shrink();
-    var prepared =
-        new Prepared<>(
-            attempt, snapshot, ending, readWriteSet.accesses(), readWriteSet.ranges(), runNanos);
-    prepared.asked = readWriteSet.asked();
-    prepared.expiryMillis = context.expiryMillis();
-    prepared.earliestMillis = context.earliestMillis();
-    return prepared;
+    context.readWriteSet().shrink();
+    return ending;
   }
 
   private Ending execute(
@@ -352,13 +386,13 @@ public final class Preparer {
     try {
       Result result =
           resultOf(operate(request.operation(), context, snapshot, kind), Limits.RESULT_BYTES);
-      if (record.refusalToWrite(context.readWriteSet().accesses())
+      if (record.refusalToWrite(context.readWriteSet().hasWrites())
           instanceof Outcome.Refused refused) {
         throw refused.error();
       }
       return new Ending.Ran(result, record);
     } catch (Decline decline) {
-      context.readWriteSet().accesses().forEach(KeyAccess::dropWrites);
+      context.readWriteSet().dropWrites();
       return new Ending.Ran(new Result.Declined(decline.reason()), record);
     }
   }

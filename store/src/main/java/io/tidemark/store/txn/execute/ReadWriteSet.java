@@ -10,8 +10,8 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredReader;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
-import io.tidemark.store.txn.KeyAccess;
-import io.tidemark.store.txn.KeyAccess.Dependence;
+import io.tidemark.store.txn.flat.KeyAccess;
+import io.tidemark.store.txn.flat.KeyAccess.Dependence;
 import io.tidemark.store.txn.time.ReadTimer;
 import io.tidemark.store.window.SettingsCache;
 import io.tidemark.store.window.Span;
@@ -94,6 +94,32 @@ final class ReadWriteSet implements StoredReader {
     return accesses;
   }
 
+  boolean hasReads() {
+    return !keysRead.isEmpty();
+  }
+
+  boolean hasWrites() {
+    return keysWritten > 0;
+  }
+
+  /** Makes the run depend on nothing. */
+  void dropAll() {
+    accesses.clear();
+    ranges.clear();
+    asked.clear();
+  }
+
+  /** About how many bytes the run's flat form takes. */
+  int flatBytes() {
+    return (int) (256 + 64L * accesses.size() + bytesWritten + Math.min(bytesRead, KEPT_BYTES));
+  }
+
+  /** Keeps only what the run read. */
+  void dropWrites() {
+    accesses.forEach(KeyAccess::dropWrites);
+    keysWritten = 0;
+  }
+
   List<Span> ranges() {
     return ranges;
   }
@@ -125,7 +151,7 @@ final class ReadWriteSet implements StoredReader {
 
   /** Reads a value. The run stands as long as the value does, whoever rewrites it meanwhile. */
   byte @Nullable [] value(StoredKey key) {
-    if (SettingsCache.covers(key.bytes(), key.bytes().length) && known(key) == null) {
+    if (SettingsCache.covers(key.bytes(), 0, key.bytes().length) && known(key) == null) {
       // The sequencer checks all settings at once.
       Versioned setting = reads.time(() -> snapshot.readSetting(key));
       return setting == null ? null : setting.value();
@@ -246,7 +272,7 @@ final class ReadWriteSet implements StoredReader {
     if (access.hasAdd()) {
       // The add is about to be overwritten, so this is the last moment to check its bound.
       value(key);
-      access.resolve(access.seen);
+      access.requireWithinBounds();
     }
     countWrite(access, value == null ? 0 : value.length);
     access.set(value);
@@ -312,15 +338,15 @@ final class ReadWriteSet implements StoredReader {
 
   private void fetch(KeyAccess access) {
     if (!access.isFetched) {
-      KeyAccess ahead = predicted.find(access.key);
-      if (ahead != null && ahead.isFetched) {
-        access.fetched = ahead.fetched;
+      PredictedWrites.Prediction ahead = predicted.find(access.key);
+      if (ahead != null && ahead.isFetched()) {
+        access.fetched = ahead.fetched();
       } else {
         access.fetched = reads.time(() -> snapshot.read(access.key));
       }
       access.isFetched = true;
       byte[] stored = access.fetched == null ? null : access.fetched.value();
-      access.seen = ahead == null ? stored : ahead.resolved;
+      access.seen = ahead == null ? stored : ahead.value();
       countBytesRead(length(stored));
     }
   }

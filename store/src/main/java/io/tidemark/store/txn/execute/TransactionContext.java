@@ -27,11 +27,12 @@ import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.rights.Rights;
 import io.tidemark.store.rights.RuleReader;
-import io.tidemark.store.txn.KeyAccess;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.flat.KeyAccess;
+import io.tidemark.store.txn.flat.RunHeader;
 import io.tidemark.store.txn.time.Reach;
 import io.tidemark.store.txn.time.ReadTimer;
 import io.tidemark.store.txn.time.SequencerTime;
@@ -87,8 +88,9 @@ final class TransactionContext implements StoredTransaction {
   private boolean onlyReads;
   private @Nullable RunningCall running;
   private int steps;
-  private long expiryMillis = Prepared.NEVER;
+  private long expiryMillis = RunHeader.NEVER;
   private long earliestMillis;
+  private long runNanos;
 
   /**
    * The procedure that another has called, while it runs. Its application decides what it writes.
@@ -304,8 +306,7 @@ final class TransactionContext implements StoredTransaction {
   @Override
   public void appendDated(Table table, Bytes owner, Bytes value, int dateOffset) {
     Objects.checkFromIndexSize(dateOffset, LedgerTime.DATE_BYTES, value.length());
-    // A copy, since the sequencer writes into it.
-    appendRow(table, owner, Bytes.wrap(value.array().clone()), dateOffset);
+    appendRow(table, owner, value, dateOffset);
   }
 
   private void appendRow(Table table, Bytes owner, Bytes value, int dateOffset) {
@@ -464,12 +465,24 @@ final class TransactionContext implements StoredTransaction {
   /** Ends the run, and returns how long it took. Later operations throw. */
   long finish() {
     finished = true;
-    long nanos = options.nanoClock().getAsLong() - startNanos;
+    runNanos = options.nanoClock().getAsLong() - startNanos;
     if (monitor != null && running != null) {
-      monitor.end(running, nanos);
+      monitor.end(running, runNanos);
       running = null;
     }
-    return nanos;
+    return runNanos;
+  }
+
+  /** How long the run took, once it has finished. */
+  long runNanos() {
+    return runNanos;
+  }
+
+  /** For a refusal that stands whatever is written meanwhile, and however late it is delivered. */
+  void dropDependencies() {
+    readWriteSet.dropAll();
+    expiryMillis = RunHeader.NEVER;
+    earliestMillis = 0;
   }
 
   /** Throws what an operation threw, if one did. */

@@ -6,13 +6,16 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.flat.BoundCodec;
+import io.tidemark.store.txn.flat.KeyAccess;
+import io.tidemark.store.txn.flat.RunHeader;
+import io.tidemark.store.txn.flat.RunWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -25,14 +28,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * write     = role, caller's name, [serial], request ID, first attempt, operation
- * operation = SHIPPED, sized {@link RunCodec}
+ * operation = SHIPPED, sized {@link io.tidemark.store.txn.flat.FlatRun}
  *           | CALL, procedure, arguments
  *           | COMMIT, reads, ranges, mutations
  *           | SERVER_WRITE, mutations
  *           | CANCEL
  * </pre>
+ *
+ * <p>Release 0.2.0 reads and writes the same. Its runs differ, and each side sends the other's
+ * back.
  */
 public final class WriteCodec {
+  public static final int NOT_A_RUN = -1;
+
   /** A larger request is not run early, as its run would be too large to ship. */
   private static final int EARLY_BYTES = 8 << 10;
 
@@ -58,16 +66,37 @@ public final class WriteCodec {
    *
    * @return false if nothing was appended, and the leader must run the request
    */
-  public static boolean putRun(Snapshot snapshot, Prepared<?> prepared, ByteWriter out) {
+  static boolean putRun(
+      RunHeader header, @Nullable Request call, List<KeyAccess> accesses, ByteWriter out) {
     int start = out.size();
-    putSender(out, prepared.attempt.request.caller(), "", null, 0);
+    putSender(out, header.envelope().caller(), "", null, 0);
     int runStart = out.putByte(SHIPPED).beginSized();
-    if (!prepared.attempt.preparer.ship(snapshot, prepared, out)) {
+    if (!RunWriter.putShipped(header, call, accesses, out)) {
       out.truncate(start);
       return false;
     }
     out.endSized(runStart);
     return true;
+  }
+
+  /**
+   * Passes over the next write if it is a run.
+   *
+   * @return the length of the run's bytes, which end where the reader now is; or {@link
+   *     #NOT_A_RUN}, and then the reader has not moved
+   */
+  public static int skipRun(ByteReader in) {
+    int start = in.position();
+    int remaining = in.remaining();
+    boolean isCertified = (in.getByte() & CERTIFIED) != 0;
+    var _ = in.skip(in.getLength());
+    if (isCertified || in.getByte() != 0 || in.getNumber() != 0 || in.getByte() != SHIPPED) {
+      in.reset(in.array(), start, remaining);
+      return NOT_A_RUN;
+    }
+    int length = in.getLength();
+    var _ = in.skip(length);
+    return length;
   }
 
   private static void putSender(
@@ -76,9 +105,8 @@ public final class WriteCodec {
       String serial,
       @Nullable Bytes requestId,
       long firstAttemptMillis) {
-    put(
-        out.putByte(ROLES.indexOf(caller.role()) + (serial.isEmpty() ? 0 : CERTIFIED)),
-        caller.name());
+    out.putByte(ROLES.indexOf(caller.role()) + (serial.isEmpty() ? 0 : CERTIFIED));
+    out.putName(caller.name());
     if (!serial.isEmpty()) {
       put(out, serial);
     }
@@ -179,8 +207,7 @@ public final class WriteCodec {
     switch (mutation) {
       case Mutation.Put put -> put(out.putByte(PUT), put.value());
       case Mutation.Delete _ -> out.putByte(DELETE);
-      case Mutation.Add add ->
-          RunCodec.putBound(out.putByte(ADD).putNumber(add.delta()), add.bound());
+      case Mutation.Add add -> BoundCodec.put(add.bound(), out.putByte(ADD).putNumber(add.delta()));
     }
   }
 
@@ -190,7 +217,7 @@ public final class WriteCodec {
     return switch (in.getByte()) {
       case PUT -> new Mutation.Put(table, key, bytes(in));
       case DELETE -> new Mutation.Delete(table, key);
-      case ADD -> new Mutation.Add(table, key, in.getNumber(), RunCodec.bound(in));
+      case ADD -> new Mutation.Add(table, key, in.getNumber(), BoundCodec.get(in));
       default -> throw new FormatException("a mutation has an unknown kind");
     };
   }

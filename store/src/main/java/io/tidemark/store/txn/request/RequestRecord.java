@@ -3,23 +3,18 @@ package io.tidemark.store.txn.request;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
-import io.tidemark.api.Principal;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.store.data.ByteReader;
-import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.Versioned;
-import io.tidemark.store.txn.KeyAccess;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +35,6 @@ public final class RequestRecord {
 
   /** An earlier attempt that only read. Its result was not kept, so this one reads again. */
   private @Nullable EarlierAttempt earlierRead;
-
-  /** Whether the run's snapshot has that attempt. One in the window may yet be rolled back. */
-  private boolean isReadInSnapshot;
 
   private RequestRecord(Envelope envelope, @Nullable Request request) {
     this.request = request;
@@ -78,18 +70,9 @@ public final class RequestRecord {
     return RequestId.pack(requestId);
   }
 
-  /** Writes all but the caller and the time, for another node. */
-  public void writeTo(ByteWriter out) {
-    byte[] procedure = Bytes.utf8(envelope.procedure()).array();
-    Bytes id = isReadInSnapshot ? Bytes.EMPTY : envelope.packedId();
-    out.putSized(procedure, 0, procedure.length).putSized(id.array(), 0, id.length());
-    out.putLong(envelope.fingerprint());
-  }
-
-  public static RequestRecord readFrom(ByteReader in, Principal caller, long millis) {
-    String procedure = Bytes.wrap(in.getBytes(in.getLength())).asUtf8();
-    Bytes id = Bytes.wrap(in.getBytes(in.getLength()));
-    return new RequestRecord(new Envelope(millis, caller, procedure, id, in.getLong()), null);
+  /** The record of a request that another node has run. */
+  public static RequestRecord shipped(Envelope envelope) {
+    return new RequestRecord(envelope, null);
   }
 
   /** The key of the request's row, or null if this run writes none. */
@@ -116,26 +99,24 @@ public final class RequestRecord {
       Function<StoredKey, @Nullable Versioned> snapshot, Bytes requestId) {
     EarlierAttempt earlier =
         key == null ? null : EarlierAttempt.find(snapshot, key, envelope.caller(), requestId);
-    Outcome answer = answerFrom(earlier);
-    isReadInSnapshot = earlierRead != null;
-    return answer;
+    return answerFrom(earlier);
   }
 
   /** The same for an attempt that was sequenced after the snapshot at {@code seqno}. */
-  public @Nullable Outcome answerAbove(Window window, long seqno, List<KeyAccess> accesses) {
-    if (key == null || isReadInSnapshot) {
+  public @Nullable Outcome answerAbove(Window window, long seqno, boolean writes) {
+    if (key == null) {
       return null;
     }
     Versioned row = window.findAbove(key, seqno);
     Outcome answer =
         answerFrom(
             row == null ? null : new EarlierAttempt(row, body -> window.findAbove(body, seqno)));
-    return answer != null ? answer : refusalToWrite(accesses);
+    return answer != null ? answer : refusalToWrite(writes);
   }
 
   /** Refuses a run that writes, if the caller may have been told that the request wrote nothing. */
-  public @Nullable Outcome refusalToWrite(List<KeyAccess> accesses) {
-    return earlierRead != null && accesses.stream().anyMatch(KeyAccess::isWrite)
+  public @Nullable Outcome refusalToWrite(boolean writes) {
+    return earlierRead != null && writes
         ? new Outcome.Refused(
             TidemarkException.about(
                 ErrorCode.REQUEST_EXPIRED,

@@ -2,10 +2,11 @@ package io.tidemark.store.txn.sequence;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Check;
-import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.EnvelopeSlices;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
 import io.tidemark.store.data.Space;
@@ -13,12 +14,12 @@ import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.batch.BatchWriter;
-import io.tidemark.store.txn.KeyAccess;
 import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.request.RequestRecord;
+import io.tidemark.store.txn.flat.FlatKey;
+import io.tidemark.store.txn.flat.FlatRun;
+import io.tidemark.store.txn.flat.KeyAccess;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
-import java.util.List;
 
 /** The transactions since the last seal: in the window above its head, and encoded for the log. */
 final class OpenBatch {
@@ -27,9 +28,6 @@ final class OpenBatch {
 
   private static final int FULL_COUNT = 4096;
 
-  /** A call that only reads keeps its result if that costs about what a payment does. */
-  private static final int LONGEST_READ_RESULT = 1024;
-
   private static final StoredKey LATEST_DATE = timeKey(LedgerTime.LATEST);
   private static final StoredKey FIRST_DATE = timeKey(LedgerTime.START);
 
@@ -37,6 +35,15 @@ final class OpenBatch {
   private final Window window;
   private final long term;
   private final BatchWriter writer = new BatchWriter();
+
+  // Room for the few keys and values that are not in a run's bytes as they stand.
+  private final ByteWriter keyBytes = new ByteWriter(256);
+  private final ByteWriter valueBytes = new ByteWriter(4096);
+  private final ByteSlice madeKey = new ByteSlice();
+  private final ByteSlice madeValue = new ByteSlice();
+  private final ByteSlice counter = ByteSlice.of(new byte[Long.BYTES]);
+  private final ByteSlice noBody = new ByteSlice();
+
   private long firstSeqno;
   private int count;
   private long dateMillis;
@@ -82,30 +89,29 @@ final class OpenBatch {
     return dateMillis;
   }
 
-  /** Makes the next transaction of the resolved writes and the request's record. */
-  TxId add(List<KeyAccess> accesses, RequestRecord record, Result result) {
-    if (count == 0) {
-      firstSeqno = store.head().seqno() + 1;
-      if (isInOrder) {
-        writer.beginDated(term, firstSeqno, dateMillis, dateMillis != storedMillis);
-      } else {
-        writer.begin(term, firstSeqno, dateMillis);
-      }
-    }
-    long seqno = firstSeqno + count++;
-    describe(seqno, record, verdictOf(accesses, record, result), result);
+  /** Makes the next transaction of a run whose adds are resolved, and returns its number. */
+  long add(FlatRun run) {
+    Verdict verdict = run.verdict();
+    boolean hasBody = verdict == Verdict.RETURNED || verdict == Verdict.DECLINED;
+    long seqno = begin(run, verdict, hasBody ? run.body() : noBody);
     appended = 0;
-    for (int i = 0; i < accesses.size(); i++) {
-      KeyAccess access = accesses.get(i);
-      if (access.isWrite()) {
-        write(seqno, access);
+    for (int i = 0; i < run.keyCount(); i++) {
+      FlatKey key = run.key(i);
+      if (key.isWrite() && key.isAppended()) {
+        append(seqno, key);
+      } else if (key.isWrite()) {
+        write(seqno, key);
       }
     }
-    if (isInOrder && dateMillis != storedMillis) {
-      storeDate(seqno);
-    }
-    writer.endTransaction();
-    return new TxId(term, seqno);
+    end(seqno);
+    return seqno;
+  }
+
+  /** The same for a run whose adds broke a bound. It writes only its request's record. */
+  long addDeclined(FlatRun run, Result.Declined result) {
+    long seqno = begin(run, Verdict.DECLINED, ByteSlice.of(result.body().array()));
+    end(seqno);
+    return seqno;
   }
 
   /** Shows the batch to readers, and returns it. */
@@ -124,29 +130,36 @@ final class OpenBatch {
     }
   }
 
-  private static Verdict verdictOf(List<KeyAccess> accesses, RequestRecord record, Result result) {
-    if (result instanceof Result.Declined) {
-      return record.isCancellation() ? Verdict.CANCELLED : Verdict.DECLINED;
-    }
-    return result.json().length() > LONGEST_READ_RESULT
-            && accesses.stream().noneMatch(KeyAccess::isWrite)
-        ? Verdict.READ
-        : Verdict.RETURNED;
-  }
-
   /** Gives the log the envelope, and the window the rows that other replicas make from it. */
-  private void describe(long seqno, RequestRecord record, Verdict verdict, Result result) {
-    boolean hasBody = verdict == Verdict.RETURNED || verdict == Verdict.DECLINED;
-    Bytes body = hasBody ? result.body() : Bytes.EMPTY;
-    Envelope envelope = record.envelope();
-    writer.describe(envelope, verdict, body);
-    StoredKey key = record.key();
-    if (key != null) {
-      window.write(term, seqno, key, RequestRow.of(envelope, verdict, body, seqno).value().array());
-      if (body.length() > RequestRow.LONGEST_BODY) {
-        window.write(term, seqno, new StoredKey(RequestKeys.result(seqno)), body.array());
+  private long begin(FlatRun run, Verdict verdict, ByteSlice body) {
+    if (count == 0) {
+      firstSeqno = store.head().seqno() + 1;
+      if (isInOrder) {
+        writer.beginDated(term, firstSeqno, dateMillis, dateMillis != storedMillis);
+      } else {
+        writer.begin(term, firstSeqno, dateMillis);
       }
     }
+    long seqno = firstSeqno + count++;
+    EnvelopeSlices envelope = run.envelope();
+    writer.describe(envelope, verdict, body);
+    if (!run.requestKey().isAbsent()) {
+      valueBytes.truncate(0);
+      RequestRow.encode(envelope.role, envelope.fingerprint, verdict, body, seqno, valueBytes);
+      window.write(term, seqno, run.requestKey(), run.requestHash(), madeValue.set(valueBytes));
+      if (body.length() > RequestRow.LONGEST_BODY) {
+        ByteSlice key = ByteSlice.of(RequestKeys.result(seqno));
+        window.write(term, seqno, key, StoredKey.hash(key), body);
+      }
+    }
+    return seqno;
+  }
+
+  private void end(long seqno) {
+    if (isInOrder && dateMillis != storedMillis) {
+      storeDate(seqno);
+    }
+    writer.endTransaction();
   }
 
   /** The date is a row, so that it is in every version, checkpoint and backup. */
@@ -166,24 +179,31 @@ final class OpenBatch {
     return new StoredKey(Space.of(LedgerTime.TABLE).key(key));
   }
 
-  private void write(long seqno, KeyAccess access) {
-    if (Stamp.isUnsequenced(access.key.bytes())) {
-      if (access.dateOffset != KeyAccess.UNDATED && access.resolved != null) {
-        LedgerTime.writeDate(access.resolved, access.dateOffset, dateMillis);
-      }
-      byte[] key = Stamp.restamped(access.key.bytes(), seqno, appended++);
-      window.write(term, seqno, new StoredKey(key), access.resolved);
-      writer.insert(key, access.resolved);
-      return;
+  /** Stamps and dates copies, since a run's bytes may be shared with their sender. */
+  private void append(long seqno, FlatKey row) {
+    keyBytes.truncate(0);
+    ByteSlice key = madeKey.set(keyBytes.put(row.key()));
+    Stamp.put(key.array(), key.length() - Stamp.BYTES, seqno, appended++);
+    ByteSlice value = row.written(counter);
+    if (row.dateOffset() != KeyAccess.UNDATED) {
+      valueBytes.truncate(0);
+      value = madeValue.set(valueBytes.put(value));
+      LedgerTime.writeDate(value.array(), row.dateOffset(), dateMillis);
     }
-    if (access.resolved == null && access.isPriorKnown && access.prior == null) {
+    window.write(term, seqno, key, StoredKey.hash(key), value);
+    writer.insert(key, value);
+  }
+
+  private void write(long seqno, FlatKey write) {
+    ByteSlice value = write.written(counter);
+    if (value.isAbsent() && write.isPriorKnown() && write.prior().isAbsent()) {
       return; // Deleting an absent key changes nothing.
     }
-    window.write(term, seqno, access.key, access.resolved);
-    if (access.isPriorKnown) {
-      writer.replace(access.key.bytes(), access.resolved, access.prior);
+    window.write(term, seqno, write.key(), write.hash(), value);
+    if (write.isPriorKnown()) {
+      writer.replace(write.key(), value, write.prior());
     } else {
-      writer.write(access.key.bytes(), access.resolved);
+      writer.write(write.key(), value);
     }
   }
 }

@@ -1,7 +1,8 @@
 package io.tidemark.store.txn.sequence;
 
-import io.tidemark.store.txn.KeyAccess;
 import io.tidemark.store.txn.execute.Prepared;
+import io.tidemark.store.txn.flat.FlatKey;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.Spans;
 import io.tidemark.store.window.Window;
@@ -61,12 +62,12 @@ final class RangeCheck {
   }
 
   /** Makes stale every run that scanned a key which this one was to write. */
-  void spoilWritesOf(Prepared<?> run) {
-    for (KeyAccess access : run.accesses) {
-      if (access.isWrite() && union.contains(access.key.bytes())) {
-        hits.put(access.key.bytes(), Long.MAX_VALUE);
-      }
-    }
+  void spoilWritesOf(FlatRun run) {
+    run.keys()
+        .filter(FlatKey::isWrite)
+        .map(write -> write.key().toArray())
+        .filter(union::contains)
+        .forEach(key -> hits.put(key, Long.MAX_VALUE));
   }
 
   /** Some key in the run's ranges that was written after it, as far as this has caught up. */

@@ -1,16 +1,14 @@
 package io.tidemark.store.txn.sequence;
 
-import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.api.procedure.Bound;
-import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.Store;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
-import io.tidemark.store.txn.KeyAccess;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
@@ -23,7 +21,9 @@ import io.tidemark.store.txn.execute.Prepared.Ending;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.txn.execute.RerunLimits;
 import io.tidemark.store.txn.execute.WaitQueue;
-import io.tidemark.store.txn.request.RequestRecord;
+import io.tidemark.store.txn.flat.FailedAdds;
+import io.tidemark.store.txn.flat.FlatKey;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.time.SequencerTime;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
@@ -35,6 +35,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A transaction gets its ID only if every key and range that it read is, at that moment, as it
  * read it. The window holds every write since the transaction's snapshot, or the transaction runs
  * again, so that check needs nothing else. Each submitted attempt gets exactly one outcome.
+ *
+ * <p>Every run is validated as a {@link FlatRun}, where its bytes lie, and is copied from there
+ * into the window and the log.
  *
  * @param <T> the caller's token for an attempt
  */
@@ -103,29 +107,33 @@ public final class Sequencer<T> {
   }
 
   private final Store store;
+  private final long term;
   private final Window window;
   private final Output<T> output;
   private final OpenBatch batch;
-  private final Prefetcher prefetcher;
+  private final Contenders<T> contenders;
   private final Reservations<T> reservations;
-  private final List<T> heldTokens = new ArrayList<>();
-  private final List<Outcome> heldOutcomes = new ArrayList<>();
+  private final RangeCheck noRanges;
+  private final HeldOutcomes<T> held = new HeldOutcomes<>();
   private final WaitingRefusals<T> refusals = new WaitingRefusals<>();
 
   /** The reruns whose calls are still owed an outcome, oldest first. */
   private final SequencedSet<Rerun<T>> away = new LinkedHashSet<>();
 
   private final SequencerTime time = new SequencerTime();
+  private final VersionSlice requestRow = new VersionSlice();
   private int wokenKeys;
   private long lostRaces;
   private boolean closed;
 
   public Sequencer(Store store, long term, Output<T> output) {
     this.store = store;
+    this.term = term;
     this.window = store.window();
     this.output = output;
     this.batch = new OpenBatch(store, term);
-    this.prefetcher = new Prefetcher(window);
+    this.contenders = new Contenders<>(window);
+    this.noRanges = new RangeCheck(window, List.of());
     this.reservations =
         new Reservations<>(store, output.isShared(), prepared -> hold(prepared, crowded()));
     time.sequenced(window.latestMillis());
@@ -144,15 +152,50 @@ public final class Sequencer<T> {
     }
     readClock(all);
     RangeCheck ranges = new RangeCheck(window, all);
-    for (List<Prepared<T>> group : Lists.partition(all, Prefetcher.TRANSACTIONS)) {
-      prefetcher.prefetch(group);
-      for (Prepared<T> prepared : group) {
-        if (!prepared.ranges.isEmpty()) {
-          ranges.catchUp(batch.lastSeqno());
-        }
-        sequence(prepared, ranges);
+    Consumer<Contender<T>> turn =
+        contender -> {
+          if (!contender.prepared().ranges.isEmpty()) {
+            ranges.catchUp(batch.lastSeqno());
+          }
+          sequence(contender, ranges);
+        };
+    for (int i = 0; i < all.size(); i++) {
+      contenders.next().open(all.get(i));
+      contenders.keep();
+      if (contenders.isFull()) {
+        contenders.drain(turn);
       }
     }
+    contenders.drain(turn);
+  }
+
+  /**
+   * Takes another node's writes.
+   *
+   * @param preparer this node's, which makes a run again that does not stand
+   * @return how many keys it looked at, which is what its time depends on
+   */
+  @CanIgnoreReturnValue
+  public int submitAll(ProposedWrites<T> writes, Preparer preparer) {
+    if (closed) {
+      for (int index = 0; index < writes.count(); index++) {
+        writes.sender().returned(index, ProposedWrites.Setback.NOT_TAKEN);
+      }
+      return 0;
+    }
+    time.read(preparer.wallMillis());
+    var proposal = new ProposalReader<>(writes, preparer, window.view());
+    Consumer<Contender<T>> turn = contender -> sequence(contender, noRanges);
+    while (proposal.hasNext()) {
+      if (proposal.next(contenders.next())) {
+        contenders.keep();
+      }
+      if (contenders.isFull()) {
+        contenders.drain(turn);
+      }
+    }
+    contenders.drain(turn);
+    return proposal.keys();
   }
 
   /** Takes back a rerun that this sequencer sent. Once closed, it has refused the calls already. */
@@ -176,14 +219,16 @@ public final class Sequencer<T> {
       WaitQueue<T> line = Objects.requireNonNull(run.attempt.line);
       int defeats = run.attempt.defeats;
       run.attempt.defeats += allGotThrough ? 1 : 0; // In case it loses now.
-      Fate fate = sequence(run, ranges);
+      Contender<T> contender = contenders.next();
+      contender.open(run);
+      Fate fate = sequence(contender, ranges);
       if (fate != Fate.LOST) {
         run.attempt.defeats = defeats;
       }
       line.note(fate != Fate.LOST);
       allGotThrough &= fate != Fate.LOST;
-      if (ranges.isNeeded() && !rerun.wentAsForecast(i, fate == Fate.WROTE)) {
-        ranges.spoilWritesOf(run);
+      if (ranges.isNeeded() && !wentAsForecast(contender.run, fate, rerun.wasForecastToWrite(i))) {
+        ranges.spoilWritesOf(contender.run);
       }
     }
     for (Attempt<T> call : rerun.calls().subList(runs.size(), rerun.calls().size())) {
@@ -202,6 +247,7 @@ public final class Sequencer<T> {
     giveUpOnOverdueReruns();
     submitWoken();
     wokenKeys = 0;
+    contenders.clear();
     seal();
     refusals.release(store.committed().seqno(), output::outcome);
     for (Rerun<T> rerun : reservations.send(nowNanos)) {
@@ -217,7 +263,7 @@ public final class Sequencer<T> {
 
   /** Whether a flush has nothing to do, now or later. */
   public boolean isIdle() {
-    return heldTokens.isEmpty() && refusals.isEmpty() && reservations.isEmpty() && away.isEmpty();
+    return held.isEmpty() && refusals.isEmpty() && reservations.isEmpty() && away.isEmpty();
   }
 
   /** How often a run turned out to be stale, conflicts included. */
@@ -232,13 +278,19 @@ public final class Sequencer<T> {
     }
     closed = true;
     batch.discard();
-    reservations.clear().forEach(attempt -> heldTokens.add(attempt.token));
-    away.forEach(rerun -> heldTokens.addAll(rerun.tokens()));
+    contenders.clear();
+    List<T> owed = new ArrayList<>();
+    held.abandon(owed::add);
+    reservations.clear().forEach(attempt -> owed.add(attempt.token));
+    away.forEach(rerun -> owed.addAll(rerun.tokens()));
     away.clear();
-    refusals.clear(heldTokens::add);
-    heldTokens.forEach(token -> output.outcome(token, notLeading()));
-    heldTokens.clear();
-    heldOutcomes.clear();
+    refusals.clear(owed::add);
+    owed.forEach(token -> output.outcome(token, notLeading()));
+  }
+
+  /** Whether a run, now sequenced, left the values that those after it in its rerun saw. */
+  private static boolean wentAsForecast(FlatRun run, Fate fate, boolean wasToWrite) {
+    return fate == Fate.WROTE ? wasToWrite && run.addedToWhatWasSeen() : !wasToWrite;
   }
 
   /** All its calls may be sent again. The one that is to blame then overruns in a first run. */
@@ -271,43 +323,41 @@ public final class Sequencer<T> {
   }
 
   @CanIgnoreReturnValue
-  private Fate sequence(Prepared<T> prepared, RangeCheck ranges) {
-    if (batch.isEmpty() && prepared.ending instanceof Ending.Ran && store.isFull()) {
-      hold(prepared, windowFull());
+  private Fate sequence(Contender<T> contender, RangeCheck ranges) {
+    FlatRun run = contender.run;
+    if (batch.isEmpty() && run.isTransaction() && store.isFull()) {
+      hold(contender.prepared(), windowFull());
       return Fate.OTHER;
     }
-    if (!canValidate(prepared)) {
-      lose(prepared, null);
-      return Fate.LOST;
+    if (!canValidate(contender)) {
+      return lose(contender, null);
     }
-    Outcome duplicate = duplicateOf(prepared);
+    Outcome duplicate = duplicateOf(contender);
     if (duplicate != null) {
-      hold(prepared, duplicate);
+      hold(contender.prepared(), duplicate);
       return Fate.OTHER;
     }
-    StoredKey stale = staleRead(prepared, ranges);
+    StoredKey stale = staleRead(contender, ranges);
     if (stale != null) {
-      lose(prepared, stale);
-      return Fate.LOST;
+      return lose(contender, stale);
     }
-    if (time.millis() >= prepared.expiryMillis) {
-      prepared.attempt.moveOnTo(time.millis());
-      lose(prepared, null);
-      return Fate.LOST;
+    if (time.millis() >= run.expiryMillis()) {
+      contender.prepared().attempt.moveOnTo(time.millis());
+      return lose(contender, null);
     }
     if (batch.isEmpty()) {
       dateNextBatch();
     }
-    if (batch.dateMillis() < prepared.earliestMillis) {
-      prepared.attempt.isAheadOfDates = true;
-      lose(prepared, null);
-      return Fate.LOST;
+    if (batch.dateMillis() < run.earliestMillis()) {
+      contender.prepared().attempt.isAheadOfDates = true;
+      return lose(contender, null);
     }
-    if (reservations.parkIfBlocked(prepared)) {
-      prepared.rangesSeqno = batch.lastSeqno();
+    if (reservations.blocks(run, contender.ticket())) {
+      reservations.park(contender.prepared(), run);
+      contender.prepared().rangesSeqno = batch.lastSeqno();
       return Fate.OTHER;
     }
-    Fate fate = conclude(prepared);
+    Fate fate = conclude(contender);
     if (batch.isFull()) {
       seal();
     }
@@ -328,96 +378,96 @@ public final class Sequencer<T> {
    * Whether the run's snapshot still stands, its settings do too, and the window has every write
    * that followed it.
    */
-  private boolean canValidate(Prepared<T> prepared) {
+  private boolean canValidate(Contender<T> contender) {
+    FlatRun run = contender.run;
+    Prepared<T> prepared = contender.ifPrepared();
+    if (prepared != null && prepared.lineage.undid(prepared.rangesSeqno)) {
+      return false;
+    }
     boolean needsWindow =
-        prepared.ending instanceof Ending.Ran
-            || !(prepared.accesses.isEmpty() && prepared.ranges.isEmpty());
-    return !prepared.lineage.undid(prepared.rangesSeqno)
-        && (!(prepared.ending instanceof Ending.Ran) || prepared.seqno >= window.settingsSince())
-        && (!needsWindow || prepared.seqno >= window.view().floor());
+        run.isTransaction() || run.keyCount() > 0 || !contender.prepared().ranges.isEmpty();
+    return (!run.isTransaction() || run.seqno() >= window.settingsSince())
+        && (!needsWindow || run.seqno() >= window.view().floor());
   }
 
   /** The answer if another attempt at this request was sequenced while this one ran. */
-  private @Nullable Outcome duplicateOf(Prepared<T> prepared) {
-    RequestRecord record =
-        switch (prepared.ending) {
-          case Ending.Ran ran -> ran.record();
-          case Ending.Failed failed -> failed.record();
-          case Ending.Answered _ -> null;
-        };
-    return record == null ? null : record.answerAbove(window, prepared.seqno, prepared.accesses);
+  private @Nullable Outcome duplicateOf(Contender<T> contender) {
+    FlatRun run = contender.run;
+    if (run.requestKey().isAbsent()
+        || !window.findAbove(run.requestKey(), run.requestHash(), run.seqno(), requestRow)) {
+      return null;
+    }
+    requestRow.setAbsent();
+    Outcome answer =
+        Objects.requireNonNull(contender.prepared().ending.record())
+            .answerAbove(window, run.seqno(), run.keys().anyMatch(FlatKey::isWrite));
+    if (answer == null) {
+      run.dropRequestId();
+    }
+    return answer;
   }
 
-  /** Brings each access's prior up to date, and returns a key whose read no longer holds. */
-  private @Nullable StoredKey staleRead(Prepared<T> prepared, RangeCheck ranges) {
-    List<KeyAccess> accesses = prepared.accesses;
-    for (int i = 0; i < accesses.size(); i++) {
-      KeyAccess access = accesses.get(i);
-      Versioned newer = window.findAbove(access.key, prepared.seqno);
-      access.prior = newer == null ? access.fetched : WindowView.valueOf(newer);
-      access.isPriorKnown = newer != null || access.isFetched;
-      if (!access.isCurrent(newer != null)) {
-        return access.key;
-      }
+  /** Brings each key's prior up to date, and returns a key whose read no longer holds. */
+  private @Nullable StoredKey staleRead(Contender<T> contender, RangeCheck ranges) {
+    FlatKey stale = contender.run.findStaleRead(window);
+    if (stale != null) {
+      return stale.toStoredKey();
     }
-    byte[] inRange = prepared.ranges.isEmpty() ? null : ranges.written(prepared);
+    Prepared<T> own = contender.ifPrepared();
+    byte[] inRange = own == null || own.ranges.isEmpty() ? null : ranges.written(own);
     return inRange == null ? null : new StoredKey(inRange);
   }
 
-  private Fate conclude(Prepared<T> prepared) {
-    switch (prepared.ending) {
-      case Ending.Answered answered -> hold(prepared, answered.outcome());
-      case Ending.Failed failed -> hold(prepared, new Outcome.Refused(failed.error()));
-      case Ending.Ran ran -> {
-        try {
-          resolveWrites(prepared.accesses);
-        } catch (Decline decline) {
-          hold(prepared, issue(List.of(), ran, Shortfalls.explain(decline, prepared.accesses)));
-          return Fate.OTHER;
-        } catch (TidemarkException notACounter) {
-          hold(prepared, new Outcome.Refused(notACounter));
-          return Fate.OTHER;
-        }
-        hold(prepared, issue(prepared.accesses, ran, ran.result()));
-        return Fate.WROTE;
-      }
+  private Fate conclude(Contender<T> contender) {
+    FlatRun run = contender.run;
+    if (!run.isTransaction() || !run.resolveAdds()) {
+      hold(contender.prepared(), outcomeWithoutWrites(contender));
+      return Fate.OTHER;
     }
-    return Fate.OTHER;
+    long seqno = batch.add(run);
+    noteTime(run);
+    Prepared<T> prepared = contender.ifPrepared();
+    if (prepared == null) {
+      held.pass(contender.sender(), contender.index(), seqno);
+    } else {
+      hold(prepared, applied(seqno, Objects.requireNonNull(prepared.result())));
+    }
+    return Fate.WROTE;
   }
 
-  /**
-   * An overflow is the reason only if there is no other. Otherwise a caller could add a huge amount
-   * that nothing covers to a counter that it may not read, and learn its value from the reason.
-   */
-  private static void resolveWrites(List<KeyAccess> accesses) {
-    Decline overflow = null;
-    for (int i = 0; i < accesses.size(); i++) {
-      KeyAccess access = accesses.get(i);
-      try {
-        access.resolve(access.prior == null ? null : access.prior.value());
-      } catch (Decline decline) {
-        if (!decline.equals(Bound.OVERFLOW)) {
-          throw decline;
-        }
-        overflow = decline;
-      }
-    }
-    if (overflow != null) {
-      throw overflow;
-    }
+  private Outcome outcomeWithoutWrites(Contender<T> contender) {
+    return switch (contender.prepared().ending) {
+      case Ending.Answered answered -> answered.outcome();
+      case Ending.Failed failed -> new Outcome.Refused(failed.error());
+      case Ending.Ran _ -> decline(contender.run);
+    };
   }
 
-  private Outcome issue(List<KeyAccess> writes, Ending.Ran ran, Result result) {
-    TxId id = batch.add(writes, ran.record(), result);
-    long millis = ran.record().envelope().millis();
-    time.sequenced(millis);
-    window.noteTime(millis);
-    return new Outcome.Applied(id, result, false);
+  private Outcome decline(FlatRun run) {
+    Result.Declined result;
+    try {
+      result = FailedAdds.explain(run);
+    } catch (TidemarkException notACounter) {
+      return new Outcome.Refused(notACounter);
+    }
+    long seqno = batch.addDeclined(run, result);
+    noteTime(run);
+    return applied(seqno, result);
   }
 
-  private void lose(Prepared<T> prepared, @Nullable StoredKey stale) {
+  private void noteTime(FlatRun sequenced) {
+    time.sequenced(sequenced.envelope().millis);
+    window.noteTime(sequenced.envelope().millis);
+  }
+
+  private Outcome applied(long seqno, Result result) {
+    return new Outcome.Applied(new TxId(term, seqno), result, false);
+  }
+
+  private Fate lose(Contender<T> contender, @Nullable StoredKey stale) {
+    Prepared<T> prepared = contender.prepared();
     lostRaces++;
-    if (stale != null && isConflict(prepared, stale)) {
+    if (stale != null && isConflict(prepared, contender.run, stale)) {
       prepared.attempt.noteLoss(stale);
       hold(prepared, new Outcome.Refused(ClientTransactions.conflict(stale.bytes())));
     } else if (prepared.attempt.request.operation() instanceof Operation.Shipped) {
@@ -425,21 +475,23 @@ public final class Sequencer<T> {
     } else if (prepared.attempt.deniedLongHold && prepared.runNanos > RerunLimits.LAPSE_NANOS) {
       hold(prepared, tooSlow());
     } else {
-      reservations.lost(prepared, stale);
+      reservations.lost(prepared, contender.run, stale);
     }
+    return Fate.LOST;
   }
 
   /**
    * Whether the run is a client transaction, and the key is surely not as the client read it. A run
    * that failed on a prediction, or whose range only saw a delete, must run again to find out.
    */
-  private boolean isConflict(Prepared<T> prepared, StoredKey stale) {
-    if (!prepared.isClientTransaction() || !(prepared.ending instanceof Ending.Ran)) {
+  private boolean isConflict(Prepared<T> prepared, FlatRun run, StoredKey stale) {
+    if (!prepared.isClientTransaction() || !run.isTransaction()) {
       return false;
     }
-    Versioned newer = window.findAbove(stale, prepared.seqno);
+    Versioned newer = window.findAbove(stale, run.seqno());
+    ByteSlice key = ByteSlice.of(stale.bytes());
     return (newer != null && WindowView.valueOf(newer) != null)
-        || prepared.accesses.stream().anyMatch(each -> each.isRead() && each.key.equals(stale));
+        || run.keys().anyMatch(each -> each.isRead() && each.key().matches(key));
   }
 
   private void hold(Prepared<T> prepared, Outcome outcome) {
@@ -447,19 +499,14 @@ public final class Sequencer<T> {
       refusals.add(prepared.token(), outcome, batch.lastSeqno());
       return;
     }
-    heldTokens.add(prepared.token());
-    heldOutcomes.add(outcome);
+    held.add(prepared.token(), outcome);
   }
 
   private void seal() {
     if (!batch.isEmpty()) {
       output.append(batch.seal());
     }
-    for (int i = 0; i < heldTokens.size(); i++) {
-      output.outcome(heldTokens.get(i), heldOutcomes.get(i));
-    }
-    heldTokens.clear();
-    heldOutcomes.clear();
+    held.deliver(output);
   }
 
   private static Outcome windowFull() {

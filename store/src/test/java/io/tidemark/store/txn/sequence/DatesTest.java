@@ -66,13 +66,14 @@ class DatesTest {
 
   @Test
   void aRunThatWasHeldUpHereOrOnAFollowerIsDatedWhenItGetsItsId() {
+    leader.beginTerm();
     var own = leader.prepare(NOTE);
     Request shipped = leader.ship(NOTE);
-    var followers = leader.prepare(shipped);
     leader.millis += 9000;
     var _ = leader.submit(own);
     leader.millis += 1;
-    var _ = leader.submit(followers);
+    var _ = leader.receive(List.of(shipped), start);
+    leader.finishReruns();
 
     assertThat(shipped.operation()).isInstanceOf(Operation.Shipped.class);
     assertThat(dates(leader.store.snapshot())).containsExactly(9000L, 9001L);

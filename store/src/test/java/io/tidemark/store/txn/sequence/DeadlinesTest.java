@@ -61,6 +61,10 @@ class DeadlinesTest {
     return reply.applied().result().json().asUtf8();
   }
 
+  private String finish(Request shipped) {
+    return leader.execute(shipped).applied().result().json().asUtf8();
+  }
+
   private Preparer followerAt(long millis) {
     var options = TransactionOptions.DEFAULT;
     return new Preparer(
@@ -69,9 +73,10 @@ class DeadlinesTest {
 
   @Test
   void aRunWhoseDeadlinePassesBeforeItsIdRunsAgain() {
+    leader.beginTerm();
     Prepared<Reply> inTime = leader.prepare(lateAfter(301));
     Prepared<Reply> overtaken = leader.prepare(lateAfter(300));
-    Prepared<Reply> shipped = leader.prepare(leader.ship(lateAfter(300)));
+    Request shipped = leader.ship(lateAfter(300));
     leader.millis += 300;
 
     assertThat(finish(inTime)).isEqualTo("false");
@@ -82,8 +87,7 @@ class DeadlinesTest {
 
   @Test
   void onceOneTransactionHasFoundItPassedNoSlowerClockFindsOtherwise() {
-    assertThat(finish(leader.prepare(leader.ship(followerAt(400), lateAfter(300)))))
-        .isEqualTo("true");
+    assertThat(finish(leader.ship(followerAt(400), lateAfter(300)))).isEqualTo("true");
 
     assertThat(finish(leader.prepare(lateAfter(300)))).isEqualTo("true");
   }
@@ -91,8 +95,7 @@ class DeadlinesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void norDoesTheNextLeadersClock(boolean sameNode) {
-    assertThat(finish(leader.prepare(leader.ship(followerAt(400), lateAfter(300)))))
-        .isEqualTo("true");
+    assertThat(finish(leader.ship(followerAt(400), lateAfter(300)))).isEqualTo("true");
     Leader next = sameNode ? leader : new Leader(WindowLimits.defaults(), _ -> leader.catalogs);
     if (!sameNode) {
       leader.log.forEach(next.store::apply);

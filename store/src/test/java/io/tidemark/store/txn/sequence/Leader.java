@@ -21,14 +21,17 @@ import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.txn.execute.WriteCodec;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -120,10 +123,35 @@ public final class Leader implements Sequencer.Output<Leader.Reply> {
   Request ship(Preparer follower, Request request) {
     try (Snapshot snapshot = store.snapshot()) {
       var out = new ByteWriter(16);
-      return WriteCodec.putRun(snapshot, follower.prepare(snapshot, request, request), out)
+      return follower.propose(snapshot, request, follower.newReadTimer(), out).result() != null
           ? WriteCodec.get(new ByteReader(out.toArray()))
           : request;
     }
+  }
+
+  /** Gives the sequencer one proposal of runs from {@link #ship}, and does not flush. */
+  List<Reply> receive(List<Request> shipped) {
+    return receive(shipped, millis);
+  }
+
+  /** The same for a proposal that has waited here since an earlier time. */
+  List<Reply> receive(List<Request> shipped, long arrivedMillis) {
+    var flat = new ByteWriter(16);
+    shipped.forEach(run -> WriteCodec.putRequest(run, flat));
+    return receive(shipped, flat, arrivedMillis);
+  }
+
+  /** The same, with the bytes that are to stand for the runs. */
+  List<Reply> receive(List<Request> shipped, ByteWriter flat, long arrivedMillis) {
+    List<Reply> replies = shipped.stream().map(Reply::new).toList();
+    byte[] proposal = flat.toArray();
+    sequencer.submitAll(
+        new ProposedWrites<>(proposal, replies.size(), arrivedMillis, new Follower(replies)),
+        preparer);
+    if (!Arrays.equals(proposal, flat.toArray())) {
+      throw new AssertionError("the sequencer changed a proposal's bytes");
+    }
+    return replies;
   }
 
   Prepared<Reply> prepare(Operation operation) {
@@ -137,7 +165,10 @@ public final class Leader implements Sequencer.Output<Leader.Reply> {
   }
 
   public Reply execute(Request request) {
-    Reply reply = submit(prepare(request));
+    Reply reply =
+        request.operation() instanceof Operation.Shipped
+            ? receive(List.of(request)).getFirst()
+            : submit(prepare(request));
     finishReruns();
     return reply;
   }
@@ -160,6 +191,11 @@ public final class Leader implements Sequencer.Output<Leader.Reply> {
     do {
       sequencer.flush(nanos);
     } while (sequencer.hasWork());
+  }
+
+  /** Applies the empty entry with which a real leader begins, before it takes any proposal. */
+  void beginTerm() {
+    store.apply(TxBatch.empty(new TxId(term, store.head().seqno() + 1)));
   }
 
   /** Loses leadership, undoes all above the position, and leads again. */
@@ -217,5 +253,39 @@ public final class Leader implements Sequencer.Output<Leader.Reply> {
   @Override
   public void rerun(Rerun<Reply> rerun) {
     reruns.add(rerun);
+  }
+
+  /** Turns what the sequencer says of a proposal into the outcomes of its writes. */
+  private final class Follower implements ProposedWrites.Sender<Reply> {
+    private final List<Reply> replies;
+
+    Follower(List<Reply> replies) {
+      this.replies = replies;
+    }
+
+    @Override
+    public void passed(int index, int count, long firstSeqno) {
+      for (int i = 0; i < count; i++) {
+        Reply reply = replies.get(index + i);
+        var run = new FlatRun().open(((Operation.Shipped) reply.request.operation()).run().array());
+        Result proposed = Result.of(run.verdict(), Bytes.wrap(run.body().toArray()));
+        outcome(reply, new Outcome.Applied(new TxId(term, firstSeqno + i), proposed, false));
+      }
+    }
+
+    @Override
+    public void unrun(int index, Request request) {
+      throw new AssertionError("a run was taken for " + request);
+    }
+
+    @Override
+    public void returned(int index, ProposedWrites.Setback why) {
+      outcome(replies.get(index), Preparer.RUN_IT_HERE);
+    }
+
+    @Override
+    public Reply token(int index, Principal caller, Result proposed) {
+      return replies.get(index);
+    }
   }
 }

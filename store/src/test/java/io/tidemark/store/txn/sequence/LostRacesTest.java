@@ -13,6 +13,7 @@ import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.RerunLimits;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.sequence.Leader.Reply;
 import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
@@ -290,7 +291,8 @@ class LostRacesTest {
     leader.submit(prepare(tx -> tx.put(TABLE, HOT, large)));
     Prepared<Reply> first = prepare(measure);
     Prepared<Reply> second = prepare(measure);
-    assertThat(first.accesses).allMatch(access -> access.seen == null && access.fetched == null);
+    assertThat(new FlatRun().open(first.flat()).keys()).allMatch(key -> key.prior().isAbsent());
+    assertThat(first.bytes()).isLessThan(256);
 
     leader.submit(first);
     assertThat(leader.get(TABLE, HOT).asLong()).isEqualTo(large.length());

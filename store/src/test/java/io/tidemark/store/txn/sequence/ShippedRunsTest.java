@@ -14,6 +14,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
@@ -21,6 +22,7 @@ import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.execute.WriteCodec;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Instant;
 import java.util.Arrays;
@@ -251,6 +253,30 @@ class ShippedRunsTest {
   }
 
   @Test
+  void aProposalThatIsCutShortHasItsWholeRunsSequencedAndTheRestSentBack() {
+    List<Request> runs =
+        List.of(shipped("1", "add", 1), shipped("2", "add", 2), shipped("3", "add", 4));
+    var flat = new ByteWriter(16);
+    runs.subList(0, 2).forEach(run -> WriteCodec.putRequest(run, flat));
+    flat.truncate(flat.size() - 1);
+
+    List<Leader.Reply> replies = leader.receive(runs, flat, leader.millis);
+    leader.finishReruns();
+
+    assertThat(balance()).isEqualTo(101);
+    assertThat(replies.subList(1, 3)).allMatch(reply -> reply.outcome.equals(Preparer.RUN_IT_HERE));
+  }
+
+  @Test
+  void aRunThatPassedIntoABatchWhichTheTermsEndDropsIsSentBack() {
+    Leader.Reply reply = leader.receive(List.of(shipped("1", "add", 1))).getFirst();
+    leader.newTerm(opened);
+
+    assertThat(reply.outcome).isEqualTo(Preparer.RUN_IT_HERE);
+    assertThat(balance()).isEqualTo(100);
+  }
+
+  @Test
   void refusalsDuplicatesAndScansAreLeftToTheLeader() {
     leader.execute(request("1", "add", 1));
 
@@ -265,7 +291,7 @@ class ShippedRunsTest {
       assertThat(
               leader
                   .preparer
-                  .prepareEarly(snapshot, request, leader.preparer.newReadTimer())
+                  .propose(snapshot, request, leader.preparer.newReadTimer(), new ByteWriter(16))
                   .result())
           .isNull();
     }

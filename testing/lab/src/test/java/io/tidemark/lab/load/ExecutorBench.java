@@ -20,7 +20,6 @@ import io.tidemark.ledger.Open;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
@@ -29,10 +28,11 @@ import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
-import io.tidemark.store.txn.execute.WriteCodec;
+import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
 import io.tidemark.store.window.Window;
 import io.tidemark.store.window.WindowLimits;
@@ -94,15 +94,52 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private final long startMillis = System.currentTimeMillis();
   private final Window follower = new Window(new TxId(1, 1), LIMITS.generationWrites());
   private final List<TxBatch> unapplied = new ArrayList<>();
+  private final List<Prepared<Optional<Order>>> own = new ArrayList<>();
+  private final List<Optional<Order>> applied = new ArrayList<>();
   private final Stage running = new Stage("run");
-  private final Stage unpacking = new Stage("unpack");
   private final Stage sequencing = new Stage("sequence");
   private final Stage applying = new Stage("apply");
   private final Stage draining = new Stage("drain");
   private long sent;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Proposal(byte[] flat, List<Optional<Order>> orders) {}
+  /** The runs of one turn, on their way to the leader. */
+  private final class Proposal implements ProposedWrites.Sender<Optional<Order>> {
+    private final byte[] flat;
+    private final List<Optional<Order>> orders;
+    private final long millis = preparer.wallMillis();
+
+    Proposal(byte[] flat, List<Optional<Order>> orders) {
+      this.flat = flat;
+      this.orders = orders;
+    }
+
+    void sequence() {
+      sequencer.submitAll(new ProposedWrites<>(flat, orders.size(), millis, this), preparer);
+      finishTurn();
+    }
+
+    @Override
+    public void passed(int index, int count, long firstSeqno) {
+      applied.addAll(orders.subList(index, index + count));
+    }
+
+    @Override
+    public void unrun(int index, Request request) {
+      try (Snapshot snapshot = store.snapshot()) {
+        own.add(preparer.prepare(snapshot, request, orders.get(index)));
+      }
+    }
+
+    @Override
+    public void returned(int index, ProposedWrites.Setback why) {
+      throw new IllegalStateException(orders.get(index) + " was " + why);
+    }
+
+    @Override
+    public Optional<Order> token(int index, Principal caller, Result proposed) {
+      return orders.get(index);
+    }
+  }
 
   private static final class Stage {
     private final String name;
@@ -167,8 +204,9 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
         if (number % 400 == 0) {
           Request request = Request.of(admin, operation(new Call(Ledger.OPEN, new Open(accounts))));
           try (Snapshot snapshot = store.snapshot()) {
-            sequence(List.of(preparer.prepare(snapshot, request, Optional.empty())));
+            own.add(preparer.prepare(snapshot, request, Optional.empty()));
           }
+          finishTurn();
           accounts.clear();
         }
       }
@@ -192,16 +230,21 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
                 ? new Principal("operator", Role.OPERATOR)
                 : new Principal(Population.name(bank), Role.MEMBER);
         orders.add(Optional.of(order));
-        requests.add(new Request(caller, requestId(bank, lateness), 0, operation(Call.of(order))));
+        requests.add(
+            new Request(
+                caller, requestId(bank, lateness), 0, operation(Call.of(order)), "5e71a1" + bank));
       }
       running.measure(() -> ship(requests, flat));
       proposals.add(new Proposal(flat.toArray(), orders));
       if (proposals.size() > PROPOSALS_UNDER_WAY) {
-        Proposal proposal = proposals.remove();
-        List<Prepared<Optional<Order>>> turn = new ArrayList<>(TURN);
-        unpacking.measure(() -> unpack(proposal, turn));
-        sequencing.measure(() -> sequence(turn));
+        sequencing.measure(proposals.remove()::sequence);
       }
+      for (Optional<Order> order : applied) {
+        if (order.orElse(null) instanceof Order.Hold hold) {
+          generator.opened(hold);
+        }
+      }
+      applied.clear();
       applying.measure(this::apply);
       if (sent % DRAIN_EVERY == 0) {
         draining.measure(this::drain);
@@ -222,19 +265,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     flat.truncate(0);
     try (Snapshot snapshot = store.snapshot()) {
       for (Request request : requests) {
-        if (!WriteCodec.putRun(snapshot, preparer.prepare(snapshot, request, request), flat)) {
-          WriteCodec.putRequest(request, flat);
-        }
-      }
-    }
-  }
-
-  /** What the leader does with a proposal as it arrives. */
-  private void unpack(Proposal proposal, List<Prepared<Optional<Order>>> turn) {
-    ByteReader in = new ByteReader(proposal.flat);
-    try (Snapshot snapshot = store.snapshot()) {
-      for (Optional<Order> order : proposal.orders) {
-        turn.add(preparer.prepare(snapshot, WriteCodec.get(in), order));
+        var _ = preparer.propose(snapshot, request, preparer.newReadTimer(), flat);
       }
     }
   }
@@ -253,7 +284,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   /** Nanoseconds under each stage's name, and bytes of garbage under the name and {@code " B"}. */
   private Map<String, Long> costs() throws IOException {
     Map<String, Long> costs = new LinkedHashMap<>();
-    for (Stage stage : List.of(running, unpacking, sequencing, applying, draining)) {
+    for (Stage stage : List.of(running, sequencing, applying, draining)) {
       costs.put(stage.name, stage.nanos);
       costs.put(stage.name + " B", stage.bytes);
     }
@@ -291,8 +322,9 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     return new Operation.Call(call.procedure(), Json.write(call.arguments()));
   }
 
-  private void sequence(List<Prepared<Optional<Order>>> turn) {
-    sequencer.submitAll(turn);
+  private void finishTurn() {
+    sequencer.submitAll(own);
+    own.clear();
     sequencer.flush(0);
     while (!reruns.isEmpty()) {
       Rerun<Optional<Order>> rerun = reruns.removeFirst();
@@ -321,8 +353,8 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     if (outcome instanceof Outcome.Refused refused && !outcome.equals(Preparer.RUN_IT_HERE)) {
       throw new IllegalStateException(order + " was " + refused);
     }
-    if (order.orElse(null) instanceof Order.Hold hold && outcome instanceof Outcome.Applied) {
-      generator.opened(hold);
+    if (outcome instanceof Outcome.Applied) {
+      applied.add(order);
     }
   }
 

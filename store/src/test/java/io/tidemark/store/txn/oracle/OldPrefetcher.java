@@ -1,9 +1,7 @@
-package io.tidemark.store.txn.sequence;
+package io.tidemark.store.txn.oracle;
 
 import io.tidemark.store.data.Envelope;
-import io.tidemark.store.txn.KeyAccess;
-import io.tidemark.store.txn.execute.Prepared;
-import io.tidemark.store.txn.execute.Prepared.Ending;
+import io.tidemark.store.txn.oracle.OldPrepared.Ending;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
 import java.util.List;
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * cores and the window is larger than any cache, so sequencing is mostly waiting for memory. In
  * short loops that do nothing else, the processor has many of those waits under way at once.
  */
-final class Prefetcher {
+final class OldPrefetcher {
   /** Few enough that the first is still cached when the last has been fetched. */
   static final int TRANSACTIONS = 32;
 
@@ -27,15 +25,15 @@ final class Prefetcher {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
   private int sink;
 
-  Prefetcher(Window window) {
+  OldPrefetcher(Window window) {
     this.window = window;
   }
 
-  void prefetch(List<? extends Prepared<?>> group) {
+  void prefetch(List<? extends OldPrepared<?>> group) {
     int sum = 0;
     keys = 0;
     for (int i = 0; i < group.size(); i++) {
-      Prepared<?> prepared = group.get(i);
+      OldPrepared<?> prepared = group.get(i);
       sum += prepared.keys() + prepared.attempt.defeats;
       if (prepared.ending instanceof Ending.Ran ran) {
         StoredKey key = ran.record().key();
@@ -43,9 +41,9 @@ final class Prefetcher {
       }
     }
     for (int i = 0; i < group.size(); i++) {
-      List<KeyAccess> accesses = group.get(i).accesses;
+      List<OldKeyAccess> accesses = group.get(i).accesses;
       for (int j = 0; j < accesses.size() && keys < MOST_KEYS; j++) {
-        KeyAccess access = accesses.get(j);
+        OldKeyAccess access = accesses.get(j);
         sum += note(access.key) + touch(access.seen) + touch(access.value);
         sum += access.hasAdd() ? 1 : 0;
       }

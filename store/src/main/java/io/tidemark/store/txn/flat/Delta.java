@@ -1,6 +1,8 @@
-package io.tidemark.store.txn.execute;
+package io.tidemark.store.txn.flat;
 
+import io.tidemark.api.Limits;
 import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -49,20 +51,36 @@ final class Delta {
     }
   }
 
-  /** Throws an unchecked exception if the input is no delta of at most that many bytes. */
-  static byte[] get(ByteReader in, byte[] source, int mostBytes) {
-    byte[] target = new byte[in.getInt(mostBytes)];
-    for (int at = 0; at < target.length; ) {
-      int piece = in.getInt(Integer.MAX_VALUE);
+  /**
+   * Points {@code target} at the bytes: where they lie if they are one piece, and else at a copy.
+   * Throws an unchecked exception if the input is no delta of a value.
+   */
+  static void get(ByteReader in, ByteSlice source, ByteSlice target) {
+    int length = in.getInt(Limits.VALUE_BYTES);
+    int piece = length == 0 ? 0 : in.getInt(Integer.MAX_VALUE);
+    if (piece == 2 * length) {
+      target.set(in.array(), in.skip(length), length);
+    } else {
+      target.set(join(length, piece, in, source), 0, length);
+    }
+  }
+
+  private static byte[] join(int targetLength, int firstPiece, ByteReader in, ByteSlice source) {
+    byte[] target = new byte[targetLength];
+    int at = 0;
+    for (int piece = firstPiece; ; piece = in.getInt(Integer.MAX_VALUE)) {
       int length = piece / 2;
       if (piece % 2 == 0) {
         System.arraycopy(in.array(), in.skip(length), target, at, length);
       } else {
-        System.arraycopy(source, in.getInt(source.length), target, at, length);
+        int from = source.offset() + in.getInt(source.length() - length);
+        System.arraycopy(source.array(), from, target, at, length);
       }
       at += length;
+      if (at == targetLength) {
+        return target;
+      }
     }
-    return target;
   }
 
   private void putPart(int from, int to, int depth) {

@@ -1,4 +1,4 @@
-package io.tidemark.store.txn.execute;
+package io.tidemark.store.txn.oracle;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
@@ -12,13 +12,11 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
-import io.tidemark.store.txn.KeyAccess;
-import io.tidemark.store.txn.KeyAccess.Dependence;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.execute.Prepared.Ending;
-import io.tidemark.store.txn.request.RequestRecord;
+import io.tidemark.store.txn.oracle.OldKeyAccess.Dependence;
+import io.tidemark.store.txn.oracle.OldPrepared.Ending;
 import io.tidemark.store.window.StoredKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A rewrite of a large value crosses the link about once, and not three times. The value is a
- * {@link Delta} from the call's arguments, and the fetched value one from that. A large fetched
+ * {@link OldDelta} from the call's arguments, and the fetched value one from that. A large fetched
  * value that differs by much stays behind, and the run then stands only if its key is not written
  * at all.
  *
@@ -46,14 +44,14 @@ import org.jspecify.annotations.Nullable;
  * @param expiryMillis is sent as its distance from the run's time, or as zero if there is none
  * @param call the request, if the run read something and so may have to run again
  */
-record RunCodec(
+record OldRunCodec(
     TxId version,
     long wallMillis,
     long expiryMillis,
     long runNanos,
     Ending.Ran ending,
     @Nullable Request call,
-    List<KeyAccess> accesses) {
+    List<OldKeyAccess> accesses) {
   /** Decoding is done on a thread that serves everybody, so it has to be brief. */
   private static final int MAX_BYTES = 32 << 10;
 
@@ -84,7 +82,7 @@ record RunCodec(
     int mostBytes = out.size() + MAX_BYTES;
     out.putNumber(code).putNumber(version.term()).putNumber(version.seqno());
     out.putNumber(wallMillis);
-    out.putNumber(expiryMillis == Prepared.NEVER ? 0 : expiryMillis - wallMillis)
+    out.putNumber(expiryMillis == OldPrepared.NEVER ? 0 : expiryMillis - wallMillis)
         .putNumber(runNanos);
     switch (ending.result()) {
       case Result.Returned(Bytes json) -> put(out.putByte(0), json.array());
@@ -96,7 +94,7 @@ record RunCodec(
     byte[] arguments = argumentsOf(call);
     long valueBytes = 0;
     for (int i = 0; i < accesses.size() && out.size() <= mostBytes; i++) {
-      KeyAccess access = accesses.get(i);
+      OldKeyAccess access = accesses.get(i);
       // Credit is charged by what is sent, so that must not unfold into many times as much.
       valueBytes += access.value == null ? 0 : access.value.length;
       putAccess(out, access, valueBytes <= 2L * arguments.length ? arguments : NOTHING);
@@ -105,7 +103,7 @@ record RunCodec(
   }
 
   /** The encoded, or null if these are not the bytes of one that this program encoded. */
-  static @Nullable RunCodec decode(byte[] bytes, long code, Principal caller) {
+  static @Nullable OldRunCodec decode(byte[] bytes, long code, Principal caller) {
     var in = new ByteReader(bytes);
     try {
       return in.getNumber() == code ? decode(in, caller) : null;
@@ -114,7 +112,7 @@ record RunCodec(
     }
   }
 
-  private static RunCodec decode(ByteReader in, Principal caller) {
+  private static OldRunCodec decode(ByteReader in, Principal caller) {
     var version = new TxId(in.getNumber(), in.getNumber());
     long wallMillis = in.getNumber();
     long lifeMillis = in.getNumber();
@@ -123,7 +121,7 @@ record RunCodec(
         in.getByte() == 0
             ? new Result.Returned(Bytes.wrap(bytes(in)))
             : new Result.Declined(text(in));
-    RequestRecord record = RequestRecord.readFrom(in, caller, wallMillis);
+    OldRequestRecord record = OldRequestRecord.readFrom(in, caller, wallMillis);
     Request call =
         switch (in.getByte()) {
           case 0 -> null;
@@ -131,14 +129,14 @@ record RunCodec(
           default -> throw new FormatException("a shipped call has an unknown form");
         };
     int count = in.getLength();
-    List<KeyAccess> accesses = new ArrayList<>(count);
+    List<OldKeyAccess> accesses = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       accesses.add(access(in, argumentsOf(call)));
     }
-    return new RunCodec(
+    return new OldRunCodec(
         version,
         wallMillis,
-        lifeMillis == 0 ? Prepared.NEVER : wallMillis + lifeMillis,
+        lifeMillis == 0 ? OldPrepared.NEVER : wallMillis + lifeMillis,
         runNanos,
         new Ending.Ran(result, record),
         call,
@@ -173,14 +171,14 @@ record RunCodec(
         : NOTHING;
   }
 
-  private static void putAccess(ByteWriter out, KeyAccess access, byte[] arguments) {
+  private static void putAccess(ByteWriter out, OldKeyAccess access, byte[] arguments) {
     int start = out.size();
     out.putByte(flagsOf(access));
     put(out, access.key.bytes());
     if (access.value != null) {
-      Delta.put(access.value, arguments, out);
+      OldDelta.put(access.value, arguments, out);
     }
-    if (access.dateOffset != KeyAccess.UNDATED) {
+    if (access.dateOffset != OldKeyAccess.UNDATED) {
       out.putNumber(access.dateOffset);
     }
     if (access.fetched != null && !putFetched(out, access.fetched, access.value)) {
@@ -198,7 +196,7 @@ record RunCodec(
   private static boolean putFetched(ByteWriter out, Versioned fetched, byte @Nullable [] value) {
     int before = out.size();
     int start = out.putNumber(fetched.term()).putNumber(fetched.seqno()).size();
-    Delta.put(fetched.value(), value == null ? NOTHING : value, out);
+    OldDelta.put(fetched.value(), value == null ? NOTHING : value, out);
     boolean fits = out.size() - start <= MOST_FETCHED_BYTES;
     if (!fits) {
       out.truncate(before);
@@ -206,23 +204,23 @@ record RunCodec(
     return fits;
   }
 
-  private static int flagsOf(KeyAccess access) {
+  private static int flagsOf(OldKeyAccess access) {
     return DEPENDENCES.indexOf(access.dependence)
         | (access.isFetched ? FETCHED : 0)
         | (access.fetched != null ? FOUND : 0)
         | (access.isSet ? SET : 0)
         | (access.value != null ? PUT : 0)
         | (access.hasAdd() ? ADD : 0)
-        | (access.dateOffset != KeyAccess.UNDATED ? DATED : 0);
+        | (access.dateOffset != OldKeyAccess.UNDATED ? DATED : 0);
   }
 
-  private static KeyAccess access(ByteReader in, byte[] arguments) {
+  private static OldKeyAccess access(ByteReader in, byte[] arguments) {
     int flags = in.getByte();
-    var access = new KeyAccess(new StoredKey(bytes(in)));
+    var access = new OldKeyAccess(new StoredKey(bytes(in)));
     access.dependence = DEPENDENCES.get(flags & DEPENDENCE);
     access.isFetched = (flags & FETCHED) != 0;
     if ((flags & SET) != 0) {
-      access.set((flags & PUT) != 0 ? Delta.get(in, arguments, MAX_BYTES) : null);
+      access.set((flags & PUT) != 0 ? OldDelta.get(in, arguments, MAX_BYTES) : null);
     }
     if ((flags & DATED) != 0) {
       int room = Objects.requireNonNull(access.value).length;
@@ -231,7 +229,8 @@ record RunCodec(
     if ((flags & FOUND) != 0) {
       byte[] value = access.value == null ? NOTHING : access.value;
       access.fetched =
-          new Versioned(in.getNumber(), in.getNumber(), Delta.get(in, value, Limits.VALUE_BYTES));
+          new Versioned(
+              in.getNumber(), in.getNumber(), OldDelta.get(in, value, Limits.VALUE_BYTES));
       access.seen = access.fetched.value();
     }
     if ((flags & ADD) != 0) {

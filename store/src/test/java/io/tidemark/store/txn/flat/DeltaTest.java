@@ -1,9 +1,10 @@
-package io.tidemark.store.txn.execute;
+package io.tidemark.store.txn.flat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import java.util.Arrays;
 import java.util.Random;
@@ -25,7 +26,9 @@ class DeltaTest {
     var out = new ByteWriter(16);
     Delta.put(target, source, out);
     var in = new ByteReader(out.toArray());
-    assertThat(Delta.get(in, source, target.length)).isEqualTo(target);
+    var decoded = new ByteSlice();
+    Delta.get(in, ByteSlice.of(source), decoded);
+    assertThat(decoded.toArray()).isEqualTo(target);
     assertThat(in.remaining()).isZero();
     return out.size();
   }

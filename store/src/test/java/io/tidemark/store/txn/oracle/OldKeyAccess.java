@@ -1,4 +1,4 @@
-package io.tidemark.store.txn;
+package io.tidemark.store.txn.oracle;
 
 import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * All that one run of a transaction has to do with one key. An executor fills it in, and the
  * sequencer then owns it.
  */
-public final class KeyAccess {
+public final class OldKeyAccess {
   /** What must be unchanged for the transaction to stand. */
   public enum Dependence {
     NONE,
@@ -67,7 +67,7 @@ public final class KeyAccess {
   private @Nullable Bound bound;
   private @Nullable Set<Bound> otherBounds;
 
-  public KeyAccess(StoredKey key) {
+  public OldKeyAccess(StoredKey key) {
     this.key = key;
   }
 

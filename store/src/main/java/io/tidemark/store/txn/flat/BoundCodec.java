@@ -1,0 +1,66 @@
+package io.tidemark.store.txn.flat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Decline;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+
+/**
+ * A {@link Bound} as bytes, in a run and in a client transaction. Release 0.2.0 reads the latter,
+ * so the format is fixed. The limits count from the ends of the range, where most of them are.
+ *
+ * <pre>
+ * bound = length, min, max, reason if outside, reason if absent or nothing, whether named
+ * </pre>
+ */
+public final class BoundCodec {
+  private BoundCodec() {}
+
+  public static void put(Bound bound, ByteWriter out) {
+    long min = bound.min() - Long.MIN_VALUE;
+    long max = Long.MAX_VALUE - bound.max();
+    String outside = bound.outside().reason();
+    String absent = bound.absent() == null ? "" : bound.absent().reason();
+    int limitBytes = ByteWriter.numberBytes(min) + ByteWriter.numberBytes(max);
+    // A reason is a name, whose length takes one byte.
+    out.putNumber(limitBytes + outside.length() + absent.length() + 3L);
+    out.putNumber(min).putNumber(max).putName(outside).putName(absent);
+    out.putByte(bound.named() ? 1 : 0);
+  }
+
+  public static Bound get(ByteReader in) {
+    var _ = in.getLength();
+    long min = getMin(in);
+    long max = getMax(in);
+    Decline outside = declineFor(reason(in));
+    String absent = reason(in);
+    return new Bound(
+        min, max, outside, absent.isEmpty() ? null : declineFor(absent), in.getByte() != 0);
+  }
+
+  /** Reads a bound without its reasons, and narrows what the key's counter may come to. */
+  static void narrow(FlatKey key, ByteReader in) {
+    var _ = in.getLength();
+    long min = getMin(in);
+    long max = getMax(in);
+    var _ = in.skip(in.getLength());
+    key.narrow(min, max, in.getLength() > 0);
+  }
+
+  private static long getMin(ByteReader in) {
+    return in.getNumber() + Long.MIN_VALUE;
+  }
+
+  private static long getMax(ByteReader in) {
+    return Long.MAX_VALUE - in.getNumber();
+  }
+
+  private static String reason(ByteReader in) {
+    return Bytes.wrap(in.getBytes(in.getLength())).asUtf8();
+  }
+
+  private static Decline declineFor(String reason) {
+    return reason.equals(Bound.OVERFLOW.reason()) ? Bound.OVERFLOW : new Decline(reason);
+  }
+}

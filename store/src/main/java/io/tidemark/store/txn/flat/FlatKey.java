@@ -1,0 +1,247 @@
+package io.tidemark.store.txn.flat;
+
+import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.LedgerTime;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.Stamp;
+import io.tidemark.store.data.VersionSlice;
+import io.tidemark.store.window.StoredKey;
+import io.tidemark.store.window.Window;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One key of a {@link FlatRun}: what the run read of it and would write to it. It points into the
+ * run's bytes, and is reused for the next run.
+ */
+public final class FlatKey {
+  private static final int READS = RunFormat.READS_VALUE | RunFormat.READS_VERSION;
+
+  private final ByteSlice key = new ByteSlice();
+  private final ByteSlice value = new ByteSlice();
+  private final VersionSlice prior = new VersionSlice();
+
+  /** The value that the run started from: the fetched one, or one that its rerun predicted. */
+  private final ByteSlice seen = new ByteSlice();
+
+  private int flags;
+  private int hash;
+  private int dateOffset;
+  private boolean isAppended;
+  private boolean wasWrittenSince;
+
+  private long delta;
+
+  /** Where in the array the list of the adds' bounds starts. */
+  private int boundsAt;
+
+  // What all of those bounds together allow.
+  private long min;
+  private long max;
+  private boolean mustExist;
+
+  /** The counter after the adds. Set by {@link #resolve}. */
+  private long total;
+
+  FlatKey() {}
+
+  /** The stored key. */
+  public ByteSlice key() {
+    return key;
+  }
+
+  /** The hash of the key, unless it {@link #isAppended}. */
+  public int hash() {
+    return hash;
+  }
+
+  public StoredKey toStoredKey() {
+    return new StoredKey(key.toArray());
+  }
+
+  public boolean isRead() {
+    return has(READS);
+  }
+
+  public boolean isWrite() {
+    return has(RunFormat.SET | RunFormat.ADD);
+  }
+
+  /** Whether it is a new row of a record table, whose key still lacks its sequence number. */
+  public boolean isAppended() {
+    return isAppended;
+  }
+
+  /** Where the transaction's date belongs in the value, or {@link KeyAccess#UNDATED}. */
+  public int dateOffset() {
+    return dateOffset;
+  }
+
+  /** The key in the run's snapshot, and after {@link #catchUp} the key as it is now. */
+  public VersionSlice prior() {
+    return prior;
+  }
+
+  /** False after a blind write, unless the window has the key. */
+  public boolean isPriorKnown() {
+    return wasWrittenSince || has(RunFormat.FETCHED);
+  }
+
+  /**
+   * What the transaction leaves under the key, once it has been resolved.
+   *
+   * @param counter eight bytes of the caller's, which get the sum if there are adds
+   */
+  public ByteSlice written(ByteSlice counter) {
+    if (!hasAdd()) {
+      return value;
+    }
+    ByteWriter.LONG.set(counter.array(), counter.offset(), total);
+    return counter;
+  }
+
+  /** Takes the key's newest write after the run's version as its prior, if there is one. */
+  void catchUp(Window window, long runSeqno) {
+    wasWrittenSince = !isAppended && window.findAbove(key, hash, runSeqno, prior);
+  }
+
+  /** Whether what the run read is still so, as of the last {@link #catchUp}. */
+  boolean isCurrent() {
+    // An absent key has no version, so a delete leaves it as it was.
+    boolean wasAbsent = has(RunFormat.FETCHED) && !has(RunFormat.FOUND);
+    return !isRead()
+        || (!(wasWrittenSince && has(RunFormat.READS_VERSION) && !wasAbsent)
+            && seen.matches(prior));
+  }
+
+  boolean hasAdd() {
+    return has(RunFormat.ADD);
+  }
+
+  /** Whether any adds come to the sum that the run could foresee. */
+  boolean addsToWhatWasSeen() {
+    return !hasAdd() || has(RunFormat.SET) || seen.matches(prior);
+  }
+
+  /** Sums the adds and the prior, and returns false if that fails or breaks a bound. */
+  boolean resolve() {
+    return addTo(base());
+  }
+
+  /** The same, if the key is going to be as the run saw it. */
+  boolean predict() {
+    return addTo(has(RunFormat.SET) ? value : seen);
+  }
+
+  private boolean addTo(ByteSlice base) {
+    if (base.isAbsent() ? mustExist : base.length() != Long.BYTES) {
+      return false;
+    }
+    long before = base.isAbsent() ? 0 : base.asLong();
+    total = before + delta;
+    return !Counters.overflows(before, delta) && total >= min && total <= max;
+  }
+
+  /** What the adds start from. */
+  ByteSlice base() {
+    return has(RunFormat.SET) ? value : prior;
+  }
+
+  long delta() {
+    return delta;
+  }
+
+  /** The bounds of the adds with their reasons, in the order in which they are checked. */
+  List<Bound> bounds(ByteSlice run) {
+    List<Bound> bounds = new ArrayList<>();
+    ByteReader in = new ByteReader().reset(run.array(), boundsAt, run.end() - boundsAt);
+    for (var bound = new ByteReader(); nextBound(in, run, bound); ) {
+      bounds.add(BoundCodec.get(bound));
+    }
+    return bounds;
+  }
+
+  /**
+   * Reads the run's next key.
+   *
+   * @param bound a reader to use as it likes
+   */
+  void read(ByteReader in, ByteSlice run, ByteSlice arguments, ByteReader bound) {
+    flags = (int) in.getNumber();
+    in.getSized(key);
+    isAppended = Stamp.isUnsequenced(key);
+    hash = isAppended ? 0 : StoredKey.hash(key);
+    wasWrittenSince = false;
+    if (has(RunFormat.PUT)) {
+      Delta.get(in, arguments, value);
+    } else {
+      value.setAbsent();
+    }
+    dateOffset =
+        has(RunFormat.DATED)
+            ? in.getInt(value.length() - LedgerTime.DATE_BYTES)
+            : KeyAccess.UNDATED;
+    if (has(RunFormat.FOUND)) {
+      prior.setVersion(in.getNumber(), in.getNumber());
+      Delta.get(in, value, prior);
+    } else {
+      prior.setAbsent();
+    }
+    if (has(RunFormat.PREDICTED)) {
+      in.getSized(seen);
+    } else if (has(RunFormat.PREDICTED_ABSENT)) {
+      seen.setAbsent();
+    } else {
+      seen.set(prior);
+    }
+    if (hasAdd()) {
+      readAdds(in, run, bound);
+    }
+  }
+
+  void narrow(long boundMin, long boundMax, boolean boundMustExist) {
+    min = Math.max(min, boundMin);
+    max = Math.min(max, boundMax);
+    mustExist |= boundMustExist;
+  }
+
+  /** Lets go of the run's bytes and the window's. */
+  void clear() {
+    key.setAbsent();
+    value.setAbsent();
+    prior.setAbsent();
+    seen.setAbsent();
+  }
+
+  private void readAdds(ByteReader in, ByteSlice run, ByteReader bound) {
+    delta = in.getSigned();
+    boundsAt = in.position();
+    min = Long.MIN_VALUE;
+    max = Long.MAX_VALUE;
+    mustExist = false;
+    while (nextBound(in, run, bound)) {
+      BoundCodec.narrow(this, bound);
+    }
+  }
+
+  /** Points {@code bound} at the bytes of the next bound in the list, if there is one. */
+  private static boolean nextBound(ByteReader list, ByteSlice run, ByteReader bound) {
+    int offset = list.getInt(run.length());
+    if (offset == RunFormat.NO_MORE_BOUNDS) {
+      return false;
+    }
+    int at = run.offset() + offset;
+    if (offset == RunFormat.NEW_BOUND) {
+      at = list.position();
+      var _ = list.skip(list.getLength());
+    }
+    bound.reset(run.array(), at, run.end() - at);
+    return true;
+  }
+
+  private boolean has(int anyOf) {
+    return (flags & anyOf) != 0;
+  }
+}

@@ -1,0 +1,269 @@
+package io.tidemark.store.txn.flat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Principal;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.EnvelopeSlices;
+import io.tidemark.store.data.FormatException;
+import io.tidemark.store.data.Verdict;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
+import io.tidemark.store.window.StoredKey;
+import io.tidemark.store.window.Window;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a run's bytes where they lie, and validates its keys against the window. One thread reuses
+ * it for run after run, so that an ordinary run makes no garbage.
+ */
+public final class FlatRun {
+  /** The readers of so many keys are kept for the next run. */
+  private static final int KEPT_KEYS = 64;
+
+  private final ByteReader in = new ByteReader();
+  private final ByteReader boundReader = new ByteReader();
+  private final ByteSlice bytes = new ByteSlice();
+  private final EnvelopeSlices envelope = new EnvelopeSlices();
+  private final ByteSlice requestKey = new ByteSlice();
+  private final ByteSlice body = new ByteSlice();
+  private final ByteSlice arguments = new ByteSlice();
+  private final ByteSlice restOfCall = new ByteSlice();
+  private FlatKey[] keys = {};
+  private int keyCount;
+
+  /** How many of the readers may still point into some run. */
+  private int usedKeys;
+
+  private long term;
+  private long seqno;
+  private long expiryMillis;
+  private long earliestMillis;
+  private long runNanos;
+  private int requestHash;
+  private int verdictCode;
+
+  /** Reads a run that this process made. */
+  @CanIgnoreReturnValue
+  public FlatRun open(byte[] run) {
+    var _ = start(run, 0, run.length);
+    read();
+    return this;
+  }
+
+  /** Reads another node's run. Returns false unless the program with this code encoded it. */
+  public boolean tryOpen(byte[] array, int offset, int length, long code) {
+    try {
+      if (start(array, offset, length) != code) {
+        return false;
+      }
+      read();
+      return isTransaction() && in.remaining() == 0;
+    } catch (FormatException | IndexOutOfBoundsException malformed) {
+      return false;
+    }
+  }
+
+  /** Lets go of all bytes that it has read. */
+  public void clear() {
+    for (int i = 0; i < usedKeys; i++) {
+      keys[i].clear();
+    }
+    if (keys.length > KEPT_KEYS) {
+      keys = Arrays.copyOf(keys, KEPT_KEYS);
+    }
+    usedKeys = 0;
+    keyCount = 0;
+    envelope.clear();
+    requestKey.setAbsent();
+    body.setAbsent();
+    arguments.setAbsent();
+    restOfCall.setAbsent();
+    bytes.setAbsent();
+    in.reset(bytes.array(), 0, 0);
+    boundReader.reset(bytes.array(), 0, 0);
+  }
+
+  public ByteSlice bytes() {
+    return bytes;
+  }
+
+  /** This and {@link #seqno} give the version on which it ran. */
+  public long term() {
+    return term;
+  }
+
+  public long seqno() {
+    return seqno;
+  }
+
+  /** The wall time from which on the run no longer holds. */
+  public long expiryMillis() {
+    return expiryMillis;
+  }
+
+  /** The run holds only if it gets this date or a later one. */
+  public long earliestMillis() {
+    return earliestMillis;
+  }
+
+  public long runNanos() {
+    return runNanos;
+  }
+
+  /** False for a refusal or a duplicate, which the sequencer only delivers. */
+  public boolean isTransaction() {
+    return verdictCode != RunFormat.NO_VERDICT;
+  }
+
+  public Verdict verdict() {
+    return Verdict.ofCode(verdictCode);
+  }
+
+  /** The result that the run came to. */
+  public ByteSlice body() {
+    return body;
+  }
+
+  public EnvelopeSlices envelope() {
+    return envelope;
+  }
+
+  /** The key of the row that remembers the request. Absent if the run writes none. */
+  public ByteSlice requestKey() {
+    return requestKey;
+  }
+
+  public int requestHash() {
+    return requestHash;
+  }
+
+  /** Makes it a run without a request ID, as that belongs to an earlier attempt that only read. */
+  public void dropRequestId() {
+    requestKey.setAbsent();
+    envelope.packedId.setAbsent();
+  }
+
+  /** The request, if it came along with the run. */
+  public @Nullable Request call(Principal caller) {
+    if (arguments.isAbsent()) {
+      return null;
+    }
+    var rest = new ByteReader(restOfCall.toArray());
+    Bytes requestId = Bytes.wrap(rest.getBytes(rest.getLength()));
+    return new Request(
+        caller,
+        requestId.isEmpty() ? null : requestId,
+        rest.getNumber(),
+        new Operation.Call(envelope.procedure.asUtf8(), Bytes.wrap(arguments.toArray())),
+        Bytes.wrap(rest.getBytes(rest.getLength())).asUtf8());
+  }
+
+  public int keyCount() {
+    return keyCount;
+  }
+
+  public FlatKey key(int index) {
+    return keys[index];
+  }
+
+  public Stream<FlatKey> keys() {
+    return Arrays.stream(keys, 0, keyCount);
+  }
+
+  /**
+   * Brings each key's prior up to date, until it meets one whose read no longer holds. The window
+   * must have every write since the run's version.
+   */
+  public @Nullable FlatKey findStaleRead(Window window) {
+    for (int i = 0; i < keyCount; i++) {
+      FlatKey key = keys[i];
+      key.catchUp(window, seqno);
+      if (!key.isCurrent()) {
+        return key;
+      }
+    }
+    return null;
+  }
+
+  /** Adds to the priors. If it returns false, {@link FailedAdds} says why. */
+  public boolean resolveAdds() {
+    for (int i = 0; i < keyCount; i++) {
+      if (keys[i].hasAdd() && !keys[i].resolve()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds to the values that the run saw, and returns false if that breaks a bound. */
+  public boolean predictAdds() {
+    return keys().allMatch(key -> !key.hasAdd() || key.predict());
+  }
+
+  /** Whether each add came to the sum that the run could foresee. */
+  public boolean addedToWhatWasSeen() {
+    return keys().allMatch(FlatKey::addsToWhatWasSeen);
+  }
+
+  /** Returns the run's code. */
+  private long start(byte[] array, int offset, int length) {
+    bytes.set(array, offset, length);
+    keyCount = 0;
+    return in.reset(array, offset, length).getNumber();
+  }
+
+  private void read() {
+    term = in.getNumber();
+    seqno = in.getNumber();
+    envelope.millis = in.getNumber();
+    long lifeMillis = in.getNumber();
+    expiryMillis = lifeMillis == 0 ? RunHeader.NEVER : envelope.millis + lifeMillis;
+    earliestMillis = in.getNumber();
+    runNanos = in.getNumber();
+    readEnvelope();
+    if (in.getByte() == RunFormat.WITH_CALL) {
+      in.getSized(arguments);
+      in.getSized(restOfCall);
+    } else {
+      arguments.setAbsent();
+    }
+    int count = in.getLength();
+    if (count > keys.length) {
+      growTo(count);
+    }
+    usedKeys = Math.max(usedKeys, count);
+    for (int i = 0; i < count; i++) {
+      keys[i].read(in, bytes, arguments, boundReader);
+    }
+    keyCount = count;
+  }
+
+  private void readEnvelope() {
+    envelope.role = in.getByte();
+    in.getSized(envelope.caller);
+    verdictCode = in.getByte();
+    in.getSized(envelope.procedure);
+    in.getSized(envelope.packedId);
+    if (envelope.packedId.length() == 0) {
+      envelope.fingerprint = 0;
+      requestKey.setAbsent();
+    } else {
+      envelope.fingerprint = in.getLong();
+      in.getSized(requestKey);
+      requestHash = StoredKey.hash(requestKey);
+    }
+    in.getSized(body);
+  }
+
+  private void growTo(int count) {
+    int had = keys.length;
+    keys = Arrays.copyOf(keys, count);
+    for (int i = had; i < count; i++) {
+      keys[i] = new FlatKey();
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.tidemark.store.txn.flat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Bound;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.window.StoredKey;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one run of a transaction has to do with one key. It changes while the procedure runs,
+ * and {@link RunWriter} then writes it down.
+ */
+public final class KeyAccess {
+  /** What must be unchanged for the transaction to stand. */
+  public enum Dependence {
+    NONE,
+    VALUE,
+    VERSION
+  }
+
+  public static final int UNDATED = -1;
+
+  private static final int LARGE_BYTES = 64;
+
+  public final StoredKey key;
+  public Dependence dependence = Dependence.NONE;
+
+  /** Whether {@link #fetched} has been looked up. A blind write may skip that. */
+  public boolean isFetched;
+
+  /** The key in the run's snapshot. */
+  public @Nullable Versioned fetched;
+
+  /** The value that the run started from: the fetched one, or one that a rerun predicts. */
+  public byte @Nullable [] seen;
+
+  /** Whether the run put {@link #value}, or deleted the key if that is null. */
+  public boolean isSet;
+
+  public byte @Nullable [] value;
+
+  /** Where the sequencer writes the transaction's date into {@link #value}, if anywhere. */
+  public int dateOffset = UNDATED;
+
+  private long delta;
+  private @Nullable Bound bound;
+  private @Nullable Set<Bound> otherBounds;
+
+  public KeyAccess(StoredKey key) {
+    this.key = key;
+  }
+
+  /** Names a stored key for an error message. */
+  public static String describe(byte[] key) {
+    return "key " + Space.userKey(key) + " of " + Space.ofKey(key).name();
+  }
+
+  public boolean isRead() {
+    return dependence != Dependence.NONE;
+  }
+
+  public boolean isWrite() {
+    return isSet || hasAdd();
+  }
+
+  public boolean hasAdd() {
+    return bound != null;
+  }
+
+  /** The sum of the adds. */
+  public long delta() {
+    return delta;
+  }
+
+  Bound firstBound() {
+    return Objects.requireNonNull(bound);
+  }
+
+  /** The other bounds of the adds, in the order in which they are checked. */
+  Set<Bound> otherBounds() {
+    return otherBounds == null ? Collections.emptySet() : otherBounds;
+  }
+
+  /**
+   * Lets go of a large fetched value. The run then stands only if the key is not written at all.
+   */
+  public void forgetLargeValue() {
+    if (fetched != null
+        && fetched.value().length > LARGE_BYTES
+        && Arrays.equals(seen, fetched.value())) {
+      dependence = isRead() ? Dependence.VERSION : Dependence.NONE;
+      isFetched = false;
+      fetched = null;
+      seen = null;
+    }
+  }
+
+  public void set(byte @Nullable [] newValue) {
+    dropWrites();
+    isSet = true;
+    value = newValue;
+  }
+
+  public void dropWrites() {
+    isSet = false;
+    value = null;
+    dateOffset = UNDATED;
+    delta = 0;
+    bound = null;
+    otherBounds = null;
+  }
+
+  public void add(long amount, Bound limit) {
+    Counters.numberIn(isSet ? value : seen, key.bytes()); // Refuses now what the sequencer would.
+    delta = Counters.sum(delta, amount);
+    if (bound == null) {
+      bound = limit;
+    } else if (!bound.equals(limit)) {
+      if (otherBounds == null) {
+        otherBounds = new LinkedHashSet<>();
+      }
+      otherBounds.add(limit);
+    }
+  }
+
+  /** The value after this run's writes if it was {@code before}, with no bound checked. */
+  public byte @Nullable [] after(byte @Nullable [] before) {
+    byte[] base = isSet ? value : before;
+    return hasAdd()
+        ? Bytes.ofLong(Counters.sum(Counters.numberIn(base, key.bytes()), delta)).array()
+        : base;
+  }
+
+  /** Throws the decline, if the adds break a bound when they start from what the run has seen. */
+  public void requireWithinBounds() {
+    List<Bound> bounds = Stream.concat(Stream.of(firstBound()), otherBounds().stream()).toList();
+    Counters.requireWithin(bounds, key.bytes(), isSet ? value : seen, delta);
+  }
+}

@@ -1,0 +1,186 @@
+package io.tidemark.store.txn.flat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Bound;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one run in the {@link RunFormat}. */
+public final class RunWriter {
+  /** A larger run is of no use to the leader, which would have done better with the request. */
+  private static final int MOST_SHIPPED_BYTES = 32 << 10;
+
+  /** A fetched value that takes more is not shipped. The log could make no use of it either. */
+  private static final int MOST_FETCHED_BYTES = 96;
+
+  /** A bound that is among the last so many distinct ones is not spelt out again. */
+  private static final int RECENT_BOUNDS = 4;
+
+  private static final byte[] NOTHING = new byte[0];
+
+  private final ByteWriter out;
+  private final int start;
+  private final boolean isShipped;
+  private final @Nullable Bound[] recentBounds = new Bound[RECENT_BOUNDS];
+  private final int[] recentBoundOffsets = new int[RECENT_BOUNDS];
+  private int bounds;
+
+  private RunWriter(ByteWriter out, boolean isShipped) {
+    this.out = out;
+    this.start = out.size();
+    this.isShipped = isShipped;
+  }
+
+  /** Appends a run for the sequencer of this process. */
+  public static void putLocal(RunHeader header, List<KeyAccess> accesses, ByteWriter out) {
+    var writer = new RunWriter(out, false);
+    writer.putHeader(header, null);
+    out.putNumber(accesses.size());
+    for (int i = 0; i < accesses.size(); i++) {
+      writer.putKey(accesses.get(i), NOTHING);
+    }
+  }
+
+  /**
+   * Appends a run for another node. A large fetched value that differs by much from the new one
+   * stays behind, and the run then stands only if its key is not written at all.
+   *
+   * @param call the request, if the leader may have to run it again
+   * @return false if the bytes are too many. A part of them has then been appended
+   */
+  public static boolean putShipped(
+      RunHeader header, @Nullable Request call, List<KeyAccess> accesses, ByteWriter out) {
+    var writer = new RunWriter(out, true);
+    int mostBytes = out.size() + MOST_SHIPPED_BYTES;
+    byte[] arguments = writer.putHeader(header, call);
+    out.putNumber(accesses.size());
+    long valueBytes = 0;
+    for (int i = 0; i < accesses.size() && out.size() <= mostBytes; i++) {
+      KeyAccess access = accesses.get(i);
+      // Credit is charged by what is sent, so that must not unfold into many times as much.
+      valueBytes += access.value == null ? 0 : access.value.length;
+      writer.putKey(access, valueBytes <= 2L * arguments.length ? arguments : NOTHING);
+    }
+    return out.size() <= mostBytes;
+  }
+
+  /** Returns the arguments that it wrote, if any. */
+  @CanIgnoreReturnValue
+  private byte[] putHeader(RunHeader header, @Nullable Request call) {
+    Envelope envelope = header.envelope();
+    long expiryMillis = header.expiryMillis();
+    out.putNumber(header.code());
+    out.putNumber(header.version().term()).putNumber(header.version().seqno());
+    out.putNumber(envelope.millis());
+    out.putNumber(expiryMillis == RunHeader.NEVER ? 0 : expiryMillis - envelope.millis());
+    out.putNumber(header.earliestMillis()).putNumber(header.runNanos());
+    out.putByte(Envelope.codeOf(envelope.caller().role())).putName(envelope.caller().name());
+    Verdict verdict = header.verdict();
+    out.putByte(verdict == null ? RunFormat.NO_VERDICT : verdict.code());
+    out.putName(verdict == null ? "" : envelope.procedure());
+    put(envelope.packedId().array());
+    if (header.requestKey() != null) {
+      out.putLong(envelope.fingerprint());
+      put(header.requestKey().bytes());
+    }
+    put(header.body().array());
+    if (call == null || !(call.operation() instanceof Operation.Call(_, Bytes arguments))) {
+      out.putByte(0);
+      return NOTHING;
+    }
+    out.putByte(RunFormat.WITH_CALL);
+    put(arguments.array());
+    int rest = out.beginSized();
+    put(Objects.requireNonNullElse(call.requestId(), Bytes.EMPTY).array());
+    out.putNumber(call.firstAttemptMillis());
+    put(Bytes.utf8(call.serial()).array());
+    out.endSized(rest);
+    return arguments.array();
+  }
+
+  private void putKey(KeyAccess access, byte[] arguments) {
+    int keyStart = out.size();
+    int flags = flagsOf(access);
+    out.putNumber(flags);
+    put(access.key.bytes());
+    if (access.value != null) {
+      Delta.put(access.value, arguments, out);
+    }
+    if (access.dateOffset != KeyAccess.UNDATED) {
+      out.putNumber(access.dateOffset);
+    }
+    if (access.fetched != null && !putFetched(access.fetched, access.value)) {
+      access.forgetLargeValue();
+      out.truncate(keyStart);
+      putKey(access, arguments);
+      return;
+    }
+    if ((flags & RunFormat.PREDICTED) != 0) {
+      put(Objects.requireNonNull(access.seen));
+    }
+    if (access.hasAdd()) {
+      out.putSigned(access.delta());
+      putBound(access.firstBound());
+      for (Bound other : access.otherBounds()) {
+        putBound(other);
+      }
+      out.putByte(RunFormat.NO_MORE_BOUNDS);
+    }
+  }
+
+  /** Returns false if the fetched value takes too much to be shipped. */
+  private boolean putFetched(Versioned fetched, byte @Nullable [] value) {
+    int valueStart = out.putNumber(fetched.term()).putNumber(fetched.seqno()).size();
+    Delta.put(fetched.value(), isShipped && value != null ? value : NOTHING, out);
+    return !isShipped || out.size() - valueStart <= MOST_FETCHED_BYTES;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Most bounds are constants, and a miss costs only bytes.
+  private void putBound(Bound bound) {
+    if (bound == Bound.NONE) {
+      return;
+    }
+    for (int i = 0; i < RECENT_BOUNDS; i++) {
+      if (recentBounds[i] == bound) {
+        out.putNumber(recentBoundOffsets[i]);
+        return;
+      }
+    }
+    int slot = bounds++ % RECENT_BOUNDS;
+    recentBounds[slot] = bound;
+    recentBoundOffsets[slot] = out.putByte(RunFormat.NEW_BOUND).size() - start;
+    BoundCodec.put(bound, out);
+  }
+
+  private static int flagsOf(KeyAccess access) {
+    int flags =
+        switch (access.dependence) {
+          case NONE -> 0;
+          case VALUE -> RunFormat.READS_VALUE;
+          case VERSION -> RunFormat.READS_VERSION;
+        };
+    if (!Arrays.equals(access.seen, access.fetched == null ? null : access.fetched.value())) {
+      flags |= access.seen == null ? RunFormat.PREDICTED_ABSENT : RunFormat.PREDICTED;
+    }
+    return flags
+        | (access.isFetched ? RunFormat.FETCHED : 0)
+        | (access.fetched != null ? RunFormat.FOUND : 0)
+        | (access.isSet ? RunFormat.SET : 0)
+        | (access.value != null ? RunFormat.PUT : 0)
+        | (access.hasAdd() ? RunFormat.ADD : 0)
+        | (access.dateOffset != KeyAccess.UNDATED ? RunFormat.DATED : 0);
+  }
+
+  private void put(byte[] bytes) {
+    out.putSized(bytes, 0, bytes.length);
+  }
+}

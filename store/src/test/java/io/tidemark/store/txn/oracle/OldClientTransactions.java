@@ -1,0 +1,115 @@
+package io.tidemark.store.txn.oracle;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.ReadRule;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.rights.Rights;
+import io.tidemark.store.rights.RuleReader;
+import io.tidemark.store.txn.Mutation;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.window.Span;
+import io.tidemark.store.window.StoredKey;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Runs client transactions. The client's reads are repeated on a fresh snapshot and compared by
+ * version, so it does not matter how old the client's own snapshot is, or whether it was undone.
+ */
+public final class OldClientTransactions {
+  /** About the time after which a client near the leader can read the write that beat it. */
+  private static final Duration CONFLICT_WAIT = Duration.ofMillis(2);
+
+  private OldClientTransactions() {}
+
+  public static TidemarkException conflict(byte[] key) {
+    String message = OldKeyAccess.describe(key) + " has changed since it was read; read it again";
+    return new TidemarkException(ErrorCode.CONFLICT, message, CONFLICT_WAIT, null);
+  }
+
+  static void run(Operation.Commit commit, OldTransactionContext context, Snapshot snapshot) {
+    Principal caller = context.caller();
+    Catalog catalog = context.catalog();
+    commit.mutations().forEach(mutation -> requireWritable(catalog, caller, mutation));
+    Set<StoredKey> keysRead = new HashSet<>();
+    for (Operation.Read read : commit.reads()) {
+      requireReadable(catalog, caller, read.table(), read.key(), snapshot);
+      StoredKey key = catalog.stored(read.table()).key(read.key());
+      Versioned now = context.readWriteSet().read(key);
+      if (!Objects.equals(read.version(), now == null ? null : now.version())) {
+        throw lost(context, key);
+      }
+      keysRead.add(key);
+    }
+    for (Operation.Range range : commit.ranges()) {
+      Span span = catalog.stored(range.table()).span(range.keys());
+      requireReadable(catalog, caller, range.table(), range.keys().enclosingPrefix(), snapshot);
+      try (Cursor rows = context.readWriteSet().dependOn(span)) {
+        while (rows.next()) {
+          context.step();
+          if (!keysRead.contains(new StoredKey(rows.key()))) {
+            throw lost(context, new StoredKey(rows.key()));
+          }
+        }
+      }
+    }
+    mutate(commit.mutations(), context);
+  }
+
+  static void mutate(List<Mutation> mutations, OldTransactionContext context) {
+    for (Mutation mutation : mutations) {
+      Table table = context.catalog().table(mutation.table());
+      switch (mutation) {
+        case Mutation.Put put -> context.put(table, put.key(), put.value());
+        case Mutation.Delete delete -> context.delete(table, delete.key());
+        case Mutation.Add add -> context.add(table, add.key(), add.delta(), add.bound());
+      }
+    }
+  }
+
+  private static TidemarkException lost(OldTransactionContext context, StoredKey key) {
+    context.noteLoss(key);
+    return conflict(key.bytes());
+  }
+
+  private static void requireWritable(Catalog catalog, Principal caller, Mutation mutation) {
+    if (catalog.isReserved(mutation.table())) {
+      throw TidemarkException.forbidden(
+          "table %s belongs to an application or to the server, and takes no raw writes"
+              .formatted(Bytes.utf8(mutation.table())));
+    }
+    if (caller.role() != Role.ADMIN && !caller.owns(mutation.key())) {
+      throw TidemarkException.forbidden(
+          "%s may not write key %s: a member writes the keys that start with its name and a slash"
+              .formatted(caller.name(), mutation.key()));
+    }
+  }
+
+  /** A read set must be readable, or a conflict would tell of keys that are not the caller's. */
+  private static void requireReadable(
+      Catalog catalog, Principal caller, String table, Bytes key, Snapshot snapshot) {
+    if (caller.readsEverything()) {
+      return;
+    }
+    ReadRule rule = catalog.table(table).readRule();
+    var rights = new RuleReader(catalog, snapshot);
+    if (!rule.allows(caller, key, rights)) {
+      throw TidemarkException.forbidden(
+          "%s may not read %s of table %s".formatted(caller.name(), key, table));
+    }
+    if (!rule.allows(caller, key, rights.committed())) {
+      throw Rights.beingChanged(caller);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.store.txn.oracle;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.txn.TransactionOptions;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times one run's reads of the store, to tell a procedure that is too slow from a disk that has
+ * stalled. The first is the request's final answer, and the second says nothing of the request. The
+ * run's thread reads through it, and any thread may ask for its verdict.
+ */
+public final class OldReadTimer {
+  /** A read that takes longer is a stall. A working disk is slow only by the number of reads. */
+  private static final long STALL_NANOS = 50_000_000;
+
+  private static final long IDLE = Long.MIN_VALUE;
+
+  private final TransactionOptions options;
+  private volatile long readingSinceNanos = IDLE;
+  private volatile long stalledNanos;
+
+  public OldReadTimer(TransactionOptions options) {
+    this.options = options;
+  }
+
+  /** The refusal of a run that is past its time limit. */
+  public TidemarkException overdue(String what) {
+    long sinceNanos = readingSinceNanos;
+    long stalled = stalledNanos + (sinceNanos == IDLE ? 0 : stallSince(sinceNanos));
+    return stalled > options.timeLimit().toNanos() / 2
+        ? TidemarkException.unavailable("this node's disk stalled under " + what)
+        : new TidemarkException(
+            ErrorCode.PROCEDURE_FAILED,
+            "%s ran past its limit of %s ms".formatted(what, options.timeLimit().toMillis()));
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  public // Only the run's thread writes it.
+  <V extends @Nullable Object> V time(Supplier<V> read) {
+    long sinceNanos = options.nanoClock().getAsLong();
+    readingSinceNanos = sinceNanos;
+    try {
+      return read.get();
+    } finally {
+      long stall = stallSince(sinceNanos);
+      if (stall > 0) {
+        stalledNanos += stall;
+      }
+      readingSinceNanos = IDLE;
+    }
+  }
+
+  public Cursor timed(Supplier<Cursor> open) {
+    Cursor rows = time(open);
+    return new Cursor() {
+      @Override
+      public boolean next() {
+        return time(rows::next);
+      }
+
+      @Override
+      public byte[] key() {
+        return rows.key();
+      }
+
+      @Override
+      public Versioned value() {
+        return rows.value();
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
+  }
+
+  private long stallSince(long sinceNanos) {
+    long nanos = options.nanoClock().getAsLong() - sinceNanos;
+    return nanos > STALL_NANOS ? nanos : 0;
+  }
+}

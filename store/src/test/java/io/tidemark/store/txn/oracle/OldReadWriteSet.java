@@ -1,0 +1,422 @@
+package io.tidemark.store.txn.oracle;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Limits;
+import io.tidemark.api.Order;
+import io.tidemark.store.IndexSpace;
+import io.tidemark.store.OverlayCursor;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.StoredReader;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.txn.oracle.OldKeyAccess.Dependence;
+import io.tidemark.store.window.SettingsCache;
+import io.tidemark.store.window.Span;
+import io.tidemark.store.window.StoredKey;
+import io.tidemark.store.window.WindowView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored keys and ranges that one run reads and writes, within the limits. As a reader it shows
+ * the snapshot with the run's own writes on top, and makes the run depend on the versions it shows.
+ */
+final class OldReadWriteSet implements StoredReader {
+  static final long MAX_READ_BYTES = 64L << 20;
+
+  /** Of what a run read, it takes about this much along into the sequencer's queue. */
+  private static final long KEPT_BYTES = 16 << 10;
+
+  /** Up to this many keys are searched in a row, which is quicker than building a map. */
+  private static final int FEW_KEYS = 12;
+
+  /** The version that a transaction's own writes show: it has no ID yet. Not that of a deletion. */
+  private static final long OWN_SEQNO = Long.MAX_VALUE;
+
+  /** An error, so that a procedure's own handlers let it pass. */
+  private static final class Stop extends Error {
+    private static final long serialVersionUID = 1;
+
+    Stop() {
+      super("only the leader runs a procedure that reads a range", null, false, false);
+    }
+  }
+
+  private final Snapshot snapshot;
+  private final OldReadTimer reads;
+  private final OldPredictedWrites predicted;
+  private final Runnable onProgress;
+  private final List<OldKeyAccess> accesses = new ArrayList<>(8);
+  private final List<Span> ranges = new ArrayList<>();
+  private final List<Span> asked = new ArrayList<>();
+  private @Nullable Map<StoredKey, OldKeyAccess> byKey;
+
+  /** The keys read, with repeats until there are so many that it matters. */
+  private Collection<StoredKey> keysRead = new ArrayList<>();
+
+  /** The values of scanned rows, which no access holds. */
+  private final List<byte[]> scannedValues = new ArrayList<>();
+
+  private boolean stopsAtRanges;
+  private long bytesRead;
+  private int keysWritten;
+  private long bytesWritten;
+  private boolean validated = true;
+
+  /**
+   * Starts with nothing read or written.
+   *
+   * @param predicted the writes of the runs ahead of this one in a rerun, not yet sequenced
+   * @param onProgress called for each row of a scan, so that a long one can be stopped
+   */
+  OldReadWriteSet(
+      Snapshot snapshot, OldReadTimer reads, OldPredictedWrites predicted, Runnable onProgress) {
+    this.snapshot = snapshot;
+    this.reads = reads;
+    this.predicted = predicted;
+    this.onProgress = onProgress;
+  }
+
+  List<OldKeyAccess> accesses() {
+    return accesses;
+  }
+
+  List<Span> ranges() {
+    return ranges;
+  }
+
+  /** The ranges to the ends that were asked for. */
+  List<Span> asked() {
+    return asked;
+  }
+
+  /** Whether these bytes are a value that the run read, or the end of one. */
+  boolean showed(Bytes bytes) {
+    byte[] end = bytes.array();
+    return Stream.concat(scannedValues.stream(), accesses.stream().map(access -> access.seen))
+        .anyMatch(
+            value ->
+                value != null
+                    && value.length >= end.length
+                    && (end.length > 0 || value.length == 0)
+                    && Arrays.equals(
+                        value, value.length - end.length, value.length, end, 0, end.length));
+  }
+
+  /** Ends the run. A small request can read a lot, and thousands of them may wait at once. */
+  void shrink() {
+    if (bytesRead > KEPT_BYTES) {
+      accesses.forEach(OldKeyAccess::forgetLargeValue);
+    }
+  }
+
+  /** Reads a value. The run stands as long as the value does, whoever rewrites it meanwhile. */
+  byte @Nullable [] value(StoredKey key) {
+    if (SettingsCache.covers(key.bytes(), 0, key.bytes().length) && known(key) == null) {
+      // The sequencer checks all settings at once.
+      Versioned setting = reads.time(() -> snapshot.readSetting(key));
+      return setting == null ? null : setting.value();
+    }
+    OldKeyAccess access = access(key);
+    if (!access.isSet) {
+      depend(access, Dependence.VALUE);
+    }
+    return access.after(access.seen);
+  }
+
+  @Override
+  public @Nullable Versioned read(StoredKey key) {
+    OldKeyAccess access = access(key);
+    boolean isForecast = predicted.find(key) != null;
+    if (!access.isSet) {
+      depend(access, isForecast ? Dependence.VALUE : Dependence.VERSION);
+    }
+    if (access.isWrite()) {
+      return WindowView.valueOf(ownVersion(access));
+    }
+    return isForecast ? WindowView.valueOf(OldPredictedWrites.shown(access.seen)) : access.fetched;
+  }
+
+  @Override
+  public Cursor cursor(Span span, Order order) {
+    return tracked(span, span, order);
+  }
+
+  @Override
+  public Cursor frozenCursor(Span span, Order order) {
+    return tracked(span, Span.of(span.space()), order);
+  }
+
+  private Cursor tracked(Span span, Span askedFor, Order order) {
+    if (stopsAtRanges) {
+      dependOn(span, span);
+      throw new Stop();
+    }
+    NavigableMap<byte[], Versioned> own = new TreeMap<>(Arrays::compareUnsigned);
+    for (OldKeyAccess access : accesses) {
+      if (access.isWrite() && span.contains(Bytes.wrap(access.key.bytes()))) {
+        if (!access.isSet) {
+          depend(access, Dependence.VALUE);
+        }
+        own.put(access.key.bytes(), ownVersion(access));
+      }
+    }
+    var rows =
+        new OverlayCursor(
+            rowsBefore(span, order), OverlayCursor.keysOf(own, order), order, own::get);
+    return new Tracked(span, askedFor, order, rows);
+  }
+
+  /** Makes the run depend on the whole span, and shows its rows without counting them as read. */
+  Cursor dependOn(Span span) {
+    dependOn(span, span);
+    return rowsBefore(span, Order.FORWARD);
+  }
+
+  private Cursor rowsBefore(Span span, Order order) {
+    predicted.requireKnown(span);
+    return predicted.over(reads.timed(() -> snapshot.cursor(span, order)), span, order);
+  }
+
+  /** For a run that is of no use if it reads a range, and so is stopped before it does. */
+  void stopAtRanges() {
+    stopsAtRanges = true;
+  }
+
+  boolean wasStopped() {
+    return stopsAtRanges && !ranges.isEmpty();
+  }
+
+  /** For a run that no sequencer will check. Its ranges need no noting, and so have no limit. */
+  void neverValidate() {
+    validated = false;
+  }
+
+  /** From now on, a write to a key in {@code read} makes the run stale. */
+  private void dependOn(Span read, Span askedFor) {
+    if (!validated) {
+      return;
+    }
+    ranges.add(read);
+    asked.add(askedFor);
+    if (ranges.size() > Limits.TRANSACTION_RANGES) {
+      joinRanges();
+      Limits.require("the number of ranges read", ranges.size(), Limits.TRANSACTION_RANGES);
+    }
+  }
+
+  /**
+   * Depends on all that was asked for, which is more than was read and so is safe. The many probes
+   * of one search then count as one range.
+   */
+  private void joinRanges() {
+    asked.sort(Comparator.comparing(Span::from));
+    ranges.clear();
+    for (Span span : asked) {
+      if (ranges.isEmpty() || ranges.getLast().to().compareTo(span.from()) <= 0) {
+        ranges.add(span);
+      } else if (ranges.getLast().to().compareTo(span.to()) < 0) {
+        ranges.add(new Span(ranges.removeLast().from(), span.to()));
+      }
+    }
+    asked.clear();
+    asked.addAll(ranges);
+  }
+
+  /**
+   * Puts a value, or deletes the key if it is null.
+   *
+   * @param fetchPrior whether to look up what it replaces, which spares every replica that read
+   */
+  void set(StoredKey key, byte @Nullable [] value, boolean fetchPrior) {
+    OldKeyAccess access = access(key);
+    if (access.hasAdd()) {
+      // The add is about to be overwritten, so this is the last moment to check its bound.
+      value(key);
+      access.resolve(access.seen);
+    }
+    countWrite(access, value == null ? 0 : value.length);
+    access.set(value);
+    if (fetchPrior) {
+      fetch(access);
+    }
+  }
+
+  /**
+   * Puts a key without looking it up, because a row that this run has read shows it to be absent.
+   */
+  @CanIgnoreReturnValue
+  OldKeyAccess insertDerived(StoredKey key, byte[] value) {
+    // If a run ahead of this one removes the key, the snapshot may still have it.
+    if (predicted.find(key) == null) {
+      access(key).isFetched = true;
+    }
+    set(key, value, true);
+    return access(key);
+  }
+
+  /** The key's access, ready for an add. */
+  OldKeyAccess counter(StoredKey key) {
+    OldKeyAccess access = access(key);
+    countWrite(access, Long.BYTES);
+    fetch(access);
+    return access;
+  }
+
+  private void countWrite(OldKeyAccess access, int valueBytes) {
+    if (!access.isWrite()) {
+      Limits.require("the number of keys written", ++keysWritten, Limits.TRANSACTION_KEYS);
+      bytesWritten += access.key.bytes().length;
+    } else {
+      bytesWritten -= access.hasAdd() ? Long.BYTES : length(access.value);
+    }
+    bytesWritten += valueBytes;
+    Limits.require("the size of the writes", bytesWritten, Limits.TRANSACTION_BYTES);
+  }
+
+  private void countKeyRead(StoredKey key) {
+    keysRead.add(key);
+    if (keysRead.size() > Limits.TRANSACTION_KEYS && keysRead instanceof List) {
+      keysRead = new HashSet<>(keysRead);
+    }
+    Limits.require("the number of keys read", keysRead.size(), Limits.TRANSACTION_KEYS);
+  }
+
+  private void countBytesRead(int bytes) {
+    bytesRead += bytes;
+    Limits.require("the size of the reads", bytesRead, MAX_READ_BYTES);
+  }
+
+  private void depend(OldKeyAccess access, Dependence dependence) {
+    fetch(access);
+    if (!access.isRead()) {
+      countKeyRead(access.key);
+    }
+    if (access.dependence != Dependence.VERSION) {
+      access.dependence = dependence;
+    }
+  }
+
+  private void fetch(OldKeyAccess access) {
+    if (!access.isFetched) {
+      OldKeyAccess ahead = predicted.find(access.key);
+      if (ahead != null && ahead.isFetched) {
+        access.fetched = ahead.fetched;
+      } else {
+        access.fetched = reads.time(() -> snapshot.read(access.key));
+      }
+      access.isFetched = true;
+      byte[] stored = access.fetched == null ? null : access.fetched.value();
+      access.seen = ahead == null ? stored : ahead.resolved;
+      countBytesRead(length(stored));
+    }
+  }
+
+  private static Versioned ownVersion(OldKeyAccess access) {
+    byte[] value = access.after(access.seen);
+    return value == null ? WindowView.DELETED : new Versioned(0, OWN_SEQNO, value);
+  }
+
+  private static int length(byte @Nullable [] value) {
+    return value == null ? 0 : value.length;
+  }
+
+  private OldKeyAccess access(StoredKey key) {
+    OldKeyAccess known = known(key);
+    if (known != null) {
+      return known;
+    }
+    OldKeyAccess access = new OldKeyAccess(key);
+    accesses.add(access);
+    if (byKey != null) {
+      byKey.put(key, access);
+    } else if (accesses.size() > FEW_KEYS) {
+      Map<StoredKey, OldKeyAccess> all = new HashMap<>();
+      accesses.forEach(each -> all.put(each.key, each));
+      byKey = all;
+    }
+    return access;
+  }
+
+  private @Nullable OldKeyAccess known(StoredKey key) {
+    return byKey == null ? searchFew(key) : byKey.get(key);
+  }
+
+  private @Nullable OldKeyAccess searchFew(StoredKey key) {
+    for (int i = 0; i < accesses.size(); i++) {
+      if (accesses.get(i).key.equals(key)) {
+        return accesses.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Records the part of a span that was really read: keys past the last row may change freely. */
+  private final class Tracked implements Cursor {
+    private final Span span;
+    private final Span askedFor;
+    private final Order order;
+    private final Cursor rows;
+    private final boolean isIndex;
+    private byte @Nullable [] last;
+    private boolean exhausted;
+
+    Tracked(Span span, Span askedFor, Order order, Cursor rows) {
+      this.askedFor = askedFor;
+      this.order = order;
+      this.span = span;
+      this.rows = rows;
+      this.isIndex = IndexSpace.isIndex(span.space());
+    }
+
+    @Override
+    public boolean next() {
+      onProgress.run();
+      exhausted = !rows.next();
+      if (!exhausted) {
+        last = rows.key();
+        if (!isIndex) { // An entry's row is read next, and counts for both.
+          byte[] value = rows.value().value();
+          countKeyRead(new StoredKey(last));
+          countBytesRead(value.length);
+          scannedValues.add(value);
+        }
+      }
+      return !exhausted;
+    }
+
+    @Override
+    public byte[] key() {
+      return Objects.requireNonNull(last);
+    }
+
+    @Override
+    public Versioned value() {
+      return rows.value();
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+      if (exhausted) {
+        dependOn(span, askedFor);
+      } else if (last != null && order == Order.REVERSE) {
+        dependOn(new Span(Bytes.wrap(last), span.to()), askedFor);
+      } else if (last != null) {
+        dependOn(new Span(span.from(), Bytes.wrap(last).successor()), askedFor);
+      }
+    }
+  }
+}

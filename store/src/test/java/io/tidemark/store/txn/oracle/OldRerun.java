@@ -1,0 +1,117 @@
+package io.tidemark.store.txn.oracle;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.VersionNotYetKnown;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Deferred calls, to be run again at the head, in a row. Each sees the writes that those before it
+ * are about to make, so a hot key takes hundreds of updates for one trip to an executor. A wrong
+ * prediction is caught like any other stale read.
+ *
+ * <p>Call {@link #run} once on an executor thread, then hand this to {@link
+ * io.tidemark.store.txn.oracle.OldSequencer#resume}.
+ */
+public final class OldRerun<T> {
+  /** Others wait for the reserved keys, so no further call is begun after this long. */
+  static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** A run that notices its own time limit has this long to say so. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * The grace of an embedded caller that has yet to begin, or to hand this back. Most likely it
+   * only lacks a carrier. But a pinned waiter may be holding that, or an error may have ended it.
+   */
+  private static final long CALLER_GRACE_NANOS = Duration.ofSeconds(15).toNanos();
+
+  final OldReservation<T> reservation;
+  private final Store store;
+  private final List<OldPrepared<T>> runs = new ArrayList<>();
+  private final BitSet forecastToWrite = new BitSet();
+
+  /**
+   * By the clock that times procedures, which leaves out a pause of the process. A node's rerun is
+   * timed from its sending. An embedded one is timed anew when it begins, and when it ends.
+   */
+  private volatile long dueNanos;
+
+  OldRerun(Store store, OldReservation<T> reservation) {
+    this.store = store;
+    this.reservation = reservation;
+    startTiming(reservation.calls.getFirst().isEmbedded ? CALLER_GRACE_NANOS : GRACE_NANOS);
+  }
+
+  /** The tokens of its calls, in the order in which they run. */
+  public List<T> tokens() {
+    return Lists.transform(calls(), call -> call.token);
+  }
+
+  /** Runs user code and may wait for the disk. Never throws. */
+  public void run() {
+    if (calls().getFirst().isEmbedded) {
+      startTiming(GRACE_NANOS);
+      runCalls();
+      startTiming(CALLER_GRACE_NANOS);
+    } else {
+      runCalls();
+    }
+  }
+
+  private void runCalls() {
+    try (Snapshot snapshot = store.snapshot()) {
+      OldPredictedWrites predicted = new OldPredictedWrites();
+      long nanos = 0;
+      for (int i = 0; i < calls().size() && nanos < TURN_NANOS; i++) {
+        OldAttempt<T> call = calls().get(i);
+        OldPrepared<T> run = call.preparer.runAgain(call, snapshot, predicted);
+        runs.add(run);
+        nanos += run.runNanos;
+        forecastToWrite.set(i, i + 1 < calls().size() && predicted.add(run));
+      }
+    } catch (VersionNotYetKnown mustGoFirst) {
+      // The calls so far stand. That one leads the next rerun, where every row has its version.
+    } catch (TidemarkException noSnapshot) {
+      runs.clear();
+    }
+  }
+
+  private void startTiming(long graceNanos) {
+    OldPreparer preparer = calls().getFirst().preparer;
+    dueNanos = preparer.runningNanos() + preparer.timeLimit().toNanos() + graceNanos;
+  }
+
+  public boolean isOverdue() {
+    return calls().getFirst().preparer.runningNanos() - dueNanos > 0;
+  }
+
+  public List<OldAttempt<T>> calls() {
+    return reservation.calls;
+  }
+
+  /** The runs of the first few calls or of all. There are none if the store could not be read. */
+  public List<OldPrepared<T>> runs() {
+    return runs;
+  }
+
+  /** Whether the run with this number, now sequenced, left the values that those after it saw. */
+  public boolean wentAsForecast(int number, boolean wrote) {
+    if (wrote != forecastToWrite.get(number)) {
+      return false;
+    }
+    return !wrote
+        || runs.get(number).accesses.stream()
+            .allMatch(each -> !each.hasAdd() || each.isSet || startedAsSeen(each));
+  }
+
+  private static boolean startedAsSeen(OldKeyAccess access) {
+    return Arrays.equals(access.seen, access.prior == null ? null : access.prior.value());
+  }
+}

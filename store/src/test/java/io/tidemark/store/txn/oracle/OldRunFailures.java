@@ -1,0 +1,76 @@
+package io.tidemark.store.txn.oracle;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides what the caller is told of a run that threw, and logs what is not the caller's fault. */
+final class OldRunFailures {
+  private static final Logger LOG = LoggerFactory.getLogger(OldRunFailures.class);
+  private static final int MESSAGE_CHARS = 4096;
+  private static final Duration LONGEST_WAIT = Duration.ofDays(7);
+
+  /** A line a second for each procedure, so that one which keeps failing hides no other. */
+  private final Cache<String, RateLimiter> logRates =
+      Caffeine.newBuilder().maximumSize(1024).executor(Runnable::run).build();
+
+  /** How messages and logs name what a request runs. */
+  static String nameOf(Request request) {
+    return request.operation() instanceof Operation.Call call
+        ? "procedure " + Bytes.utf8(call.procedure())
+        : "the transaction";
+  }
+
+  TidemarkException refusal(Request request, OldReadWriteSet read, Throwable thrown) {
+    String what = nameOf(request);
+    String fault = "threw " + thrown.getClass().getName();
+    if (thrown instanceof TidemarkException refusal && refusal.code() != ErrorCode.UNKNOWN) {
+      if (refusal.malformedInput().filter(read::showed).isPresent()) {
+        fault = "could not decode a stored row";
+      } else {
+        if (refusal.code() == ErrorCode.PROCEDURE_FAILED) {
+          log(request, refusal);
+        }
+        return bounded(refusal);
+      }
+    }
+    log(request, thrown);
+    // The exception's own message stays in the log: it may hold what the caller must not read.
+    TidemarkException refusal =
+        thrown instanceof EngineException
+            ? TidemarkException.unavailable("this node could not read its disk")
+            : new TidemarkException(
+                ErrorCode.PROCEDURE_FAILED,
+                "%s %s; the leader's log has the details".formatted(what, fault));
+    return refusal.withCause(thrown);
+  }
+
+  /** A procedure's own error crosses links that all callers share, and is held by the leader. */
+  private static TidemarkException bounded(TidemarkException error) {
+    Duration wait =
+        Comparators.max(Duration.ZERO, Comparators.min(error.retryAfter(), LONGEST_WAIT));
+    if (error.getMessage().length() <= MESSAGE_CHARS && wait.equals(error.retryAfter())) {
+      return error;
+    }
+    String message = Ascii.truncate(error.getMessage(), MESSAGE_CHARS, "...");
+    return new TidemarkException(error.code(), message, wait, error.version().orElse(null));
+  }
+
+  private void log(Request request, Throwable thrown) {
+    String what = nameOf(request);
+    if (logRates.get(what, _ -> RateLimiter.create(1)).tryAcquire()) {
+      LOG.warn("{} failed for {}", what, request.caller().name(), thrown);
+    }
+  }
+}

@@ -1,0 +1,601 @@
+package io.tidemark.store.txn.oracle;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
+import io.tidemark.api.Order;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.LedgerTime;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.Retired;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Catalogs;
+import io.tidemark.store.Retirement;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.StoredReader;
+import io.tidemark.store.StoredTable;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.RememberedKeys;
+import io.tidemark.store.rights.Rights;
+import io.tidemark.store.rights.RuleReader;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.StoredTransaction;
+import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.time.Reach;
+import io.tidemark.store.txn.time.SequencerTime;
+import io.tidemark.store.watch.CallMonitor;
+import io.tidemark.store.watch.RunningCall;
+import io.tidemark.store.window.StoredKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a request, as a procedure sees it. It finds tables by name in the catalog, keeps their
+ * indexes up to date, and enforces the time limit.
+ *
+ * <p>An operation that throws may be half done, so its exception decides the outcome even if the
+ * procedure catches it.
+ */
+final class OldTransactionContext implements StoredTransaction {
+  private static final int MOST_NESTED_CALLS = 16;
+  private static final int STEPS_PER_CLOCK_READ = 16;
+  private static final Logger APPLICATION_LOG = LoggerFactory.getLogger("application");
+  private static final RateLimiter LOG_RATE = RateLimiter.create(100);
+  private static final StoredKey GENERATION =
+      new StoredTable(RememberedKeys.GENERATION).key(RememberedKeys.KEY);
+
+  private final Catalogs catalogs;
+  private final Snapshot snapshot;
+  private final OldReadTimer reads;
+  private final TransactionOptions options;
+  private final OldAttempt<?> attempt;
+  private final Request request;
+  private final @Nullable CallMonitor monitor;
+  private final long nowMillis;
+  private final long startNanos;
+  private final OldReadWriteSet readWriteSet;
+  private final boolean hasForecast;
+  private final Thread thread = Thread.currentThread();
+  private @Nullable Reader rights;
+  private @Nullable Reach reach;
+  private @Nullable Catalog catalog;
+  private @Nullable Bytes requestId;
+  private @Nullable RuntimeException failure;
+  private boolean insideOperation;
+  private boolean finished;
+  private boolean onlyReads;
+  private @Nullable RunningCall running;
+  private int steps;
+  private long expiryMillis = OldPrepared.NEVER;
+  private long earliestMillis;
+
+  /**
+   * The procedure that another has called, while it runs. Its application decides what it writes.
+   */
+  private @Nullable Procedure<?> called;
+
+  private int depth;
+  private int appended;
+
+  /** What {@link #atEnd} was given. Few transactions have any. */
+  private @Nullable List<LastStep> lastSteps;
+
+  private record LastStep(@Nullable Procedure<?> givenBy, boolean onlyReads, Runnable body) {}
+
+  OldTransactionContext(
+      Catalogs catalogs,
+      TransactionOptions options,
+      OldAttempt<?> attempt,
+      Snapshot snapshot,
+      OldReadTimer reads,
+      OldPredictedWrites predicted) {
+    this.reads = reads;
+    this.catalogs = catalogs;
+    this.snapshot = snapshot;
+    this.options = options;
+    this.attempt = attempt;
+    this.request = attempt.request;
+    this.monitor = attempt.preparer.monitor();
+    this.nowMillis = attempt.millis;
+    this.startNanos = options.nanoClock().getAsLong();
+    this.readWriteSet = new OldReadWriteSet(snapshot, reads, predicted, this::step);
+    this.hasForecast = !predicted.isEmpty();
+    this.requestId = request.requestId();
+  }
+
+  void findRightsIn(Reader state) {
+    rights = state;
+  }
+
+  /** For a query, whose version is not the newest just because it runs now. */
+  void findReachIn(Reach judge) {
+    reach = judge;
+  }
+
+  @Override
+  public Reader rights() {
+    if (rights == null) {
+      rights = request.isFromClient() ? new CommittedRights() : this;
+    }
+    return rights;
+  }
+
+  @Override
+  public List<RuleReader> ruleStates() {
+    var own = new RuleReader(catalogs, snapshot);
+    return List.of(own, rights instanceof RuleReader given ? given : own.committed());
+  }
+
+  OldReadWriteSet readWriteSet() {
+    return readWriteSet;
+  }
+
+  /** Found at first use, since that may read the disk and fail. */
+  @Override
+  public Catalog catalog() {
+    if (catalog == null) {
+      catalog = reads.time(() -> catalogs.at(snapshot));
+    }
+    return catalog;
+  }
+
+  @Override
+  public StoredReader stored() {
+    return readWriteSet;
+  }
+
+  @Override
+  public void set(StoredKey key, byte @Nullable [] value) {
+    readWriteSet.set(key, value, true);
+  }
+
+  @Override
+  public Principal caller() {
+    return request.caller();
+  }
+
+  @Override
+  public Bytes requestId() {
+    if (requestId == null) {
+      requestId = Bytes.utf8(UUID.randomUUID().toString());
+    }
+    return requestId;
+  }
+
+  @Override
+  public Instant now() {
+    if (!attempt.wasDeferred()) { // A procedure that is always slow must get through some time.
+      expiryMillis = Math.min(expiryMillis, nowMillis + SequencerTime.TOLERANCE_MILLIS);
+    }
+    return Instant.ofEpochMilli(nowMillis);
+  }
+
+  @Override
+  public boolean hasPassed(Instant deadline) {
+    Instant now = Instant.ofEpochMilli(nowMillis);
+    if (now.until(deadline).abs().compareTo(attempt.clockDoubt) < 0) {
+      throw failed(
+          TidemarkException.unavailable(
+              "too few of the nodes' wall clocks agree to tell whether %s has passed"
+                  .formatted(deadline)));
+    }
+    if (!now.isBefore(deadline)) {
+      return true;
+    }
+    if (deadline.isBefore(Instant.ofEpochMilli(expiryMillis))) {
+      expiryMillis = deadline.plusNanos(999_999).toEpochMilli(); // Rounded up.
+    }
+    return false;
+  }
+
+  @Override
+  public boolean reaches(Instant time) {
+    long latestMillis;
+    try {
+      latestMillis = reads.time(() -> LedgerTime.latestMillis(snapshot));
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+    if (reach != null) {
+      return reach.covers(latestMillis, time);
+    }
+    if (Reach.BY_DATE.covers(latestMillis, time)) {
+      return true;
+    }
+    Duration wait = Reach.waitFor(time, nowMillis, latestMillis);
+    if (wait == null || attempt.isAheadOfDates) {
+      return false;
+    }
+    if (wait.isPositive()) {
+      Instant then = Instant.ofEpochMilli(nowMillis).plus(wait);
+      String message = "the answer is not final before %s; ask again then".formatted(then);
+      throw failed(new TidemarkException(ErrorCode.UNAVAILABLE, message, wait, null));
+    }
+    // The call's own date will close the span, and the sequencer checks that it does.
+    if (time.isAfter(Instant.ofEpochMilli(earliestMillis))) {
+      earliestMillis = time.plusNanos(999_999).toEpochMilli(); // Rounded up.
+    }
+    return true;
+  }
+
+  /** The earliest date with which the run holds. */
+  long earliestMillis() {
+    return earliestMillis;
+  }
+
+  /** From when on the run no longer holds, because of what it was told of the time. */
+  long expiryMillis() {
+    return expiryMillis;
+  }
+
+  @Override
+  public @Nullable Bytes get(Table table, Bytes key) {
+    try {
+      StoredTable stored = enter(table);
+      Retirement.requireKept(readWriteSet, table, key);
+      byte[] value = stored.read(readWriteSet::value, key);
+      insideOperation = false;
+      return value == null ? null : Bytes.wrap(value);
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
+    try {
+      return leave(enter(table).scan(readWriteSet, range, order, limit, Long.MAX_VALUE));
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public List<Row> scanIndex(
+      Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
+    try {
+      return leave(enter(table).scanIndex(readWriteSet, index, indexKeys, order, after, limit));
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public Retired retired() {
+    return Horizon.decode(get(Horizon.TABLE, Horizon.KEY)).retired();
+  }
+
+  @Override
+  public void put(Table table, Bytes key, Bytes value) {
+    write(table, key, value.array());
+  }
+
+  @Override
+  public void delete(Table table, Bytes key) {
+    write(table, key, null);
+  }
+
+  @Override
+  public void append(Table table, Bytes owner, Bytes value) {
+    appendRow(table, owner, value, OldKeyAccess.UNDATED);
+  }
+
+  @Override
+  public void appendDated(Table table, Bytes owner, Bytes value, int dateOffset) {
+    Objects.checkFromIndexSize(dateOffset, LedgerTime.DATE_BYTES, value.length());
+    // A copy, since the sequencer writes into it.
+    appendRow(table, owner, Bytes.wrap(value.array().clone()), dateOffset);
+  }
+
+  private void appendRow(Table table, Bytes owner, Bytes value, int dateOffset) {
+    try {
+      StoredKey key = requireOwn(enter(table)).appendedKey(owner, appended++);
+      Limits.require("a value's size", value.length(), Limits.VALUE_BYTES);
+      readWriteSet.insertDerived(key, value.array()).dateOffset = dateOffset;
+      insideOperation = false;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public void remember(Table table, Bytes key) {
+    try {
+      Table own = requireOwn(enter(table)).table();
+      StoredKey stored = remembered(generation(), own, key);
+      // These rows have no undo records, so none may be written twice.
+      if (readWriteSet.value(stored) == null) {
+        readWriteSet.set(stored, Bytes.EMPTY.array(), true);
+      }
+      insideOperation = false;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public boolean remembers(Table table, Bytes key) {
+    try {
+      Table known = enter(table).table();
+      int generation = generation();
+      boolean found =
+          readWriteSet.value(remembered(generation, known, key)) != null
+              || (generation > 0
+                  && readWriteSet.value(remembered(generation - 1, known, key)) != null);
+      insideOperation = false;
+      return found;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public boolean mayLackRememberedKeys() {
+    try {
+      // Once the first generation has ended, all that 0.1.0 did is older than the retention.
+      return attempt.preparer.upgrade().holdsAt(snapshot, nowMillis) && generation() == 0;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public void add(Table table, Bytes key, long delta, Bound bound) {
+    try {
+      StoredTable stored = requireWritable(enter(table));
+      if (!stored.table().indexes().isEmpty()) {
+        throw TidemarkException.badRequest("table " + table.name() + " has an index: no adds");
+      }
+      StoredKey storedKey = stored.key(key);
+      byte[] before = stored.upcoming().isEmpty() ? null : readWriteSet.value(storedKey);
+      readWriteSet.counter(storedKey).add(delta, Objects.requireNonNull(bound));
+      if (!stored.upcoming().isEmpty()) {
+        OldIndexUpdates.write(readWriteSet, stored, key, before, readWriteSet.value(storedKey));
+      }
+      insideOperation = false;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public @Nullable Object call(String name, Object arguments) {
+    requireUsable();
+    Procedure<?> outer = called;
+    boolean outerOnlyReads = onlyReads;
+    boolean returned = false;
+    try {
+      step();
+      Limits.require("the depth of calls", ++depth, MOST_NESTED_CALLS);
+      called = catalog().procedure(name);
+      onlyReads |= called.isQuery();
+      Object result = run(called, arguments);
+      requireIntact();
+      returned = true;
+      return result;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    } finally {
+      depth--;
+      called = outer;
+      onlyReads = outerOnlyReads;
+      insideOperation = !returned;
+    }
+  }
+
+  private <A> @Nullable Object run(Procedure<A> procedure, Object arguments) {
+    Class<A> type = procedure.arguments();
+    A bound =
+        type.isInstance(arguments) ? type.cast(arguments) : Json.read(Json.write(arguments), type);
+    return procedure.body().run(this, bound);
+  }
+
+  @Override
+  public void atEnd(Runnable step) {
+    requireUsable();
+    if (lastSteps == null) {
+      lastSteps = new ArrayList<>();
+    }
+    try {
+      Limits.require(
+          "the number of steps at the end", lastSteps.size() + 1, Limits.TRANSACTION_KEYS);
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+    lastSteps.add(new LastStep(called, onlyReads, step));
+  }
+
+  /** Runs the steps of {@link #atEnd}, and any that those add. */
+  void runLastSteps() {
+    for (int i = 0; lastSteps != null && i < lastSteps.size(); i++) {
+      LastStep last = lastSteps.get(i);
+      called = last.givenBy();
+      onlyReads = last.onlyReads();
+      last.body().run();
+    }
+  }
+
+  @Override
+  public void log(Supplier<String> message) {
+    if (APPLICATION_LOG.isInfoEnabled() && LOG_RATE.tryAcquire()) {
+      APPLICATION_LOG.info(
+          "{} for {}: {}", OldRunFailures.nameOf(request), caller().name(), message.get());
+    }
+  }
+
+  void noteLoss(StoredKey key) {
+    attempt.noteLoss(key);
+  }
+
+  /** Notes that the procedure is about to begin. */
+  void begin(Procedure<?> procedure, Bytes arguments, RunningCall.Kind kind) {
+    onlyReads = procedure.isQuery();
+    if (kind == RunningCall.Kind.QUERY) {
+      readWriteSet.neverValidate();
+    }
+    if (monitor != null) {
+      var call = new RunningCall(procedure.name(), arguments, caller(), request.requestId(), kind);
+      monitor.begin(call);
+      running = call;
+    }
+  }
+
+  /** Ends the run, and returns how long it took. Later operations throw. */
+  long finish() {
+    finished = true;
+    long nanos = options.nanoClock().getAsLong() - startNanos;
+    if (monitor != null && running != null) {
+      monitor.end(running, nanos);
+      running = null;
+    }
+    return nanos;
+  }
+
+  /** Throws what an operation threw, if one did. */
+  void requireIntact() {
+    if (failure != null) {
+      throw failure;
+    }
+    if (insideOperation) {
+      throw new IllegalStateException("the procedure carried on after an error in the store");
+    }
+  }
+
+  void requireInTime(long elapsedNanos) {
+    if (elapsedNanos > options.timeLimit().toNanos()) {
+      throw reads.overdue(OldRunFailures.nameOf(request));
+    }
+  }
+
+  private void write(Table table, Bytes key, byte @Nullable [] value) {
+    try {
+      StoredTable stored = requireWritable(enter(table));
+      StoredKey storedKey = stored.key(key);
+      Limits.require("a value's size", value == null ? 0 : value.length, Limits.VALUE_BYTES);
+      if (!stored.indexes().isEmpty() || !stored.upcoming().isEmpty()) {
+        OldIndexUpdates.write(readWriteSet, stored, key, readWriteSet.value(storedKey), value);
+      }
+      // A large row is likely on disk, and a blind write should not wait for it.
+      readWriteSet.set(storedKey, value, stored.table().layout() != Table.Layout.LARGE);
+      insideOperation = false;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  private int generation() {
+    byte[] value = readWriteSet.value(GENERATION);
+    return value == null ? 0 : (int) Bytes.wrap(value).asLong();
+  }
+
+  private static StoredKey remembered(int generation, Table table, Bytes key) {
+    Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
+    return new StoredKey(RememberedKeys.of(generation, table, key));
+  }
+
+  private StoredTable requireWritable(StoredTable stored) {
+    if (stored.table().layout() == Table.Layout.RECORD) {
+      throw TidemarkException.badRequest(
+          "record table " + stored.table().name() + " takes only appends");
+    }
+    stored.requireWritesAvailable();
+    return requireOwn(stored);
+  }
+
+  private StoredTable requireOwn(StoredTable stored) {
+    if (onlyReads) {
+      throw new TidemarkException(
+          ErrorCode.PROCEDURE_FAILED,
+          OldRunFailures.nameOf(request) + " is a query, and may only read");
+    }
+    String table = stored.table().name();
+    String writer = request.operation() instanceof Operation.Call call ? call.procedure() : null;
+    writer = called == null ? writer : called.name();
+    if (writer != null && !catalog().mayWrite(writer, table)) {
+      throw TidemarkException.forbidden(
+          "procedure %s may not write table %s".formatted(writer, table));
+    }
+    return stored;
+  }
+
+  private void requireUsable() {
+    if (!Thread.currentThread().equals(thread)) {
+      throw new IllegalStateException("the transaction was used by another thread than its own");
+    }
+    if (finished) {
+      throw new IllegalStateException("the transaction was used after its procedure returned");
+    }
+    requireIntact();
+  }
+
+  private StoredTable enter(Table table) {
+    requireUsable();
+    insideOperation = true;
+    step();
+    return catalog().stored(table);
+  }
+
+  private List<Row> leave(List<Row> rows) {
+    if (hasForecast && attempt.isEmbedded && request.operation() instanceof Operation.Inline) {
+      // The body may keep a row, and ask for its version when it is too late to run again.
+      for (Row row : rows) {
+        var _ = row.version();
+      }
+    }
+    insideOperation = false;
+    return rows;
+  }
+
+  /** Counts a piece of work, and now and then checks the time limit. */
+  void step() {
+    if (++steps % STEPS_PER_CLOCK_READ == 0) {
+      requireInTime(options.nanoClock().getAsLong() - startNanos);
+    }
+  }
+
+  private RuntimeException failed(RuntimeException error) {
+    if (failure == null) {
+      failure = error;
+    }
+    return error;
+  }
+
+  /** A client is told its result while that is Pending, so no right that may be undone counts. */
+  private final class CommittedRights extends Rights {
+    @Override
+    protected <T> T agreed(Function<Reader, T> lookUp) {
+      T found = lookUp.apply(OldTransactionContext.this);
+      try {
+        var head = new RuleReader(catalogs, snapshot);
+        T committed = reads.time(() -> lookUp.apply(head.committed()));
+        // Without a prediction, only the run's own writes set what it found apart from the head.
+        if (!found.equals(committed)
+            && (hasForecast || !committed.equals(reads.time(() -> lookUp.apply(head))))) {
+          throw beingChanged(caller());
+        }
+        return found;
+      } catch (RuntimeException e) {
+        throw failed(e);
+      }
+    }
+  }
+}
