@@ -69,3 +69,20 @@ An install takes [54 MB more](bugs/release-outgrew-its-size-limit.md) on disk, a
 
 The peer protocol went from 4 to 7. No stored format has changed its version since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
 `flushed`, `revoked`, `pins`, `callers`, `restored`, `log/newest-N`, `log/born-N`, `log/cut-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, `archive/end`, the archive's `appends/`, `key/` and `offered/`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.
+
+## Heads, founding, dates and second links
+
+Commit c013733b has all of 0.3.0's cures for losses and wrong answers up to then, and none of its speed work. It ran in turn with 0.2.0 on an otherwise idle machine (32 AMD EPYC cores),
+with `bench steady --accounts 100000 --rate 40000 --seconds 20 --warm-up 25 --check-rows 5`. Each ran its own driver, on new seeds. No run had a violation, and all compared the replicas.
+
+| Three runs | 0.2.0 | c013733b |
+| --- | --- | --- |
+| Excess p50, ms | 10.1, 10.0, 10.0 | 10.0, 10.4, 10.0 |
+| Excess p99, ms | 47, 19, 18 | 81, 18, 18 |
+| The leader, µs for a transaction | 49.0, 47.7, 46.3 | 49.3, 49.0, 45.6 |
+| A follower, on average | 49.2, 48.1, 47.2 | 50.1, 51.0, 47.5 |
+| The driver, with the client library | 99, 101, 98 | 113, 114, 109 |
+| Bytes of log for a transaction | 506, 505, 505 | 507, 506, 506 |
+
+The host withheld about 7% of the processor time in the first pair of runs, and under 1% in the others.
+The nodes pay at most 2 to 3 µs, and no write waits longer. The client library paid 14 µs, which we had not expected: it parsed a head, and rebuilt its list of kept heads, for every message that reported a commit.

@@ -29,3 +29,27 @@ is a published name, and must go on bringing the embedded store with its engine.
 
 Leaving out Byte Buddy was a wrong guess. No source imports it and nodes serve only protobuf, but Armeria
 builds a JSON marshaller regardless, so no node could start. The tests that run from a class path did not notice.
+
+## A module for what decides an answer
+
+`server` had come to hold both the rules and the threads that run them, and `consensus`, `store.txn` and `server.replica` had 45 to 48 files each. Within one node, 24 class names stood for two or three classes.
+Commit 0c7237e3 made `replica` a module of its own, split those packages by concept, and renamed about 60 classes. Pages of this journal that are older than that commit keep the old names:
+
+| Was | Is |
+| --- | --- |
+| `Standing`, `Reception` | `ReplicaStatus`, `LocalReplicaService` |
+| `Backlog`, `Offers`, `Receipts` | `WriteQueue`, `InflightProposals`, `ProposalDeduplicator` |
+| `Draft`, `Footprint`, `Shipment`, `Shipping` | `TransactionContext`, `ReadWriteSet`, `RunCodec`, `WriteCodec` |
+| `Line`, `Claim`, `Forecast` | `WaitQueue`, `LockRequest`, `PredictedWrites` |
+| `Rehearsal`, `Suspects`, `Packing` | `JitWarmUp`, `CallQuarantine`, `Compression` |
+| `Borrowing`, `Detour` | `PeerRepair`, `FallbackRoute` |
+| `Mosaic`, `Piecing`, `Remains` | `RangeRepair`, `RangeRepairDriver`, `DamagedState` |
+| `Mishap`, `Salvage`, `Room` | `FailureKind`, `StartupRecovery`, `DiskSpaceGuard` |
+| `Visit`, `Gate`, `Doorman` | `CallContext`, `CallInterceptor`, `PeerAuthenticator` |
+
+Witness, logbook, boot and roll call keep their names, because operators meet them in the manual and in messages. So do the five classes of `store.txn` that the embedded store's Javadoc shows.
+
+**Method.** A script on the compiler's own name resolution made the change, since a search for text cannot tell three classes called `Access` apart. Seeds 1 to 300 had the same fingerprints before and after.
+They could not show what names a class or method in a string: three tests failed for that reason, and `ArchitectureTest` refused the lock that had moved with the proposer.
+
+**Cost.** 576 members that were visible only in their package became public. The roles of consensus could not be spread over `election`, `replication` and `rejoin`, as a sealed interface must share a package with its classes.
