@@ -44,7 +44,7 @@ After each fault, every write that they had seen Committed had to be there under
 | A sound cluster never stops | Rotation and revocation; adding, promoting, removing and replacing members; hand-overs; an empty mount that returns; `archive move` and `waive` | Held |
 | A power cut ends unattended | Seven nodes, twice with an archive and twice without; three nodes in and after an upgrade from 0.2.0; a lone node beside emptied archive objects | Held |
 | History cannot go back unnoticed | Two snapshots whose holder returns before or after new commits; old images of all nodes, with and without an archive; a power cut during the stop | Held |
-| What is given up is `LOST` | `recover` to either side of a fork, and after two emptied disks; restores | Held, but for [the restore of a fork](bugs/restored-fork-calls-a-commit-invalid.md) |
+| What is given up is `LOST` | `recover` to either side of a fork, and after two emptied disks; restores | Held, but for [the restore of a fork](bugs/restored-fork-calls-a-commit-invalid.md), since cured for clients that keep heads |
 | A cluster is founded once | `found` and `recover` on reinstalled machines | Held |
 | A rehearsal changes nothing, and a take-over stops the parent | Four kinds of `archive move` from a rehearsal; take-overs, and their undoing | [A restart ended the stop](bugs/restart-forgets-a-take-over.md) |
 | A final statement never changes | 75 spans with 80 payments, under steps of all clocks from -30 s to 2 h, pauses and a power cut | Held |

@@ -123,7 +123,7 @@ public final class Feed implements AutoCloseable {
   private void failed(TidemarkException error) {
     close();
     if (!error.code().retryable() && error.code() != ErrorCode.TOO_OLD) {
-      throw error;
+      throw HeadKeeper.vet(error, dispatcher.heads());
     }
     refusals.put(node, error);
     long nowNanos = System.nanoTime();

@@ -74,7 +74,8 @@ final class HeadKeeper {
         givenUp.stream().map(CarriedHead::head).max(Comparator.comparing(Head::id));
     Epoch from = lost.map(Head::epoch).or(kept::epoch).orElse(epoch);
     drop(givenUp.stream().filter(kept.of(epoch.history())::contains).toList());
-    kept = kept.follow(epoch, ancestors);
+    kept =
+        kept.remembering(givenUp.stream().map(CarriedHead::head).toList()).follow(epoch, ancestors);
     if (!from.equals(epoch)) {
       tell(new HistoryBreak(from, epoch, lost.map(Head::id)));
     }
@@ -107,8 +108,20 @@ final class HeadKeeper {
     if (undone == null || !kept.showsCommitted(undone)) {
       return reply;
     }
-    String message = undone + " was Committed, and the cluster has gone back to before it";
-    var lost = TidemarkException.about(ErrorCode.LOST, undone, message);
-    return reply.toBuilder().setFailure(Wire.failure(lost)).build();
+    return reply.toBuilder().setFailure(Wire.failure(lost(undone))).build();
+  }
+
+  /** The same for the failure of a call beside the session, such as a feed. */
+  static TidemarkException vet(TidemarkException error, KeptHeads heads) {
+    return error
+        .version()
+        .filter(id -> error.code() == ErrorCode.ROLLED_BACK && heads.showsCommitted(id))
+        .map(HeadKeeper::lost)
+        .orElse(error);
+  }
+
+  private static TidemarkException lost(TxId id) {
+    String message = id + " was Committed, and the cluster has gone back to before it";
+    return TidemarkException.about(ErrorCode.LOST, id, message);
   }
 }

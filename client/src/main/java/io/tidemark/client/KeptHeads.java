@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +24,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each history has its own heads, so a visit to a rehearsal replaces none of production's. A
  * later ID alone replaces nothing either: a cluster that went back may commit 4.6 and lack 3.24.
+ *
+ * <p>A head that is no longer shown, because one of a later term stands for it or the cluster has
+ * given it up, is still remembered. Nodes that were restored from one side of a fork take the other
+ * side's commits for Invalid, and only such a head can tell the client otherwise.
  */
 public final class KeptHeads {
-  public static final KeptHeads NONE = new KeptHeads(List.of(), List.of());
+  public static final KeptHeads NONE = new KeptHeads(List.of(), List.of(), List.of());
 
   private static final int MAX_HISTORIES = 16;
 
   /** A client that follows a restore shows the heads of two histories. */
   private static final int MAX_PER_HISTORY = CarriedHead.MAX_SHOWN / 2;
 
+  private static final int MAX_PAST = 64;
+
   private static final String FIRST_LINE = "tidemark heads 1";
   private static final String EPOCH = "epoch ";
   private static final String HEAD = "head ";
+  private static final String PAST = "past ";
   private static final Comparator<CarriedHead> BY_ID = Comparator.comparing(h -> h.head().id());
 
   /** One for each history that is pinned. The one in use is last. */
@@ -42,7 +50,13 @@ public final class KeptHeads {
 
   private final List<CarriedHead> heads;
 
-  private KeptHeads(List<Epoch> epochs, List<CarriedHead> heads) {
+  /**
+   * The heads that are no longer shown, one for each leader, in the order of their setting aside.
+   */
+  private final List<Head> past;
+
+  private KeptHeads(List<Epoch> epochs, List<CarriedHead> heads, List<Head> past) {
+    this.past = past;
     this.epochs = epochs;
     this.heads = heads;
   }
@@ -57,16 +71,19 @@ public final class KeptHeads {
     }
     List<Epoch> epochs = new ArrayList<>();
     List<CarriedHead> heads = new ArrayList<>();
+    List<Head> past = new ArrayList<>();
     for (String line : lines.subList(1, lines.size() - 1)) {
       if (line.startsWith(EPOCH)) {
         epochs.add(Epoch.parse(line.substring(EPOCH.length())));
       } else if (line.startsWith(HEAD)) {
         heads.add(CarriedHead.parse(line.substring(HEAD.length())));
+      } else if (line.startsWith(PAST)) {
+        past.add(CarriedHead.parse(line.substring(PAST.length())).head());
       } else {
         throw damaged();
       }
     }
-    return new KeptHeads(epochs, List.of()).withAll(heads);
+    return new KeptHeads(epochs, List.of(), List.of()).withAll(heads).remembering(past);
   }
 
   /** The epoch that the client is in. Empty until a node has named one. */
@@ -93,7 +110,8 @@ public final class KeptHeads {
     after.epochs.stream()
         .filter(each -> !pins(each.history()))
         .forEach(each -> pinned.add(0, each));
-    var merged = new KeptHeads(pinned, heads);
+    List<Head> setAside = after.past.stream().filter(head -> !before.past.contains(head)).toList();
+    var merged = new KeptHeads(pinned, heads, past).remembering(setAside);
     Optional<Epoch> inUse =
         after.epoch().equals(before.epoch()) ? epoch().or(after::epoch) : after.epoch();
     merged =
@@ -117,11 +135,12 @@ public final class KeptHeads {
     return heads.stream().filter(kept -> historyOf(kept).equals(history)).toList();
   }
 
-  /** Whether a head of the present epoch shows the ID to be Committed. */
+  /** Whether a head of the present epoch, or one from the past, shows the ID to be Committed. */
   boolean showsCommitted(TxId id) {
-    return heads.stream()
-        .map(CarriedHead::head)
-        .filter(head -> isInUse(head.epoch()) && head.id().term() == id.term())
+    Stream<Head> present =
+        heads.stream().map(CarriedHead::head).filter(head -> isInUse(head.epoch()));
+    return Stream.concat(present, past.stream())
+        .filter(head -> head.id().term() == id.term())
         .anyMatch(
             head ->
                 id.seqno() <= head.id().seqno()
@@ -141,7 +160,7 @@ public final class KeptHeads {
         ancestors.isEmpty() ? ancestors : List.of(ancestors.get(0), last(ancestors));
     List<Epoch> pinned = new ArrayList<>(epochs);
     wanted.stream().distinct().filter(id -> !pins(id)).forEach(id -> pinned.add(new Epoch(id, 0)));
-    return new KeptHeads(pinned, heads).using(epoch, wanted);
+    return new KeptHeads(pinned, heads, past).using(epoch, wanted);
   }
 
   /**
@@ -151,6 +170,7 @@ public final class KeptHeads {
    */
   KeptHeads with(CarriedHead fresh, Collection<CarriedHead> confirmed) {
     List<CarriedHead> kept = new ArrayList<>(heads.size() + 1);
+    KeptHeads before = this;
     for (CarriedHead old : heads) {
       boolean alike = old.isSigned() == fresh.isSigned() && historyOf(old).equals(historyOf(fresh));
       boolean sameLeader = alike && areOfOneLeader(old.head(), fresh.head());
@@ -160,10 +180,12 @@ public final class KeptHeads {
       }
       if (!sameLeader && (!alike || later || !confirmed.contains(old))) {
         kept.add(old);
+      } else if (!sameLeader && !old.isSigned()) {
+        before = before.remembering(List.of(old.head()));
       }
     }
     kept.add(fresh);
-    var result = new KeptHeads(epochs, kept);
+    var result = new KeptHeads(epochs, kept, before.past);
     return kept.size() <= MAX_PER_HISTORY
         ? result
         : result.without(
@@ -174,7 +196,21 @@ public final class KeptHeads {
   }
 
   KeptHeads without(Collection<CarriedHead> dropped) {
-    return new KeptHeads(epochs, heads.stream().filter(kept -> !dropped.contains(kept)).toList());
+    return new KeptHeads(
+        epochs, heads.stream().filter(kept -> !dropped.contains(kept)).toList(), past);
+  }
+
+  /** Remembers heads that will not be shown any more. Beyond the bound, the first is forgotten. */
+  KeptHeads remembering(List<Head> setAside) {
+    List<Head> all = new ArrayList<>(past);
+    for (Head head : setAside) {
+      all.removeIf(old -> areOfOneLeader(old, head) && old.id().compareTo(head.id()) <= 0);
+      if (all.stream().noneMatch(old -> areOfOneLeader(old, head))) {
+        all.add(head);
+      }
+    }
+    return new KeptHeads(
+        epochs, heads, List.copyOf(all.subList(Math.max(0, all.size() - MAX_PAST), all.size())));
   }
 
   private KeptHeads withAll(List<CarriedHead> fresh) {
@@ -198,7 +234,7 @@ public final class KeptHeads {
     pinned.removeIf(each -> forgotten.contains(each.history()));
     pinned.add(epoch);
     return new KeptHeads(
-        pinned, heads.stream().filter(kept -> !forgotten.contains(historyOf(kept))).toList());
+        pinned, heads.stream().filter(kept -> !forgotten.contains(historyOf(kept))).toList(), past);
   }
 
   private TxId newest(boolean signed) {
@@ -231,20 +267,22 @@ public final class KeptHeads {
   public boolean equals(@Nullable Object other) {
     return other instanceof KeptHeads that
         && epochs.equals(that.epochs)
-        && heads.equals(that.heads);
+        && heads.equals(that.heads)
+        && past.equals(that.past);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(epochs, heads);
+    return Objects.hash(epochs, heads, past);
   }
 
-  /** Lines of ASCII, usually under 2 KiB. */
+  /** Lines of ASCII, usually under 10 KiB. */
   @Override
   public String toString() {
     List<String> lines = new ArrayList<>(List.of(FIRST_LINE));
     epochs.forEach(epoch -> lines.add(EPOCH + epoch));
     heads.forEach(head -> lines.add(HEAD + head.token()));
+    past.forEach(head -> lines.add(PAST + CarriedHead.unsigned(head).token()));
     lines.add(checksum(lines));
     return String.join("\n", lines) + "\n";
   }

@@ -7,6 +7,7 @@ import static io.tidemark.client.KeptHeadsTest.head;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Metadata;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -24,6 +25,7 @@ import io.tidemark.wire.v1.WriteReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,58 @@ class CarryingHeadsTest extends ClientFixture {
     assertThatThrownBy(() -> handle.await(Duration.ofMinutes(1)))
         .isInstanceOfSatisfying(
             TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST));
+  }
+
+  /** The restored nodes have only the fork's other side, on which 3.24 looks undone. */
+  @Test
+  void aCommitThatTheRestoreOfAForkGaveUpIsLostAndNeverInvalidAlsoForALaterClient()
+      throws Exception {
+    Epoch restored = epoch(3);
+    visit(n1, KEPT, restored, PRODUCTION);
+    pass(n1, restored, 0);
+    commit(n1, "90.22", head(restored, "90.22"));
+    assertThat(failure(calledInvalid(n1, "3.24"))).isEqualTo(ErrorCode.LOST);
+
+    visit(n2, KEPT.merge(KEPT, client.heads()), restored, PRODUCTION);
+    assertThat(pass(n2, restored)).containsExactly(head(restored, "90.22"));
+    assertThat(failure(calledInvalid(n2, "3.21"))).isEqualTo(ErrorCode.LOST);
+    assertThat(calledInvalid(n2, "3.25").join()).isEqualTo(TxStatus.INVALID);
+  }
+
+  @Test
+  void aCommitOfAnEarlierTermIsNeverInvalidThoughALaterHeadHasReplacedItsOwn() throws Exception {
+    visit(n1, KEPT, PRODUCTION);
+    pass(n1, PRODUCTION);
+    commit(n1, "5.60", head(PRODUCTION, "5.60"));
+    Epoch restored = epoch(3);
+
+    visit(n2, client.heads(), restored, PRODUCTION);
+    assertThat(pass(n2, restored, 0)).containsExactly(head(PRODUCTION, "5.60"));
+
+    assertThat(failure(calledInvalid(n2, "3.24"))).isEqualTo(ErrorCode.LOST);
+  }
+
+  @Test
+  void aFeedAfterAnIdThatWasCommittedIsLostAndNeverRolledBack() throws Exception {
+    var trailers = new Metadata();
+    var undone = TidemarkException.about(ErrorCode.ROLLED_BACK, PAID, "3.24 is Invalid");
+    trailers.put(Wire.FAILURE_TRAILER, Wire.failure(undone));
+    n1.feed = pages -> pages.onError(io.grpc.Status.ABORTED.asException(trailers));
+    visit(n1, KEPT, PRODUCTION);
+    pass(n1, PRODUCTION);
+
+    try (Feed feed = client.feed(PAID, List.of())) {
+      assertThatThrownBy(() -> feed.poll(Duration.ofMinutes(1)))
+          .isInstanceOfSatisfying(
+              TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST));
+    }
+  }
+
+  private CompletableFuture<TxStatus> calledInvalid(FakeNode node, String id)
+      throws InterruptedException {
+    var status = client.statusAsync(TxId.parse(id), false);
+    node.reply(node.take(), Reply.newBuilder().setTx(FakeNode.status(id, TxStatus.INVALID)));
+    return status;
   }
 
   @Test

@@ -67,6 +67,21 @@ class KeptHeadsTest {
   }
 
   @Test
+  void theCommitsOfTheLast64ReplacedTermsAreRememberedAlsoInTheText() {
+    KeptHeads kept = KEPT;
+    for (int term = 4; term <= 100; term++) {
+      kept = kept.with(head(PRODUCTION, term + ".30"), kept.of(HISTORY));
+    }
+    KeptHeads saved = KeptHeads.parse(kept.toString());
+
+    assertThat(saved).isEqualTo(kept);
+    assertThat(saved.of(HISTORY)).containsExactly(head(PRODUCTION, "100.30"));
+    assertThat(List.of("35.30", "36.30", "36.31", "99.20"))
+        .filteredOn(id -> saved.showsCommitted(TxId.parse(id)))
+        .containsExactly("36.30", "99.20");
+  }
+
+  @Test
   void aMergeKeepsWhatAnotherClientSavedMeanwhile() {
     CarriedHead others = head(PRODUCTION, "3.30");
     CarriedHead own = head(PRODUCTION, "4.26");

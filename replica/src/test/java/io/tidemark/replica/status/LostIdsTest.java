@@ -7,7 +7,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TermHistory.Gap;
 import java.nio.ByteBuffer;
@@ -56,16 +55,6 @@ class LostIdsTest {
             .hasMessageContaining("was lost");
       }
     }
-  }
-
-  /**
-   * Old images lost the Committed 1.11, and committed 3.11 to 3.20, which were then restored. A
-   * sound cluster in which 1.11 was undone leaves the same terms, so a cure must tell the restore.
-   */
-  @Test
-  @KnownIssue("the restore of one side of a fork calls the other side's commits Invalid")
-  void aCommitThatAForkDisplacedIsNotInvalidAfterARestore() {
-    assertThat(replicaStatus.finalStatus(new TxId(1, 11))).isNotEqualTo(TxStatus.INVALID);
   }
 
   @Test
