@@ -9,7 +9,8 @@ import io.tidemark.api.Limits;
  * identity's queue instead.
  */
 public final class AwaitedResults {
-  private static final long MOST_BYTES = 1 << 20;
+  /** A node has room for 32 MiB of results, so at this weight an identity may await 1 MiB. */
+  private static final int WEIGHT = 32;
 
   /** Small results say nothing of the next, so at most 256 are awaited: 16 MiB at the worst. */
   private static final long LEAST_ESTIMATE_BYTES = 4 << 10;
@@ -20,8 +21,9 @@ public final class AwaitedResults {
   private long estimateBytes = Limits.RESULT_BYTES;
   private long awaitedBytes;
 
-  public boolean hasRoom() {
-    return awaitedBytes < MOST_BYTES;
+  /** What the awaited results count for against the identity's share of the room for results. */
+  public long weightBytes() {
+    return WEIGHT * awaitedBytes;
   }
 
   /** Returns what is to be given to {@link #release}. It is never zero. */

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -116,8 +116,9 @@ public final class FairQueue<K, T> {
     turns.removeIf(line -> line.items.isEmpty());
   }
 
-  public void forEachOldest(Consumer<T> action) {
-    turns.forEach(line -> action.accept(line.items.getFirst()));
+  /** Shows each owner's oldest item, with the number of its items. */
+  public void forEachLine(ObjIntConsumer<T> action) {
+    turns.forEach(line -> action.accept(line.items.getFirst(), line.items.size()));
   }
 
   public int size() {

@@ -4,12 +4,14 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.pace.RoundTrip;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.LeastDelay;
 import io.tidemark.replica.lead.LargeAnswers;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.lead.Slot;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.status.WriteStage;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
@@ -33,6 +35,12 @@ final class InflightProposals {
   private static final int FULL_BYTES = 128 << 10;
 
   private static final int FULL_COUNT = 256;
+
+  /** The first write of one proposal in this many is timed for the metrics. */
+  private static final int PROPOSALS_PER_SAMPLE = 8;
+
+  /** Writes are taken to stream if a batch is ready this soon after the last one's spacing. */
+  private static final long STREAMING_NANOS = 2 * Proposer.SPACING_NANOS;
 
   /**
    * How much may stand in queues on the way to the leader, where its credit does not see it and
@@ -67,7 +75,9 @@ final class InflightProposals {
   private final List<Slot> openSlots = new ArrayList<>();
   private ByteWriter openFlat = new ByteWriter(2 * FULL_BYTES);
   private long openBytes;
+  private boolean openIsUrgent;
   private long openedNanos;
+  private long spacedUntilNanos = Long.MIN_VALUE;
   private long nextNumber = 1;
   private long unreceivedBytes;
   private long pipeBytes = QUEUED_BYTES;
@@ -151,40 +161,66 @@ final class InflightProposals {
     clearOpen();
   }
 
-  /** Whether a run that started now could be proposed, and would not queue on the way. */
-  boolean hasRoom() {
-    return contact.canPropose() && unreceivedBytes < pipeBytes;
+  /** What would keep a run that started now from the leader, or null if nothing would. */
+  @Nullable Gate closedGate() {
+    if (!contact.canPropose()) {
+      return contact.hasLeader() ? Gate.BEHIND : Gate.NO_LEADER;
+    }
+    return unreceivedBytes < pipeBytes ? null : Gate.LINK;
   }
 
-  Runner.Mode modeFor(Submission write) {
+  /** How many writes the leader is known to have, and has not answered. */
+  int heldByLeader() {
+    int held = 0;
+    for (Offer offer : sent.values()) {
+      held += offer.unreceived == null ? offer.unanswered : 0;
+    }
+    return held;
+  }
+
+  /**
+   * Whether the open batch follows closely on others that are still under way, so that more writes
+   * are likely to come within the spacing. A lone client that awaits each answer never streams.
+   */
+  boolean isStreaming() {
+    return !open.isEmpty()
+        && writeQueue.underWay() > open.size()
+        && contact.nowNanos() < spacedUntilNanos + STREAMING_NANOS;
+  }
+
+  Execution.Mode modeFor(Submission write) {
     if (contact.replicaStatus().leading()) {
-      return Runner.Mode.LEADING;
+      return Execution.Mode.LEADING;
     }
     boolean inVain = write.staleRuns >= MOST_STALE_RUNS || contact.nowNanos() < unrunUntilNanos;
-    return inVain ? Runner.Mode.UNRUN : Runner.Mode.EARLY;
+    return inVain ? Execution.Mode.UNRUN : Execution.Mode.EARLY;
   }
 
-  void add(Submission write, Runner run) {
+  /** Adds a finished run to the open batch, and sends that if it is full. */
+  void add(Execution run) {
+    Submission write = run.write;
     if (open.isEmpty()) {
-      openedNanos = contact.nowNanos();
+      openedNanos = write.startedNanos;
     }
     open.add(write);
+    openIsUrgent |= write.write.waitsFor() == Write.Wait.PENDING;
     openBytes += write.chargedBytes;
     if (run.prepared != null) {
       openSlots.add(run.prepared);
     } else {
-      openFlat.put(run.flat.array(), 0, run.flat.size());
+      openFlat.put(run.array, run.offset, run.length);
       if (write.procedure != null && write.proposed == null) {
         write.awaitedBytes = write.share.results.expectOne();
       }
     }
+    if (openBytes >= FULL_BYTES || open.size() >= FULL_COUNT) {
+      sendOpen();
+    }
   }
 
-  /** Sends the open batch if it is full, and does not let finished runs wait for a slow one. */
+  /** Does not let finished runs wait longer than the spacing for those that follow them. */
   void sendOpenIfDue() {
-    if (openBytes >= FULL_BYTES
-        || open.size() >= FULL_COUNT
-        || contact.nowNanos() - openedNanos >= Proposer.LINGER_NANOS) {
+    if (contact.nowNanos() >= Math.max(spacedUntilNanos, openedNanos + Proposer.SPACING_NANOS)) {
       sendOpen();
     }
   }
@@ -194,9 +230,14 @@ final class InflightProposals {
     if (open.isEmpty()) {
       return;
     }
+    spacedUntilNanos = contact.nowNanos() + Proposer.SPACING_NANOS;
     var offer = new Offer();
     sent.put(offer.number, offer);
-    boolean urgent = open.stream().anyMatch(each -> each.write.waitsFor() == Write.Wait.PENDING);
+    if (offer.number % PROPOSALS_PER_SAMPLE == 1) {
+      Submission timed = open.getFirst();
+      WriteStage.RUN.record(offer.sentNanos - timed.submittedNanos);
+      timed.proposedNanos = offer.sentNanos;
+    }
     byte[] flat = openFlat.toArray();
     var proposal =
         new Proposal(
@@ -205,7 +246,7 @@ final class InflightProposals {
             offer.number,
             oldest(),
             0,
-            urgent,
+            openIsUrgent,
             open.size(),
             flat,
             List.copyOf(openSlots));
@@ -400,6 +441,7 @@ final class InflightProposals {
     open.clear();
     openSlots.clear();
     openBytes = 0;
+    openIsUrgent = false;
     if (openFlat.size() > 2 * FULL_BYTES) {
       openFlat = new ByteWriter(2 * FULL_BYTES);
     }

@@ -154,6 +154,11 @@ final class LeaderContact {
         && reachedSeqno() - replicaStatus.applied().seqno() <= LAG_VERSIONS;
   }
 
+  /** False for a write that is confined to a term which this node no longer leads. */
+  boolean mayOffer(Submission write) {
+    return write.onlyTerm == Submission.ANY_TERM || leads(write.onlyTerm);
+  }
+
   /** How far the log of this proposer's term is known to have reached; zero if not at all. */
   long reachedSeqno() {
     TxId applied = replicaStatus.applied();

@@ -6,7 +6,9 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Waiters;
+import io.tidemark.replica.status.WriteStage;
 import io.tidemark.store.txn.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,6 +29,9 @@ final class Replies {
   private final Waiters forFinal = new Waiters();
   private final Waiters forLeadersWord = new Waiters();
   private boolean addedSinceGivingUp;
+
+  /** One for each thread that has been left answers in this step. */
+  private final List<Runnable> wakeUps = new ArrayList<>();
 
   Replies(LeaderContact contact, WriteQueue writeQueue) {
     this.contact = contact;
@@ -60,9 +65,9 @@ final class Replies {
   void fail(Submission write, TidemarkException reason) {
     writeQueue.end(write);
     if (write.inDoubt || reason.code() == ErrorCode.UNKNOWN) {
-      write.write.unknown(write.inDoubt ? IN_DOUBT : reason);
+      tell(write).unknown(write.inDoubt ? IN_DOUBT : reason);
     } else {
-      write.write.refused(reason);
+      tell(write).refused(reason);
     }
   }
 
@@ -82,6 +87,21 @@ final class Replies {
         waiters.removeIf(each -> each instanceof Waiter w && !w.toldPending && w.giveUp());
       }
     }
+  }
+
+  /** Gives up the wake-ups that the answers so far call for, each once. */
+  void moveWakeUpsTo(List<Runnable> calls) {
+    calls.addAll(wakeUps);
+    wakeUps.clear();
+  }
+
+  /** Returns the writer for one answer, and notes that it must be woken. */
+  private Write tell(Submission write) {
+    Runnable wakeUp = write.write.wakeUp();
+    if (wakeUp != null && !wakeUps.contains(wakeUp)) {
+      wakeUps.add(wakeUp);
+    }
+    return write.write;
   }
 
   private void add(Waiter waiter) {
@@ -138,7 +158,7 @@ final class Replies {
         return false;
       }
       toldPending = true;
-      write.write.pending(outcome);
+      tell(write).pending(outcome);
       forFinal.add(this);
       return true;
     }
@@ -153,16 +173,19 @@ final class Replies {
     private boolean settle(TxStatus status) {
       if (status == TxStatus.COMMITTED && !outcome.duplicate()) {
         writeQueue.committed(write, contact.nowNanos());
+        if (write.proposedNanos != Submission.UNTIMED) {
+          WriteStage.PROPOSED.record(contact.nowNanos() - write.proposedNanos);
+        }
       }
       writeQueue.end(write);
-      write.write.settled(outcome, status);
+      tell(write).settled(outcome, status);
       return true;
     }
 
     private boolean giveUp() {
       writeQueue.end(write);
       String message = "the write is " + id() + ", but this node cannot follow it; ask another";
-      write.write.unknown(TidemarkException.about(ErrorCode.UNKNOWN, id(), message));
+      tell(write).unknown(TidemarkException.about(ErrorCode.UNKNOWN, id(), message));
       return true;
     }
   }

@@ -1,10 +1,11 @@
 package io.tidemark.replica.propose;
 
 import io.tidemark.replica.flow.AwaitedResults;
+import io.tidemark.replica.flow.QueuedWrites;
 import io.tidemark.replica.flow.RaceWindow;
 
 /** What one identity has in a proposer. Only its public methods may be called without its lock. */
-public final class Share {
+public final class Share implements QueuedWrites {
   /**
    * How many writes an identity may have standing in queues behind the executors, beyond those that
    * its rate keeps under way when nothing queues. At 100,000 a second, that delays others by 10 ms.
@@ -35,6 +36,9 @@ public final class Share {
   /** What its last run came to, which is charged for the next until that is known. */
   long lastRunBytes;
 
+  /** How long its last run took, from which the length of a batch is estimated. */
+  long lastRunNanos;
+
   private volatile long queuedBytes;
 
   /** Set when its oldest waiting write is found to be late, and cleared when none waits. */
@@ -42,12 +46,12 @@ public final class Share {
 
   Share() {}
 
-  /** The size of its requests that wait for their turn. */
+  @Override
   public long queuedBytes() {
     return queuedBytes;
   }
 
-  /** Whether its queue has been standing, and not only absorbing a burst. */
+  @Override
   public boolean isLate() {
     return late;
   }

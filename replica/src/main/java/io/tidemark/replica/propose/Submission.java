@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** One write, from the moment that the proposer takes it until its last answer. */
 final class Submission {
   static final long ANY_TERM = 0;
+  static final long UNTIMED = Long.MIN_VALUE;
 
   final Write write;
   final Share share;
@@ -47,6 +48,9 @@ final class Submission {
 
   /** How many of its identity's writes were under way then. */
   int startedAmong;
+
+  /** When its proposal left, if it is timed for the metrics; otherwise {@link #UNTIMED}. */
+  long proposedNanos = UNTIMED;
 
   /** What its run here returned, if that run was proposed. */
   @Nullable Result proposed;

@@ -60,6 +60,10 @@ final class Watchdog {
         stuck.add(describe(runner.write));
       }
     }
+    if (stuck.isEmpty()) {
+      blocked = "";
+      return;
+    }
     blocked = String.join(", ", stuck.stream().distinct().sorted().toList());
     for (Submission call : writeQueue.removeSetAside(each -> stuck.contains(describe(each)))) {
       String message = describe(call) + " is blocked here: its earlier calls have not returned";

@@ -5,12 +5,13 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request for the {@link Proposer}, and where its answers go. It ends with exactly one call of
  * {@link #settled}, {@link #refused} or {@link #unknown}, and {@link #pending} may come before the
- * first or the last of those. The calls come on any thread, under the proposer's lock, so they must
- * only hand the answer over.
+ * first or the last of those. The calls come on any thread, the core's too, under the proposer's
+ * lock, so they must only hand the answer over.
  */
 public interface Write {
   /** What the writer waits for. */
@@ -47,6 +48,14 @@ public interface Write {
   /** Whether its identity has left so many replies untaken that the write must wait. */
   default boolean isBackedUp() {
     return false;
+  }
+
+  /**
+   * What wakes the thread to which this write's answers are handed, or null if they need nothing.
+   * Writes of one thread return the same object, which is run once for a whole batch of answers.
+   */
+  default @Nullable Runnable wakeUp() {
+    return null;
   }
 
   /** The write has left its identity's queue, which so has room for another. */

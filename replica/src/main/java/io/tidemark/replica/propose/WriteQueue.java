@@ -1,12 +1,14 @@
 package io.tidemark.replica.propose;
 
 import io.tidemark.replica.flow.FairQueue;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.LeastDelay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,8 @@ final class WriteQueue {
 
   private final int executors;
   private final FairQueue<Share, Submission> queue = new FairQueue<>();
+
+  /** For each executor at work, the write that it is running, oldest first. */
   private final List<Submission> running = new ArrayList<>();
 
   /** Calls of blocked procedures, out of the queue so that the writes behind them can pass. */
@@ -54,6 +58,10 @@ final class WriteQueue {
   private long chargedBytes;
   private long resultBytes;
   private int underWay;
+
+  /** How many of the waiting writes are confined to one term. */
+  private int confined;
+
   private long nowNanos;
   private @Nullable Share lastStarter;
   private long sharedUntilNanos = Long.MIN_VALUE;
@@ -86,14 +94,14 @@ final class WriteQueue {
   }
 
   void add(Submission next) {
-    next.share.addQueued(next.write.bytes());
+    enterQueue(next);
     queue.addLast(next.share, next);
   }
 
   /** Takes back a write that had started, to be its identity's next. */
   void putBack(Submission started) {
     end(started);
-    started.share.addQueued(started.write.bytes());
+    enterQueue(started);
     queue.addFirst(started.share, started);
   }
 
@@ -109,7 +117,7 @@ final class WriteQueue {
     return queue.has((share, next) -> share.late && (lacksCredit() || mayLeave(share, next)));
   }
 
-  /** Takes the next write that may run. Call {@link #ran} when its executor is free again. */
+  /** Takes the next write that may run. */
   @Nullable Submission start(long now) {
     nowNanos = now;
     while (!lacksCredit()) {
@@ -127,8 +135,6 @@ final class WriteQueue {
       }
       lastStarter = share;
       leaveQueue(next);
-      running.add(next);
-      share.running++;
       underWay++;
       next.underWay = true;
       next.unanswered = true;
@@ -141,11 +147,31 @@ final class WriteQueue {
     return null;
   }
 
-  void ran(Submission done, long now) {
+  /** Charges a run's time to its identity. */
+  void ran(Submission write, long runNanos) {
+    write.share.lastRunNanos = runNanos;
+    if (runNanos >= TURN_NANOS) {
+      queue.charge(write.share, (int) Math.min(runNanos / TURN_NANOS, MOST_TURNS));
+    }
+  }
+
+  /** Counts one executor against the write's identity and procedure. */
+  void occupyExecutor(Submission write) {
+    running.add(write);
+    write.share.running++;
+  }
+
+  /** Counts an executor against the write that it has moved on to. */
+  void passExecutor(Submission from, Submission to) {
+    running.set(running.indexOf(from), to);
+    from.share.running--;
+    to.share.running++;
+  }
+
+  void vacateExecutor(Submission done, long now) {
     nowNanos = now;
     running.remove(done);
     done.share.running--;
-    queue.charge(done.share, (int) Math.min((now - done.startedNanos) / TURN_NANOS, MOST_TURNS));
     if (!setAside.isEmpty() && isSlow(done)) {
       Predicate<Submission> freed = call -> Objects.equals(call.procedure, done.procedure);
       setAside.reversed().stream().filter(freed).forEach(call -> queue.addFirst(call.share, call));
@@ -201,8 +227,8 @@ final class WriteQueue {
 
   /** Marks the identities whose oldest write has waited long. */
   void noteLate(long now) {
-    queue.forEachOldest(
-        write -> {
+    queue.forEachLine(
+        (write, _) -> {
           if (now - write.submittedNanos > LATE_NANOS) {
             write.share.late = true;
           }
@@ -214,9 +240,17 @@ final class WriteQueue {
     return remove(matches, queue::removeWhile);
   }
 
-  /** Removes and returns all the waiting writes that match. */
-  List<Submission> removeAll(Predicate<Submission> matches) {
-    return remove(matches, queue::removeIf);
+  /** Shows each write that is first in a line, with the length of that line. */
+  void forEachLine(ObjIntConsumer<Submission> action) {
+    queue.forEachLine(action);
+    if (!setAside.isEmpty()) {
+      action.accept(setAside.getFirst(), setAside.size());
+    }
+  }
+
+  /** Removes and returns the waiting writes that match, which must be confined to one term. */
+  List<Submission> removeConfined(Predicate<Submission> matches) {
+    return confined == 0 ? List.of() : remove(matches, queue::removeIf);
   }
 
   private List<Submission> remove(
@@ -224,7 +258,7 @@ final class WriteQueue {
     List<Submission> removed = removeSetAside(matches);
     int first = removed.size();
     fromQueue.accept(write -> matches.test(write) && removed.add(write));
-    removed.subList(first, removed.size()).forEach(WriteQueue::leaveQueue);
+    removed.subList(first, removed.size()).forEach(this::leaveQueue);
     return removed;
   }
 
@@ -232,28 +266,56 @@ final class WriteQueue {
   List<Submission> removeSetAside(Predicate<Submission> matches) {
     List<Submission> removed = new ArrayList<>();
     setAside.removeIf(call -> matches.test(call) && removed.add(call));
-    removed.forEach(WriteQueue::leaveQueue);
+    removed.forEach(this::leaveQueue);
     return removed;
   }
 
-  private static void leaveQueue(Submission write) {
+  /** The first of this queue's gates that holds the write, or {@link Gate#EXECUTION} if none. */
+  Gate gateBefore(Submission next, long now) {
+    nowNanos = now;
+    return gateBefore(next.share, next);
+  }
+
+  private Gate gateBefore(Share share, Submission next) {
+    if (share.chargedBytes >= credit - chargedBytes) {
+      return Gate.CREDIT;
+    }
+    // Twice what is free, so that an identity's blocked procedure leaves it room for its others.
+    if (share.running >= 2 * (executors - running.size()) || !runsInTheWay(next).isEmpty()) {
+      return Gate.EXECUTOR_SHARE;
+    }
+    if (!share.raceWindow.admits(share.unanswered)) {
+      return Gate.RACES;
+    }
+    if (share.resultBytes + share.results.weightBytes()
+        >= Math.max(1, RESULT_BYTES - resultBytes)) {
+      return Gate.RESULTS;
+    }
+    if (next.write.isBackedUp()) {
+      return Gate.UNTAKEN_REPLIES;
+    }
+    return isFlooding(share) ? Gate.FLOOD : Gate.EXECUTION;
+  }
+
+  private void enterQueue(Submission write) {
+    write.share.addQueued(write.write.bytes());
+    confined += write.onlyTerm == Submission.ANY_TERM ? 0 : 1;
+  }
+
+  private void leaveQueue(Submission write) {
     write.share.addQueued(-write.write.bytes());
+    confined -= write.onlyTerm == Submission.ANY_TERM ? 0 : 1;
     write.write.started();
   }
 
+  /** Whether the write may leave its line, either to run or to be set aside. */
   private boolean mayLeave(Share share, Submission next) {
-    List<Submission> inTheWay = runsInTheWay(next);
-    if (!inTheWay.isEmpty()) {
-      return inTheWay.stream().allMatch(run -> nowNanos - run.startedNanos > BLOCKED_NANOS);
+    if (gateBefore(share, next) == Gate.EXECUTION) {
+      return true;
     }
-    // Twice what is free, so that an identity's blocked procedure leaves it room for its others.
-    return share.running < 2 * (executors - running.size())
-        && share.chargedBytes < credit - chargedBytes
-        && share.raceWindow.admits(share.unanswered)
-        && share.results.hasRoom()
-        && share.resultBytes <= Math.max(0, RESULT_BYTES - resultBytes)
-        && !next.write.isBackedUp()
-        && !isFlooding(share);
+    List<Submission> inTheWay = runsInTheWay(next);
+    return !inTheWay.isEmpty()
+        && inTheWay.stream().allMatch(run -> nowNanos - run.startedNanos > BLOCKED_NANOS);
   }
 
   /**

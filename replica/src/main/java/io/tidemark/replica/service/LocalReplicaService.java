@@ -14,6 +14,7 @@ import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.replica.Replica;
+import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.message.ReadIndex.Proof;
 import io.tidemark.replica.message.ReadIndex.Vouch;
 import io.tidemark.replica.propose.Proposer;
@@ -104,6 +105,10 @@ public final class LocalReplicaService implements ReplicaService {
   }
 
   @Override
+  public WriteFlow writeFlow() {
+    return proposer;
+  }
+
   public Proposer proposer() {
     return proposer;
   }

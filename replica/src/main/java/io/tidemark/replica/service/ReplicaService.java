@@ -8,7 +8,7 @@ import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Membership;
-import io.tidemark.replica.propose.Proposer;
+import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.read.ReadView;
 import io.tidemark.replica.status.ReplicaStatus;
@@ -51,10 +51,10 @@ public interface ReplicaService {
    */
   void afterStep(Runnable listener);
 
-  /** Gives the writes to this node's proposer, and returns at once. Not for the core thread. */
+  /** Gives the writes to this node's proposer, which keeps the list. It never waits. */
   void submit(List<? extends Write> writes);
 
-  Proposer proposer();
+  WriteFlow writeFlow();
 
   /**
    * The ID's status, asked of the leader if it is not final here. Fails with {@code NOT_FOUND} if

@@ -13,12 +13,10 @@ import io.tidemark.log.TermHistory;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.status.ReplicaStatus;
-import io.tidemark.store.Catalog;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.execute.Preparer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,8 +44,6 @@ class InflightProposalsTest {
   private final List<Proposal> sent = new ArrayList<>();
   private final InflightProposals inflight =
       new InflightProposals(7, contact, writeQueue, new Replies(contact, writeQueue), sent::add);
-  private final Runner runner =
-      new Runner(null, null, new Preparer(Catalog.of(List.of())), false, () -> {});
 
   InflightProposalsTest() {
     contact.update(replicaStatus, true, 0);
@@ -74,7 +70,7 @@ class InflightProposalsTest {
     for (Submission next = writeQueue.start(0); next != null; next = writeQueue.start(0)) {
       proposed++;
       writeQueue.ran(next, 0);
-      inflight.add(next, runner);
+      inflight.add(new Execution(next, Execution.Mode.UNRUN));
     }
     inflight.sendOpen();
     return proposed;

@@ -45,7 +45,13 @@ class WatchdogTest {
           Catalog.of(List.of()),
           TransactionOptions.DEFAULT.withClocks(InstantSource.system(), () -> nanos));
   private final Runner runner =
-      new Runner(null, new Store(slowEngine(), WindowLimits.defaults()), preparer, false, () -> {});
+      new Runner(
+          null,
+          new Store(slowEngine(), WindowLimits.defaults()),
+          preparer,
+          () -> nanos,
+          false,
+          () -> {});
   private final Watchdog watchdog = newWatchdog();
 
   private Watchdog newWatchdog() {
@@ -96,8 +102,8 @@ class WatchdogTest {
             refusals.add(reason.code());
           }
         };
-    runner.write = new Submission(write, new Share(), Submission.ANY_TERM, nanos);
-    runner.mode = Runner.Mode.LEADING;
+    var submission = new Submission(write, new Share(), Submission.ANY_TERM, nanos);
+    runner.begin(List.of(new Execution(submission, Execution.Mode.LEADING)), 1, nanos);
     runner.run();
   }
 

@@ -81,7 +81,7 @@ public final class Front implements AutoCloseable {
     var tally = new RequestCounts(parts.registry());
     replica = parts.sources().replica();
     feedTicker = new FeedTicker(parts.sources().log(), System.nanoTime());
-    admission = new Admission(replica.proposer());
+    admission = new Admission(replica.writeFlow());
     admission.bindTo(parts.registry());
     loops = Loops.start();
     var forwardedTo = new CompletableFuture<Operations>();

@@ -20,13 +20,14 @@ import io.tidemark.wire.v1.PeerSequenced;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Real threads and links for the write path: a proposer's timer and executors, and its lane. */
+/** Real threads and links for the write path: a proposer's executors, and its lane. */
 final class Proposing implements Proposer.Host, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Proposing.class);
   private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -40,7 +41,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   private static final int SPARE_NICENESS = 7;
 
   /** One run in this many is measured, as that takes two system calls. */
-  private static final int RUNS_PER_SAMPLE = 8;
+  private static final int RUNS_PER_SAMPLE = 32;
 
   private final BlockingGauge blocking = new BlockingGauge();
   private final LeadersHash leadersHash;
@@ -48,10 +49,13 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   private final String self;
   private final CoreThread core;
   private final CompletableFuture<Proposer> proposer = new CompletableFuture<>();
-  private final DutyLoop timer;
   private final JitWarmUp warmUp;
   private final DutyLoop rehearsing;
   private final Workers executors;
+
+  /** By the number of the thread that owns it. */
+  private final @Nullable Runner[] runners = new Runner[EXECUTORS];
+
   private final Messages<PeerProposal> proposals;
   private final Messages<PeerSequenced> answers;
 
@@ -67,7 +71,6 @@ final class Proposing implements Proposer.Host, AutoCloseable {
     rehearsing = new DutyLoop("rehearsal", warmUp::rehearse, onFailure);
     this.self = self;
     this.core = core;
-    timer = new DutyLoop("proposer", () -> proposer.join().advance(), onFailure);
     executors =
         new Workers(
             "executor",
@@ -83,17 +86,15 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   void start(Proposer owned, Supplier<@Nullable Head> committedHead) {
     this.committedHead = committedHead;
     proposer.complete(owned);
-    core.afterStep(owned::noticeStanding);
-    timer.execute(Scheduler::takeShortTurns);
-    timer.start();
+    core.afterStep(owned::advance);
     rehearsing.execute(() -> Scheduler.yieldBy(SPARE_NICENESS));
     rehearsing.start();
   }
 
-  /** The core thread calls this, and so must not take the proposer's lock itself. */
+  /** The core thread calls this, once it has published the status that the message speaks of. */
   void send(String to, Sequenced message) {
     if (to.equals(self)) {
-      timer.execute(() -> proposer.join().receive(message));
+      proposer.join().receive(message);
     } else {
       answers.send(to, ProposalCodec.encode(message, hashAtWatermark(message)));
     }
@@ -106,9 +107,8 @@ final class Proposing implements Proposer.Host, AutoCloseable {
         : 0;
   }
 
-  /** Likewise. */
   void delegate(List<Delegated> requests) {
-    timer.execute(() -> proposer.join().runForOthers(requests));
+    proposer.join().runForOthers(requests);
   }
 
   @Override
@@ -156,35 +156,42 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   }
 
   @Override
-  public void wake() {
-    timer.wake();
-  }
-
-  @Override
   public void note(String event) {
     LOG.warn("{}", event);
   }
 
   @Override
   public void close() {
-    timer.close();
     rehearsing.close();
     executors.close();
   }
 
   private void execute(int number) {
-    Runner runner =
-        proposer.join().newRunner(number >= FIRST_EXECUTORS, Thread.currentThread()::interrupt);
-    while (runner.next() && !executors.isClosed()) {
+    Runner runner = runners[number];
+    if (runner == null) {
+      runner =
+          proposer.join().newRunner(number >= FIRST_EXECUTORS, Thread.currentThread()::interrupt);
+      runners[number] = runner;
+    }
+    Runner.Step step;
+    while ((step = runner.next()) != Runner.Step.STOP && !executors.isClosed()) {
       var _ = Thread.interrupted(); // Meant for the last run.
-      if (ThreadLocalRandom.current().nextInt(RUNS_PER_SAMPLE) == 0) {
-        long sleeps = Scheduler.sleepsOfThisThread();
-        long startNanos = System.nanoTime();
-        runner.run();
-        blocking.add(System.nanoTime() - startNanos, Scheduler.sleepsOfThisThread() > sleeps);
+      if (step == Runner.Step.REST) {
+        LockSupport.parkNanos(Proposer.SPACING_NANOS);
       } else {
-        runner.run();
+        run(runner);
       }
+    }
+  }
+
+  private void run(Runner runner) {
+    if (ThreadLocalRandom.current().nextInt(RUNS_PER_SAMPLE) == 0) {
+      long sleeps = Scheduler.sleepsOfThisThread();
+      long startNanos = System.nanoTime();
+      runner.run();
+      blocking.add(System.nanoTime() - startNanos, Scheduler.sleepsOfThisThread() > sleeps);
+    } else {
+      runner.run();
     }
   }
 }

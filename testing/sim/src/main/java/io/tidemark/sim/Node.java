@@ -116,9 +116,7 @@ final class Node implements Core {
             machine::clock,
             world.random().nextLong());
     service = new LocalReplicaService(replica, storage.store(), proposer, this, machine::clock);
-    afterStep(proposer::noticeStanding);
     deploying = deployed == null ? null : new Deploying(cluster, this, deployed);
-    proposing.wake();
     stepWithin(0);
   }
 
@@ -281,6 +279,7 @@ final class Node implements Core {
     listeners.forEach(Runnable::run);
     storage.afterStep();
     cluster.afterStep(this);
+    now(proposer::advance); // Its answers are judged, so the judge must have seen this step.
     stepWithin(idleNanos >= REAL_TICK_NANOS ? cluster.profile().tickNanos() : idleNanos + 1000);
   }
 

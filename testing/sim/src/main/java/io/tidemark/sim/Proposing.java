@@ -3,7 +3,6 @@ package io.tidemark.sim;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.propose.Proposer;
 import io.tidemark.replica.propose.Runner;
-import io.tidemark.sim.Violation.Rule;
 
 /** The threads and links around one process's real proposer, as events. */
 final class Proposing implements Proposer.Host {
@@ -12,9 +11,6 @@ final class Proposing implements Proposer.Host {
   private final Cluster cluster;
   private final World world;
   private final Node node;
-
-  /** Counts the timers set, of which only the last is wanted. */
-  private long timers;
 
   private boolean firstIsAwake;
 
@@ -57,32 +53,17 @@ final class Proposing implements Proposer.Host {
   }
 
   @Override
-  public void wake() {
-    advanceAfter(0);
-  }
-
-  @Override
   public void note(String event) {
     cluster.note(node.machine(), event);
   }
 
-  private void advanceAfter(long nanos) {
-    long timer = ++timers;
-    node.later(
-        nanos,
-        () -> {
-          if (timer == timers) {
-            long sleepNanos = proposer().advance();
-            Violation.unless(timer == timers, Rule.PROGRESS, node, "wakes itself, and so spins");
-            advanceAfter(sleepNanos + 1000);
-          }
-        });
-  }
-
   /** The world may move on between taking a write, running it, and handing the run in. */
   private void work(Runner runner, boolean spare) {
-    if (!runner.next()) {
+    Runner.Step step = runner.next();
+    if (step == Runner.Step.STOP) {
       firstIsAwake &= spare;
+    } else if (step == Runner.Step.REST) {
+      node.later(Proposer.SPACING_NANOS + moment(), () -> work(runner, spare));
     } else if (!Bank.blocks(runner.request())) {
       node.later(
           moment() + node.machine().runNanos(),

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxStatus;
+import io.tidemark.replica.flow.Gate;
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.propose.Proposer;
 import io.tidemark.replica.propose.Write;
@@ -228,6 +230,45 @@ class WritePathTest {
     assertThat(follower.running().service().proposer().blocked()).contains("sim.block");
     assertThat(s.count("run at the leader")).isZero();
     commit(s, write(s, follower, 5, false, Kind.PLAIN));
+  }
+
+  @Test
+  void writesThatShareABatchWithABlockedCallCommitWithoutItAndRunOnce() {
+    var s = new Scenario(3);
+    Machine follower = follower(s);
+    long runsBefore = s.count("run");
+    List<Bank.Move> moves =
+        Stream.of(Kind.PLAIN, Kind.PLAIN, Kind.BLOCKS, Kind.PLAIN, Kind.PLAIN)
+            .map(kind -> s.clients.newMove().as(false, 0, kind))
+            .toList();
+
+    var attempts = new ArrayList<>(s.clients.write(follower.running(), moves, Write.Wait.FINAL));
+    Attempt blocked = attempts.remove(2);
+
+    assertThat(commit(s, attempts)).isLessThan(ofMillis(100));
+    assertThat(s.count("run")).isEqualTo(runsBefore + 4);
+    s.await("the refusal", blocked::over);
+    assertThat(blocked.refusal().code()).isEqualTo(ErrorCode.PROCEDURE_FAILED);
+  }
+
+  @Test
+  void theGateThatHoldsABacklogIsNamedAndItsWaitIsCounted() {
+    var s = new Scenario(Profile.reference(3).withWindow(new WindowLimits(500, 1 << 30, 1024)), 1);
+    Machine follower = follower(s);
+    GateCounts gates = follower.running().service().writeFlow().gates();
+    s.allBut(s.leader()).forEach(machine -> machine.stallDisk(true));
+    List<Attempt> backlog = write(s, follower, 10_000, false, Kind.PLAIN);
+
+    s.run(ofMillis(10));
+    assertThat(gates.busiest()).isEqualTo(Gate.EXECUTION);
+    s.run(ofMillis(240));
+    assertThat(gates.busiest()).isEqualTo(Gate.CREDIT);
+    assertThat(gates.held(Gate.LEADER)).isPositive();
+    assertThat(gates.heldSeconds(Gate.CREDIT)).isBetween(500.0, 10_000 * 0.25);
+
+    s.allBut(s.leader()).forEach(machine -> machine.stallDisk(false));
+    commit(s, backlog);
+    s.await("no write is held", () -> gates.heldInAll() == 0);
   }
 
   @Test

@@ -1,11 +1,14 @@
 package io.tidemark.server.front.admission;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.tidemark.api.Principal;
 import io.tidemark.consensus.pace.Pacer;
-import io.tidemark.replica.propose.Proposer;
+import io.tidemark.replica.flow.Gate;
+import io.tidemark.replica.flow.GateCounts;
+import io.tidemark.replica.flow.WriteFlow;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +25,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private static final int READ_NICENESS = 7;
   private static final int AUDIT_NICENESS = 14;
 
-  private final Proposer proposer;
+  private final WriteFlow writes;
   private final FairPool readers;
   private final FairPool auditors;
   private final FairBudget writeBytes =
@@ -36,8 +39,8 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private final Map<Principal, IdentityBudget> accounts = new ConcurrentHashMap<>();
 
   /** Starts the pools. */
-  public Admission(Proposer proposer) {
-    this.proposer = proposer;
+  public Admission(WriteFlow writes) {
+    this.writes = writes;
     // More threads than cores, because they also wait for the disk.
     int readerThreads = Math.clamp(2L * CORES, 4, 16);
     readers = new FairPool("reader", readerThreads, READ_NICENESS, Duration.ofMillis(500));
@@ -52,7 +55,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
 
   private IdentityBudget newAccount(Principal principal) {
     return new IdentityBudget(
-        proposer.share(principal),
+        writes.queueOf(principal),
         readers.newLane(),
         auditors.newLane(),
         writeBytes.newShare(),
@@ -71,7 +74,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   @Override
   public void bindTo(MeterRegistry registry) {
     Map.<String, Supplier<Number>>of(
-            "executor", proposer::waiting, "reader", readers::queued, "auditor", auditors::queued)
+            "executor", writes::waiting, "reader", readers::queued, "auditor", auditors::queued)
         .forEach(
             (name, queued) ->
                 Gauge.builder("tidemark.admission.queued", queued)
@@ -85,6 +88,21 @@ public final class Admission implements MeterBinder, AutoCloseable {
                     .description("Memory held for requests and replies")
                     .tag("budget", name)
                     .register(registry));
+    GateCounts gates = writes.gates();
+    for (Gate gate : Gate.values()) {
+      Gauge.builder("tidemark.gate.held", () -> gates.held(gate))
+          .description("Writes that a gate holds now")
+          .tag("gate", gate.label())
+          .register(registry);
+      FunctionCounter.builder("tidemark.gate.wait.seconds", gates, all -> all.heldSeconds(gate))
+          .description("The time for which a gate has held writes, summed over them")
+          .tag("gate", gate.label())
+          .register(registry);
+      FunctionCounter.builder("tidemark.gate.refusals", gates, all -> (double) all.refusals(gate))
+          .description("Writes that were refused at a gate")
+          .tag("gate", gate.label())
+          .register(registry);
+    }
   }
 
   @Override

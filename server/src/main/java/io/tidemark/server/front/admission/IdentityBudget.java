@@ -1,7 +1,7 @@
 package io.tidemark.server.front.admission;
 
 import io.tidemark.consensus.pace.Pacer;
-import io.tidemark.replica.propose.Share;
+import io.tidemark.replica.flow.QueuedWrites;
 
 /**
  * One identity's lanes, shares and paces, over all its connections to this node.
@@ -19,7 +19,7 @@ import io.tidemark.replica.propose.Share;
  * @param signatures limits how many of its signed heads are verified
  */
 public record IdentityBudget(
-    Share proposed,
+    QueuedWrites proposed,
     FairPool.Lane readers,
     FairPool.Lane auditors,
     FairBudget.Share writeBytes,

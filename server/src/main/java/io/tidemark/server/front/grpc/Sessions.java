@@ -65,7 +65,7 @@ public final class Sessions {
   public Leadership leadership() {
     ReplicaStatus replicaStatus = replica.replicaStatus();
     boolean inTouch =
-        replica.hasLease() || !(replicaStatus.leading() || replica.proposer().hasLostTouch());
+        replica.hasLease() || !(replicaStatus.leading() || replica.writeFlow().hasLostTouch());
     String leader = inTouch ? replicaStatus.leader() : null;
     return Leadership.newBuilder()
         .setTerm(replicaStatus.term())
@@ -102,7 +102,7 @@ public final class Sessions {
 
   int load() {
     // A node can be short of speed with cores to spare, as when its host withholds them.
-    return replica.proposer().isSaturated() ? 100 : load.percent();
+    return replica.writeFlow().isSaturated() ? 100 : load.percent();
   }
 
   Session open(CallContext callContext, ServerCallStreamObserver<ServerMessage> stream) {

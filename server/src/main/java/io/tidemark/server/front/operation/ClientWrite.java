@@ -7,6 +7,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.admission.Contention;
+import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.store.txn.Operation;
@@ -91,6 +92,11 @@ final class ClientWrite implements Write {
   }
 
   @Override
+  public Runnable wakeUp() {
+    return origin.mailbox().wakeUp();
+  }
+
+  @Override
   public void started() {
     origin.writeStarted();
   }
@@ -120,12 +126,17 @@ final class ClientWrite implements Write {
 
   @Override
   public void refused(TidemarkException reason) {
-    origin.mailbox().post(() -> finish(replica.replicaStatus().finalForm(reason)));
+    origin.mailbox().leave(() -> finish(replica.replicaStatus().finalForm(reason)));
   }
 
   /** A large result counts as an untaken reply already while it waits for the loop. */
   private void post(Outcome.Applied outcome, Runnable answer) {
-    origin.mailbox().postReply(origin.caller(), outcome.result().body().length(), answer);
+    int resultBytes = outcome.result().body().length();
+    if (resultBytes < CallContext.UNIT_BYTES) {
+      origin.mailbox().leave(answer);
+    } else {
+      origin.mailbox().postReply(origin.caller(), resultBytes, answer);
+    }
   }
 
   private void finish(Outcome.Applied outcome, Status status) {

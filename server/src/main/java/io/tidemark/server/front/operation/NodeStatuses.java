@@ -9,6 +9,8 @@ import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
+import io.tidemark.replica.flow.Gate;
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.start.Readiness;
 import io.tidemark.replica.start.ReadyCheck;
 import io.tidemark.replica.status.ReplicaStatus;
@@ -44,7 +46,7 @@ import java.util.function.Supplier;
 public final class NodeStatuses {
   private static final Duration CORE_DEADLINE = Duration.ofSeconds(2);
 
-  /** This many writes queue only while the executors or the sequencer are the limit. */
+  /** Gates hold this many writes only while one of them limits the rate. */
   private static final int BACKLOG = 1000;
 
   /** With less, the next file of the log or the engine may not fit. */
@@ -224,15 +226,18 @@ public final class NodeStatuses {
     if (!report.limitedBy().isEmpty()) {
       return report.limitedBy();
     }
-    String blocked = sources.replica().proposer().blocked();
+    String blocked = sources.replica().writeFlow().blocked();
     if (!blocked.isEmpty()) {
       return "execution: blocked in " + blocked;
     }
     if (disk.engine().writesSlowed()) {
       return "the storage engine, which is behind with compaction";
     }
-    int queued = sources.replica().proposer().waiting();
-    return queued > BACKLOG ? "execution: " + queued + " writes wait for their turn" : "";
+    GateCounts gates = sources.replica().writeFlow().gates();
+    Gate gate = gates.busiest();
+    return gates.heldInAll() > BACKLOG
+        ? "%s: %d writes wait because %s".formatted(gate.label(), gates.held(gate), gate.cause())
+        : "";
   }
 
   private static NodeStop stop(Stop stop) {

@@ -4,7 +4,6 @@ import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.wire.v1.Request;
-import java.util.List;
 
 /** Charges a client's write to its identity, and gives it to this node's proposer. */
 final class Writes {
@@ -26,6 +25,6 @@ final class Writes {
       throw Tasks.overloaded("writes");
     }
     tally.countAdmitted();
-    replica.submit(List.of(write));
+    origin.mailbox().submitSoon(write, replica);
   }
 }

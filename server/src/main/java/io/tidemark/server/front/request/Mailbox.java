@@ -1,8 +1,12 @@
 package io.tidemark.server.front.request;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.replica.propose.Write;
+import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.admission.FairBudget;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +27,8 @@ public final class Mailbox {
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final Runnable drain = this::drain;
+  private final Runnable wakeUp = this::schedule;
+  private final List<Write> arrived = new ArrayList<>();
   private boolean draining;
 
   public Mailbox(EventExecutor loop) {
@@ -37,6 +43,32 @@ public final class Mailbox {
   public void post(Runnable task) {
     tasks.add(task);
     schedule();
+  }
+
+  /** As {@link #post}, for a caller that runs {@link #wakeUp} after the last of many tasks. */
+  public void leave(Runnable task) {
+    tasks.add(task);
+  }
+
+  /** Always the same object. Any thread may run it. */
+  public Runnable wakeUp() {
+    return wakeUp;
+  }
+
+  /**
+   * Submits the write together with all others that arrive in this turn of the loop. Only the loop
+   * may call this.
+   */
+  public void submitSoon(Write write, ReplicaService replica) {
+    if (arrived.isEmpty()) {
+      flushSoon(
+          () -> {
+            List<Write> batch = List.copyOf(arrived);
+            arrived.clear();
+            replica.submit(batch);
+          });
+    }
+    arrived.add(write);
   }
 
   /** Runs the task on the loop after a delay. Any thread may call this. */

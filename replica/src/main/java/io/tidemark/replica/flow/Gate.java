@@ -1,0 +1,39 @@
+package io.tidemark.replica.flow;
+
+import java.util.Locale;
+
+/**
+ * Each rule that can hold a write back or refuse it for load, in the order in which a write meets
+ * them. Metrics carry the {@link #label}, and {@code status} prints the {@link #cause}.
+ */
+public enum Gate {
+  NO_LEADER("this node has no leader to propose to"),
+  BEHIND("this node is too far behind the leader to run them"),
+  LINK("the link to the leader is full"),
+  CREDIT("the leader's credit is used up"),
+  EXECUTOR_SHARE("slow calls of their identity or procedure hold its share of the executors"),
+  RACES("the leader is crowded with calls that it must run itself"),
+  RESULTS("their identities await too many large results"),
+  UNTAKEN_REPLIES("their clients are not taking replies"),
+  FLOOD("their identity sends more than commits without delaying others"),
+  /** No rule holds the write. It lacks only a thread. */
+  EXECUTION("the executors are busy"),
+  /** The leader has the write, and has given it no ID yet. */
+  LEADER("the leader holds them, for room in its window or log, or for contended keys");
+
+  private final String cause;
+
+  Gate(String cause) {
+    this.cause = cause;
+  }
+
+  /** For example {@code untaken_replies}. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Completes the sentence "Writes wait because ...". */
+  public String cause() {
+    return cause;
+  }
+}

@@ -1,0 +1,10 @@
+package io.tidemark.replica.flow;
+
+/** One identity's writes that wait for their turn on this node. Any thread may ask. */
+public interface QueuedWrites {
+  /** The size of their requests. */
+  long queuedBytes();
+
+  /** Whether the queue has been standing, and not only absorbing a burst. */
+  boolean isLate();
+}

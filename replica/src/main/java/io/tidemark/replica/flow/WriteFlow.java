@@ -1,0 +1,24 @@
+package io.tidemark.replica.flow;
+
+import io.tidemark.api.Principal;
+
+/** How one node's writes are getting on. Any thread may ask, and no answer takes a lock. */
+public interface WriteFlow {
+  /** The same object each time. They are bounded by the identities that the authority issued. */
+  QueuedWrites queueOf(Principal identity);
+
+  /** Whether this node has given up on its leader, and refuses writes. */
+  boolean hasLostTouch();
+
+  /** Whether writes wait for this node's own executors, link or state, so another could help. */
+  boolean isSaturated();
+
+  /** How many writes wait for their turn. */
+  int waiting();
+
+  /** What holds this node's writes. The counts are up to a few milliseconds old. */
+  GateCounts gates();
+
+  /** Names the procedures whose runs are past their time limit and go on; empty if none are. */
+  String blocked();
+}
