@@ -38,6 +38,13 @@ public final class RequestId {
     0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34
   };
 
+  private static final int VERSION_DIGIT = 14;
+  private static final int CAPITAL = 0x10;
+  private static final int NO_DIGIT = 0x20;
+
+  /** Each character's value and flags. A branch on random digits would often be mispredicted. */
+  private static final byte[] HEX_DIGITS = hexDigits();
+
   private RequestId() {}
 
   /** A UUID of version 7 with this time, whose other 74 bits come from the two numbers. */
@@ -48,23 +55,25 @@ public final class RequestId {
 
   /** The time that the ID carries, or {@link #UNDATED}. A day counts as its last millisecond. */
   public static long dateMillis(Bytes id) {
-    byte[] packed = pack(id).array();
-    return packedDateMillis(packed, 0, packed.length);
+    return textMillis(id.array(), 0, id.length());
   }
 
   /** The same as {@link #dateMillis}, for an ID that is packed. */
   public static long packedDateMillis(byte[] array, int offset, int length) {
-    if (array[offset] == PACKED_UUID) {
-      return uuidMillis(array, offset + 1);
-    }
-    byte[] uuid = parseUuid(array, offset + 1, length - 1, true);
-    return uuid.length > 0 ? uuidMillis(uuid, 1) : dayEndMillis(array, offset + 1, length - 1);
+    return array[offset] == PACKED_UUID
+        ? uuidMillis(array, offset + 1)
+        : textMillis(array, offset + 1, length - 1);
   }
 
   /** A short form for storing: 17 bytes for a UUID in lower case, or one more than the ID has. */
   public static Bytes pack(Bytes id) {
-    byte[] uuid = parseUuid(id.array(), 0, id.length(), false);
-    return uuid.length > 0 ? Bytes.wrap(uuid) : Bytes.wrap(new byte[] {PACKED_BYTES}).concat(id);
+    byte[] packed = parseUuid(id.array(), 0, id.length(), NO_DIGIT | CAPITAL);
+    if (packed.length == 0) {
+      packed = new byte[1 + id.length()];
+      packed[0] = PACKED_BYTES;
+      System.arraycopy(id.array(), 0, packed, 1, id.length());
+    }
+    return Bytes.wrap(packed);
   }
 
   /** The ID that {@link #pack} was given. */
@@ -83,8 +92,18 @@ public final class RequestId {
         : firstByte == PACKED_BYTES && length > 1 && length <= 1 + Limits.REQUEST_ID_BYTES;
   }
 
-  /** The packed UUID, or no bytes if the text is something else. */
-  private static byte[] parseUuid(byte[] text, int at, int length, boolean anyCase) {
+  private static long textMillis(byte[] text, int at, int length) {
+    if (length == UUID_CHARS && text[at + VERSION_DIGIT] == '7') {
+      byte[] uuid = parseUuid(text, at, length, NO_DIGIT);
+      if (uuid.length > 0) {
+        return uuidMillis(uuid, 1);
+      }
+    }
+    return dayEndMillis(text, at, length);
+  }
+
+  /** The packed UUID, or no bytes if the text is none or a character has a refused flag. */
+  private static byte[] parseUuid(byte[] text, int at, int length, int refusedFlags) {
     if (length != UUID_CHARS
         || text[at + 8] != '-'
         || text[at + 13] != '-'
@@ -93,19 +112,24 @@ public final class RequestId {
       return Bytes.EMPTY.array();
     }
     byte[] packed = new byte[1 + UUID_BYTES];
+    int flags = 0;
     for (int i = 0; i < UUID_BYTES; i++) {
-      int high = text[at + UUID_DIGITS[i]];
-      int low = text[at + UUID_DIGITS[i] + 1];
-      if (!isDigit(high, anyCase) || !isDigit(low, anyCase)) {
-        return Bytes.EMPTY.array();
-      }
-      packed[1 + i] = (byte) (HexFormat.fromHexDigit(high) << 4 | HexFormat.fromHexDigit(low));
+      int high = HEX_DIGITS[text[at + UUID_DIGITS[i]] & 0xFF];
+      int low = HEX_DIGITS[text[at + UUID_DIGITS[i] + 1] & 0xFF];
+      flags |= high | low;
+      packed[1 + i] = (byte) (high << 4 | (low & 0xF));
     }
-    return packed;
+    return (flags & refusedFlags) == 0 ? packed : Bytes.EMPTY.array();
   }
 
-  private static boolean isDigit(int character, boolean anyCase) {
-    return HexFormat.isHexDigit(character) && (anyCase || character < 'A' || character > 'F');
+  private static byte[] hexDigits() {
+    byte[] digits = new byte[256];
+    for (int character = 0; character < digits.length; character++) {
+      int capital = Character.isUpperCase(character) ? CAPITAL : 0;
+      boolean isDigit = HexFormat.isHexDigit(character);
+      digits[character] = (byte) (isDigit ? HexFormat.fromHexDigit(character) | capital : NO_DIGIT);
+    }
+    return digits;
   }
 
   private static long uuidMillis(byte[] array, int at) {
