@@ -44,16 +44,12 @@ final class Hosts {
 
   static Listen listen(Member member, boolean openMetrics) {
     Address client = Address.of(member.url());
-    boolean local = isLoopback(member);
+    boolean local = member.isOnLoopback();
     String host = local ? client.host() : "0.0.0.0";
     return new Listen(
         new Address(host, client.port()),
         new Address(host, client.port() + 1),
         new Address(local || openMetrics ? host : "127.0.0.1", client.port() + 2));
-  }
-
-  static boolean isLoopback(Member member) {
-    return member.url().getHost().matches("localhost|127(\\.[0-9]+){3}");
   }
 
   /** Whether the member's host is this machine. It looks the name up. */
@@ -69,15 +65,12 @@ final class Hosts {
   }
 
   static long countMachines(List<Member> members) {
-    return members.stream()
-        .map(member -> isLoopback(member) ? "" : member.url().getHost())
-        .distinct()
-        .count();
+    return members.stream().map(Member::host).distinct().count();
   }
 
   /** Refuses addresses under which the members could not all reach each other. */
   static void requireReachable(List<Member> members) {
-    if (members.stream().map(Hosts::isLoopback).distinct().count() > 1) {
+    if (members.stream().map(Member::isOnLoopback).distinct().count() > 1) {
       throw new IllegalArgumentException(
           "other machines cannot reach a node on loopback; give its host's name or address");
     }

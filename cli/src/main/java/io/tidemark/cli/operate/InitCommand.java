@@ -88,7 +88,8 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
-      description = "The storage engine's memory, such as 16GiB. Default: 4GiB.")
+      description =
+          "The most memory for the storage engine, such as 8GiB. Default: about half of the machine's.")
   @Nullable String memory;
 
   @Option(
@@ -158,7 +159,7 @@ public final class InitCommand implements Callable<Integer> {
     System.out.printf("Created cluster %s in %s.%n%n", cluster.authority().cluster(), folder);
     for (NodeConfig.Member member : members) {
       System.out.printf(
-          Hosts.isLoopback(member) ? "  %s/ runs on %s%n" : "  copy %s/ to %s%n",
+          member.isOnLoopback() ? "  %s/ runs on %s%n" : "  copy %s/ to %s%n",
           folder.resolve(member.name()),
           member.url().getHost());
     }
@@ -210,8 +211,7 @@ public final class InitCommand implements Callable<Integer> {
   private ClusterFolder create(List<NodeConfig.Member> members, List<NodeConfig> old)
       throws IOException {
     ArchiveConfig archived = archiveAfter(old);
-    String dataPattern =
-        data == null && !Hosts.isLoopback(members.getFirst()) ? SERVICE_DATA : data;
+    String dataPattern = data == null && !members.getFirst().isOnLoopback() ? SERVICE_DATA : data;
     if (dataPattern != null
         && !dataPattern.contains("{node}")
         && Path.of(dataPattern).isAbsolute()

@@ -5,6 +5,7 @@ import io.tidemark.admin.LocalFounding;
 import io.tidemark.log.DataFolder;
 import io.tidemark.replica.founding.FoundingOrder.Restore;
 import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -32,7 +33,7 @@ final class LoopbackOrder {
     var config = ConfigFile.read(configFile);
     var folder = ClusterFolder.open(root);
     boolean applies =
-        config.members().stream().allMatch(Hosts::isLoopback)
+        config.members().stream().allMatch(NodeConfig.Member::isOnLoopback)
             && folder.configFile(config.name()).equals(configFile.toAbsolutePath().normalize())
             && config.memberNames().stream().map(folder::configFile).allMatch(Files::exists);
     return new LoopbackOrder(applies ? Optional.of(LocalFounding.of(folder)) : Optional.empty());

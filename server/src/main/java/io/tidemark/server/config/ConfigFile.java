@@ -187,8 +187,7 @@ public final class ConfigFile {
         key = %s
 
         [budget]
-        memory = %s
-        history_retention = %s
+        %shistory_retention = %s
         history_disk = %s
         log_disk = %s
         request_retention = %s
@@ -208,7 +207,9 @@ public final class ConfigFile {
             quote(config.tls().ca()),
             quote(config.tls().cert()),
             quote(config.tls().key()),
-            quote(Units.formatSize(budget.memoryBytes())),
+            budget.limitsMemory()
+                ? "memory = " + quote(Units.formatSize(budget.memoryBytes())) + "\n"
+                : "",
             quote(Units.formatDuration(budget.historyRetention())),
             quote(Units.formatSize(budget.historyDiskBytes())),
             quote(Units.formatSize(budget.logDiskBytes())),

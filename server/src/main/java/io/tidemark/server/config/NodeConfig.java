@@ -67,6 +67,14 @@ public record NodeConfig(
     }
   }
 
+  /** How many members have this node's host, itself included. */
+  long nodesOnThisMachine() {
+    return members.stream()
+        .filter(self -> self.name().equals(name))
+        .flatMap(self -> members.stream().map(Member::host).filter(self.host()::equals))
+        .count();
+  }
+
   /**
    * Where a node listens.
    *
@@ -122,6 +130,15 @@ public record NodeConfig(
       return new Member(name, region, peer, url, given);
     }
 
+    public boolean isOnLoopback() {
+      return url.getHost().matches("localhost|127(\\.[0-9]+){3}");
+    }
+
+    /** The host in its URL. All loopback addresses count as {@code localhost}. */
+    public String host() {
+      return isOnLoopback() ? "localhost" : url.getHost();
+    }
+
     public NodeId machine() {
       return new NodeId(name, generation);
     }
@@ -130,7 +147,8 @@ public record NodeConfig(
   /**
    * What a node may spend.
    *
-   * @param memoryBytes the storage engine's caches and write buffers, which lie outside the heap
+   * @param memoryBytes the most for the storage engine's caches and write buffers, which lie
+   *     outside the heap. By default only the machine's {@link Memory} limits them
    * @param historyRetention how far back an unpinned version can be opened
    * @param historyDiskBytes the most disk that history may take, pinned or not
    * @param logDiskBytes how much log is kept for lagging followers once the engine has flushed it
@@ -146,6 +164,7 @@ public record NodeConfig(
       Duration recordRetention) {
 
     private static final long MIN_BYTES = 16L << 20;
+    private static final long NO_LIMIT = Long.MAX_VALUE;
 
     /** In nanoseconds, it still fits in 64 bits. */
     private static final Duration MAX_TIME = Duration.ofDays(100_000);
@@ -153,7 +172,7 @@ public record NodeConfig(
     /** What a node gets unless its file says otherwise. */
     public static final Budget DEFAULT =
         new Budget(
-            4L << 30,
+            NO_LIMIT,
             Duration.ofMinutes(15),
             32L << 30,
             32L << 30,
@@ -168,6 +187,11 @@ public record NodeConfig(
       requireTime("budget.history_retention", historyRetention);
       requireTime("budget.request_retention", requestRetention);
       requireTime("budget.record_retention", recordRetention);
+    }
+
+    /** Whether an amount of memory was given. */
+    public boolean limitsMemory() {
+      return memoryBytes != NO_LIMIT;
     }
 
     /** This budget with another amount of memory. */

@@ -72,12 +72,12 @@ record Storage(
         "Of {} MiB of memory, the heap takes {} and the engine {}",
         memory.allowedBytes() >> 20,
         memory.heapBytes() >> 20,
-        memory.engineBytes(budget) >> 20);
+        memory.engineBytes(config) >> 20);
     RocksEngine engine =
         RocksEngine.open(
             hasState ? folder.enginePath() : standInPath(folder),
             new EngineOptions(
-                memory.engineBytes(budget),
+                memory.engineBytes(config),
                 budget.historyRetention(),
                 budget.historyDiskBytes(),
                 budget.requestRetention()),

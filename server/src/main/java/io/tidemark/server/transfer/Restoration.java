@@ -131,8 +131,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
       Folders.deleteTree(data.enginePath());
       Folders.deleteTree(data.logLinksPath());
       Folders.deleteTree(data.logPath());
-      var options =
-          EngineOptions.DEFAULT.withMemoryBytes(Memory.given().engineBytes(config.budget()));
+      var options = EngineOptions.DEFAULT.withMemoryBytes(Memory.given().engineBytes(config));
       TxId restored;
       TxId retired;
       LogPosition start;

@@ -41,10 +41,19 @@ class ConfigFileTest {
   @Test
   void omittedSettingsGetDefaultsAndPathsCountFromTheFile() throws IOException {
     NodeConfig config = read(FILE);
-    assertThat(config.budget()).isEqualTo(NodeConfig.Budget.DEFAULT);
+    assertThat(config.budget()).isEqualTo(NodeConfig.Budget.DEFAULT.withMemory(4L << 30));
     assertThat(config.witness()).isEqualTo(NodeConfig.defaultWitness("c1", "a"));
     assertThat(config.tls().ca()).isEqualTo(folder.resolve("ca.pem"));
     assertThat(config.listen().peer()).isEqualTo(new Address("::1", 7401));
+  }
+
+  @Test
+  void aFileWithNoMemoryBudgetIsWrittenWithoutOne() throws IOException {
+    NodeConfig config = read(FILE.replace("memory = \"4GiB\"", ""));
+    ConfigFile.write(config, folder.resolve("copy.toml"));
+
+    assertThat(config.budget()).isEqualTo(NodeConfig.Budget.DEFAULT);
+    assertThat(folder.resolve("copy.toml")).content().doesNotContain("memory =");
   }
 
   @Test

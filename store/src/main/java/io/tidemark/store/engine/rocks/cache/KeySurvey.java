@@ -8,11 +8,12 @@ import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 
 /**
- * Tells a new filter which keys of one family are stored already, a slice at a time. Slices may see
- * different versions, because the filter learns of every write in between by itself.
+ * Shows a new cache or filter the stored rows of one family, a slice at a time. Slices may see
+ * different versions, because it learns of every write in between by itself.
  */
 public final class KeySurvey implements AutoCloseable {
   private static final int SLICE_KEYS = 50_000;
@@ -24,12 +25,12 @@ public final class KeySurvey implements AutoCloseable {
   private final RecordReader stored;
   private final Family family;
   private final long mostKeys;
-  private final LongConsumer hashes;
+  private final BiConsumer<byte[], byte[]> rows;
   private final Runnable onEnd;
   private byte[] from;
   private long keysSeen;
 
-  /** Surveys the small keys for the hot cache. */
+  /** Fills the hot cache with the small keys and their values. */
   public KeySurvey(RecordReader stored, HotCache hot) {
     this(stored, Family.SMALL, hot.filterCapacity(), hot::noteStored, hot::endSurvey);
   }
@@ -39,10 +40,19 @@ public final class KeySurvey implements AutoCloseable {
    */
   public KeySurvey(
       RecordReader stored, Family family, long mostKeys, LongConsumer hashes, Runnable onEnd) {
+    this(stored, family, mostKeys, (key, _) -> hashes.accept(KeyHash.of(key)), onEnd);
+  }
+
+  private KeySurvey(
+      RecordReader stored,
+      Family family,
+      long mostKeys,
+      BiConsumer<byte[], byte[]> rows,
+      Runnable onEnd) {
     this.stored = stored;
     this.family = family;
     this.mostKeys = mostKeys;
-    this.hashes = hashes;
+    this.rows = rows;
     this.onEnd = onEnd;
     this.from = new byte[] {family.code()};
   }
@@ -75,8 +85,8 @@ public final class KeySurvey implements AutoCloseable {
         from,
         new byte[] {(byte) (family.code() + 1)},
         false,
-        (key, _) -> {
-          hashes.accept(KeyHash.of(key));
+        (key, value) -> {
+          rows.accept(key, value);
           from = key;
           return ++keysSeen < sliceEnd;
         });

@@ -53,8 +53,9 @@ public final class Tuning implements AutoCloseable {
     blockCache = own(new HyperClockCache(cacheBytes, 0, -1, false));
   }
 
+  /** A third of the first 4 GiB, and two thirds of the rest: no other cache saves as much. */
   public static long hotCacheBytes(long memoryBytes) {
-    return memoryBytes / 3;
+    return (memoryBytes + Math.max(0, memoryBytes - 4096 * MIB)) / 3;
   }
 
   /** Larger write buffers would make the replay after a crash longer. */

@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
@@ -9,12 +10,17 @@ import io.tidemark.store.engine.rocks.Rig;
 import io.tidemark.store.engine.rocks.buffer.KeyState;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HotCacheTest {
@@ -48,7 +54,9 @@ class HotCacheTest {
     for (int trial = 0; trial < 50; trial++) {
       List<Set<Integer>> views = new ArrayList<>(List.of(Set.of(0, 1, 2)));
       try (HotCache cache = new HotCache(2048, 0)) {
-        views.getFirst().forEach(number -> cache.noteStored(KeyHash.of(keyOf(number))));
+        views
+            .getFirst()
+            .forEach(number -> cache.noteStored(keyOf(number), stored(0, new byte[number * 150])));
         cache.endSurvey();
         for (int seqno = 1; seqno < 400; seqno++) {
           Set<Integer> present = new HashSet<>(views.getLast());
@@ -84,6 +92,116 @@ class HotCacheTest {
       cache.endSurvey();
       assertThat(cache.get(keyOf(1), 1, 5)).isEqualTo(HotCache.ABSENT);
     }
+  }
+
+  @Test
+  void theSurveyBringsBackNoRowThatWasDeletedRewrittenOrPushedOutMeanwhile() {
+    try (HotCache cache = new HotCache(2048, 1)) {
+      cache.advance(2);
+      IntStream.range(0, 200).forEach(number -> put(cache, number, stored(2, new byte[20])));
+      IntStream.range(180, 220).forEach(number -> put(cache, number, new byte[0]));
+
+      IntStream.range(0, 220)
+          .map(number -> 219 - number)
+          .forEach(number -> cache.noteStored(keyOf(number), stored(1, new byte[1])));
+
+      assertThat(IntStream.range(0, 220).mapToObj(number -> get(cache, number, 2)))
+          .allMatch(found -> found == null || found.seqno() == 2);
+    }
+  }
+
+  @Test
+  void aCacheTakesMemoryOnlyAsItFillsAndThenHoldsACounterInFortyBytes() {
+    int counters = (4 << 20) / 40;
+    IntFunction<byte[]> key =
+        number -> Rig.key(Rig.BALANCES, "bank-%03d/%09d,EUR".formatted(number % 180, number));
+    var balance = new Versioned(1, 5_000_000_000L, Bytes.ofLong(10_000_000_000L).array());
+    byte[] stored = stored(balance.seqno(), balance.value());
+    try (HotCache cache = new HotCache(16 << 10, 4 << 20, balance.seqno())) {
+      for (int number = 0; number < counters; number++) {
+        cache.noteStored(key.apply(number), stored);
+        assertThat(cache.sizeBytes()).isLessThanOrEqualTo((16 << 10) + 200L * number);
+      }
+
+      assertThat(cache.sizeBytes()).isEqualTo(4 << 20);
+      assertThat(
+              IntStream.range(0, counters)
+                  .mapToObj(key)
+                  .filter(
+                      each -> balance.equals(cache.get(each, KeyHash.of(each), balance.seqno())))
+                  .count())
+          .isGreaterThan(counters * 98L / 100);
+    }
+  }
+
+  @Test
+  void keysWithMoreOwnersThanThereAreCodesAreCachedToo() {
+    try (HotCache cache = new HotCache(4 << 20, 1)) {
+      List<byte[]> keys =
+          IntStream.range(0, 20_000)
+              .mapToObj(owner -> Rig.key(Rig.BALANCES, owner + "/a"))
+              .toList();
+      keys.forEach(
+          key -> cache.noteStored(key, stored(1, new byte[] {(byte) Arrays.hashCode(key)})));
+
+      for (byte[] key : keys) {
+        assertThat(cache.get(key, KeyHash.of(key), 1))
+            .isEqualTo(new Versioned(1, 1, new byte[] {(byte) Arrays.hashCode(key)}));
+      }
+    }
+  }
+
+  /**
+   * Write number N sets key N / 4, and rewrites some earlier key. A value's size keeps changing.
+   */
+  @Test
+  void aReaderSeesWholeValuesAndMissesNoKeyWhileEntriesMoveAndBucketsSplit() {
+    int writes = 400_000;
+    var published = new AtomicInteger();
+    try (HotCache cache = new HotCache(2048, 4 << 20, 0)) {
+      cache.endSurvey();
+      put(cache, 0, stored(0, valueOf(0, 0)));
+      var writer =
+          CompletableFuture.runAsync(
+              () -> {
+                var random = new Random(3);
+                for (int seqno = 1; seqno <= writes; published.set(seqno++)) {
+                  cache.advance(seqno);
+                  for (int number : new int[] {seqno / 4, random.nextInt(seqno / 4 + 1)}) {
+                    put(cache, number, stored(seqno, valueOf(number, seqno)));
+                  }
+                }
+              });
+      try {
+        for (var random = new Random(4); !writer.isDone(); ) {
+          int view = published.get();
+          int number = random.nextInt(view / 4 + 1);
+          Versioned found = get(cache, number, view);
+          if (found != null && !Arrays.equals(found.value(), valueOf(number, found.seqno()))) {
+            throw new AssertionError("key " + number + " at " + view + " is " + found);
+          }
+        }
+      } finally {
+        writer.join();
+      }
+    }
+  }
+
+  private static byte[] valueOf(int number, long seqno) {
+    return Arrays.copyOf(Bytes.ofLong(seqno << 20 | number).array(), 8 + (int) (seqno % 5));
+  }
+
+  private static byte[] stored(long seqno, byte[] value) {
+    var state = KeyState.of(new Versioned(1, seqno, value));
+    return StoredValue.encode(state, new ByteWriter(16)).toArray();
+  }
+
+  private static void put(HotCache cache, int number, byte[] stored) {
+    cache.put(keyOf(number), KeyHash.of(keyOf(number)), stored, stored.length);
+  }
+
+  private static Versioned get(HotCache cache, int number, long viewSeqno) {
+    return cache.get(keyOf(number), KeyHash.of(keyOf(number)), viewSeqno);
   }
 
   private static byte[] keyOf(int number) {

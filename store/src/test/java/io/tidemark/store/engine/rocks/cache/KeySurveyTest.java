@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.store.data.KeyHash;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.Rig;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -48,7 +49,7 @@ class KeySurveyTest {
     try (var database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
         var hot = new HotCache(8 << 20, 1);
         var survey = new KeySurvey(database.live(), hot)) {
-      IntPredicate absent = i -> hot.get(key(i), KeyHash.of(key(i)), 1) != null;
+      IntPredicate absent = i -> HotCache.ABSENT.equals(hot.get(key(i), KeyHash.of(key(i)), 1));
       int slices = 1;
       for (; survey.step(); slices++) {
         assertThat(IntStream.range(0, 2 * KEYS).filter(absent).count()).isZero();
@@ -57,6 +58,9 @@ class KeySurveyTest {
       assertThat(slices).isGreaterThan(1);
       assertThat(IntStream.range(0, KEYS).filter(absent).count()).isZero();
       assertThat(IntStream.range(KEYS, 2 * KEYS).filter(absent).count()).isGreaterThan(KEYS / 2);
+      assertThat(hot.get(key(0), KeyHash.of(key(0)), 1))
+          .as("a row that nobody has read")
+          .isEqualTo(new Versioned(1, 1, new byte[8]));
     }
   }
 
