@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       Aging.class,
       Lossy.class,
       Far.class,
+      Contended.class,
       Surge.class,
       Bulk.class,
       Kv.class,

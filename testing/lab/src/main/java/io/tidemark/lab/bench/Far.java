@@ -19,6 +19,8 @@ import picocli.CommandLine.Option;
     name = "far",
     description = "Steady traffic over long links, and then a bulk load of 1.3 KB values.")
 final class Far extends Steady {
+  static final double LOSS_PERCENT = 0.02;
+
   private static final String TABLE = "bench.bulk";
   private static final int VALUE_BYTES = 1300;
   private static final int IN_FLIGHT = 50_000;
@@ -29,7 +31,7 @@ final class Far extends Steady {
 
   Far() {
     venue.distances = RoundTrips.FAR.millis();
-    venue.lossPercent = 0.02;
+    venue.lossPercent = LOSS_PERCENT;
   }
 
   @Override

@@ -93,7 +93,7 @@ final class HotKeys extends Scenario {
     ObjectNode all = Json.MAPPER.createObjectNode();
     all.set("none", figures(without, without));
     for (Stage stage : stages) {
-      if (needsJar(stage) && !ProcedureStorm.canRun(session.load())) {
+      if (needsJar(stage) && !session.load().hasApplication(ProcedureStorm.APPLICATION)) {
         session.say("Skipping " + stage + ": the nodes lack the jar of 'bench example-jar'");
         continue;
       }

@@ -7,7 +7,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.lab.cluster.LocalCluster;
-import io.tidemark.lab.load.CallerTime;
+import io.tidemark.lab.load.Load;
 import io.tidemark.lab.load.report.Figures;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Counters;
@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the nodes' counters over a run, and says what was spent between two times. Thread-safe. */
-final class Meter {
+final class Meter implements AutoCloseable {
   private static final OperatingSystemMXBean DRIVER =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -34,6 +34,7 @@ final class Meter {
   private final List<Sample> samples = new ArrayList<>();
   private final Map<String, ThreadMeter> nodeThreads = new HashMap<>();
   private final ThreadMeter driverThreads;
+  private final Scrapes scrapes;
 
   /** One node's status, and the processor time that the driver had used by then. */
   private record Sample(
@@ -54,13 +55,14 @@ final class Meter {
   }
 
   /** Only the nodes of a local cluster are measured by thread. */
-  Meter(@Nullable LocalCluster local, CallerTime callerTime) {
+  Meter(Load load, @Nullable LocalCluster local) {
+    scrapes = new Scrapes(load.cluster().nodes());
     var driver = new ThreadTimes(ProcessHandle.current().pid());
     driverThreads =
         new ThreadMeter(
             () -> {
               var groups = new HashMap<>(driver.read());
-              long onCallers = callerTime.nanos();
+              long onCallers = load.callerTime().nanos();
               groups.put(CLIENT_ON_CALLERS, onCallers);
               groups.merge("load", -onCallers, Long::sum);
               return groups;
@@ -173,7 +175,13 @@ final class Meter {
     double client =
         driver.path(CLIENT_THREADS).asDouble(0) + driver.path(CLIENT_ON_CALLERS).asDouble(0);
     figures.put("client_cpu_us_per_tx", Figures.rounded(client)).set("driver_threads", driver);
+    scrapes.describe(fromNanos, toNanos, figures);
     return figures;
+  }
+
+  @Override
+  public void close() {
+    scrapes.close();
   }
 
   private Optional<ObjectNode> threads(String node, long fromNanos, long toNanos) {

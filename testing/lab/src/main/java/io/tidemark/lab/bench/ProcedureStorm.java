@@ -70,12 +70,6 @@ final class ProcedureStorm implements Storm {
     return Math.round((commits.sum() - before) * 1e9 / (System.nanoTime() - start));
   }
 
-  /** Whether the cluster has the application. */
-  static boolean canRun(Load load) {
-    return load.admin().admin().status().getApplicationsList().stream()
-        .anyMatch(each -> each.getName().equals(APPLICATION) && !each.getActive().isEmpty());
-  }
-
   private void contend(int number, Semaphore room) {
     var random = new SplittableRandom(number);
     var member = new Principal("contender-" + number, Role.MEMBER);

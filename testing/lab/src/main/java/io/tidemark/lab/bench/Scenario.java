@@ -49,6 +49,9 @@ abstract class Scenario implements Callable<Integer> {
       description = "Do not compare the replicas' whole state, which is slow on a large one.")
   boolean skipDigest;
 
+  /** Whether the traffic is drawn from the hardest shapes, on links that the scenario sets. */
+  boolean contended;
+
   @Mixin final Report.Output output = new Report.Output();
   @Mixin final Venue venue = new Venue();
   @Mixin final Traffic traffic = new Traffic();
@@ -77,7 +80,10 @@ abstract class Scenario implements Callable<Integer> {
 
   /** Sets the options that the user has not from the seed, and returns them. */
   private String drawShape(Predicate<String> given) {
-    String shape = traffic.vary(seed, given) + venue.vary(seed, given);
+    String shape =
+        contended
+            ? traffic.contend(seed, given)
+            : traffic.vary(seed, given) + venue.vary(seed, given);
     if (given.test("--connections")) {
       return shape;
     }
@@ -86,8 +92,23 @@ abstract class Scenario implements Callable<Integer> {
     return shape + " --connections-to-leader --connections=" + connections;
   }
 
+  /** Varied traffic also runs on nodes that have only the ledger. */
+  private void requireDocuments(Load load, Consumer<String> progress) {
+    if (traffic.revisions == 0 || load.hasApplication("documents")) {
+      return;
+    }
+    String lack = "the nodes lack the jar of 'bench example-jar'";
+    if (contended || spec.commandLine().getParseResult().hasMatchedOption("--revisions")) {
+      throw new IllegalArgumentException(lack + ", which revisions of documents need");
+    }
+    progress.accept("Rewrites of details stand in for revisions: " + lack);
+    traffic.rewrites += traffic.revisions;
+    traffic.revisions = 0;
+  }
+
   @Override
   public final Integer call() throws IOException {
+    vary |= contended;
     String shape = vary ? drawShape(spec.commandLine().getParseResult()::hasMatchedOption) : "";
     traffic.validate();
     venue.validate(spec.commandLine().getParseResult());
@@ -107,8 +128,9 @@ abstract class Scenario implements Callable<Integer> {
       if (vary) {
         report.summary().put("shape", shape);
       }
-      var meter = new Meter(cluster.local(), load.callerTime());
-      try (var session = new Session(load, meter, report, progress)) {
+      requireDocuments(load, progress);
+      try (var meter = new Meter(load, cluster.local());
+          var session = new Session(load, meter, report, progress)) {
         session.prepare();
         play(session);
         session.check(!skipDigest);

@@ -194,6 +194,7 @@ final class Session implements AutoCloseable {
   /** Checks the books against every answer, and leaves all drivers with the same verdict. */
   void check(boolean compareReplicas) {
     summary().set("counts", Figures.counts(total).put("leader_changes", leaderChanges));
+    load.checkRevisions();
     int compared = 0;
     if (isFirst()) {
       progress.accept("Checking the books");

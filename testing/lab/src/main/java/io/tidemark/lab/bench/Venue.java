@@ -170,6 +170,7 @@ final class Venue {
             .regions(List.of("east", "central", "west"), new RoundTrips(millis))
             .jitter(Duration.ofNanos((long) (jitterMillis * 1e6)))
             .loss(lossPercent / 100)
+            .directWithinRegions()
             .basePort(basePort)
             .seed(seed);
     if (folder != null) {
@@ -191,12 +192,10 @@ final class Venue {
     }
     options.budget(budget);
     jvmOptions.forEach(options::jvmOption);
-    if (needsExampleJar || traffic.application == Traffic.ApplicationName.EXAMPLE) {
-      Path jar = Files.createTempDirectory("tidemark").resolve("example.jar");
-      ExampleApplication.writeJar(jar);
-      jar.resolveSibling("").toFile().deleteOnExit();
-      jar.toFile().deleteOnExit();
-      options.application(jar);
+    if (needsExampleJar
+        || traffic.revisions > 0
+        || traffic.application == Traffic.ApplicationName.EXAMPLE) {
+      options.application(ExampleApplication.temporaryJar());
     }
     if (folder == null || !Files.exists(folder)) {
       requireRoom(traffic);

@@ -39,6 +39,7 @@ public final class ClusterOptions {
   int basePort;
   boolean announce = true;
   boolean faultyDisks;
+  boolean directWithinRegions;
   long seed = System.nanoTime();
   Duration lease = ConsensusSettings.chosenLease();
   long heapBytes = 3L << 30;
@@ -86,6 +87,16 @@ public final class ClusterOptions {
   @CanIgnoreReturnValue
   public ClusterOptions loss(double chance) {
     loss = chance;
+    return this;
+  }
+
+  /**
+   * Has the nodes of one region dial each other. Their link adds nothing, so a proxy would add only
+   * its own delay and cost. But no fault can then be put on that link.
+   */
+  @CanIgnoreReturnValue
+  public ClusterOptions directWithinRegions() {
+    directWithinRegions = true;
     return this;
   }
 

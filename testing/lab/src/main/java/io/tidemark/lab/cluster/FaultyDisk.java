@@ -17,7 +17,7 @@ import java.util.Objects;
 /**
  * Makes one node's disk slow, small, full or unreadable, without root and without the node's help:
  * a small C library, preloaded into its process, stands between it and the system calls that read,
- * write and sync.
+ * write and sync. The same library can step the node's wall clock.
  */
 public final class FaultyDisk {
   private static final int EIO = 5;
@@ -95,6 +95,13 @@ public final class FaultyDisk {
     set(0, 0, 0, mebibytes, "");
   }
 
+  /** Sets the node's wall clock forward, until the next change of the disk or {@link #mend}. */
+  public void stepClock(Duration step) throws IOException {
+    var state = ByteBuffer.wrap(Files.readAllBytes(switchFile)).order(ByteOrder.nativeOrder());
+    state.putInt(state.limit() - Integer.BYTES, Math.toIntExact(step.toSeconds()));
+    Files.write(switchFile, state.array(), StandardOpenOption.WRITE);
+  }
+
   /** Ends any fault. */
   public void mend() throws IOException {
     set(0, 0, 0, 0, "");
@@ -110,7 +117,7 @@ public final class FaultyDisk {
   private void set(int syncDelayMillis, int writeError, int readError, int capacityMib, String only)
       throws IOException {
     var state =
-        ByteBuffer.allocate(4 * Integer.BYTES + PATH_PART_BYTES).order(ByteOrder.nativeOrder());
+        ByteBuffer.allocate(5 * Integer.BYTES + PATH_PART_BYTES).order(ByteOrder.nativeOrder());
     state.putInt(syncDelayMillis).putInt(writeError).putInt(readError).putInt(capacityMib);
     state.put(only.getBytes(UTF_8)).put((byte) 0);
     // Never truncated, because the node has it mapped.

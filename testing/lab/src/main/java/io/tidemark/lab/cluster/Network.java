@@ -51,6 +51,10 @@ public final class Network implements AutoCloseable {
     to.forEach(this::region);
     for (String sender : from) {
       for (String receiver : to) {
+        if (isDirect(sender, receiver)) {
+          throw new IllegalStateException(
+              "no emulated link leads from " + sender + " to " + receiver);
+        }
         Link link = link(sender, receiver);
         link.set(how.apply(link.conditions()));
       }
@@ -80,7 +84,7 @@ public final class Network implements AutoCloseable {
   /** What node {@code from} dials to reach {@code to}. */
   synchronized Address peerAddress(String from, Machine to) {
     Address target = to.listen().peer();
-    return from.equals(to.name())
+    return from.equals(to.name()) || isDirect(from, to.name())
         ? target
         : proxy(new Route(from, target), link(from, to.name()), link(to.name(), from));
   }
@@ -96,6 +100,10 @@ public final class Network implements AutoCloseable {
       }
     }
     return urls;
+  }
+
+  private boolean isDirect(String from, String to) {
+    return options.directWithinRegions && region(from).equals(region(to));
   }
 
   private Address proxy(Route route, Link out, Link back) {

@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
       "  no-majority  a majority is cut off, and then killed",
       "  old-disk     nodes return with empty, restored, torn and bit-flipped disks",
       "  chaos        random faults of every kind",
-      "  grey         slow and full disks, and lossy, one-way and half-broken links",
+      "  grey         bad disks, links and clocks, one at a time, under contended traffic",
       "  operations   hand-over, rolling restart, and replacing a machine",
       "  observe      no faults of its own: judges the cluster in --cluster"
     })
@@ -81,16 +81,24 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       description = "Where the record and the logs go after a violation. Default: out/DRILL-SEED.")
   @Nullable Path evidence;
 
+  @Option(
+      names = "--install",
+      paramLabel = "FOLDER",
+      description = "The drill's own nodes run the release unpacked here.")
+  @Nullable Path install;
+
   @Override
   public Integer call() throws IOException {
-    if (name.equals(OBSERVE) != (cluster != null)) {
+    if (name.equals(OBSERVE) != (cluster != null) || (cluster != null && install != null)) {
       throw new IllegalArgumentException(
           "observe needs --cluster, and the other drills start their own");
     }
     Report report =
         cluster != null
             ? Drill.observe(cluster, settings(Drill.CHAOS))
-            : drill().run(settings(drill()));
+            : install != null
+                ? drill().run(settings(drill()), install)
+                : drill().run(settings(drill()));
     return report.publish(output, spec.commandLine().getOut());
   }
 

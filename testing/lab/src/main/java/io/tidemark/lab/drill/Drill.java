@@ -10,6 +10,7 @@ import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.load.ExampleApplication;
 import io.tidemark.lab.load.report.Report;
 import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.server.config.NodeConfig;
@@ -27,7 +28,7 @@ public enum Drill {
   NO_MAJORITY(40_000),
   OLD_DISK(40_000),
   CHAOS(40_000),
-  GREY(40_000),
+  GREY(30_000),
   OPERATIONS(40_000);
 
   /** So little that a node which was away for long, or is empty, needs a checkpoint. */
@@ -48,8 +49,17 @@ public enum Drill {
 
   /** Runs the drill on a cluster of its own. */
   public Report run(Settings settings) throws IOException {
+    return run(settings, cluster(settings));
+  }
+
+  /** The same, on nodes of the release that is unpacked in a folder. */
+  public Report run(Settings settings, Path install) throws IOException {
+    return run(settings, cluster(settings).install(install));
+  }
+
+  private Report run(Settings settings, ClusterOptions options) throws IOException {
     settings.progress().accept("starting " + settings.voters() + " nodes");
-    try (LocalCluster cluster = cluster(settings).start();
+    try (LocalCluster cluster = options.start();
         var trial =
             new Trial(toString(), cluster::file, cluster.nodes(), traffic(settings), settings);
         var stage = new Stage(cluster, trial, settings)) {
@@ -113,12 +123,12 @@ public enum Drill {
   private Traffic traffic(Settings settings) {
     var traffic = new Traffic();
     if (this == GREY) {
-      settings.progress().accept("traffic of " + traffic.vary(settings.seed(), _ -> false));
+      settings.progress().accept("traffic of " + traffic.contend(settings.seed(), _ -> false));
     }
     return traffic;
   }
 
-  private ClusterOptions cluster(Settings settings) {
+  private ClusterOptions cluster(Settings settings) throws IOException {
     ClusterOptions options = LocalCluster.options().voters(settings.voters()).seed(settings.seed());
     NodeConfig.Budget budget = ClusterOptions.BUDGET.withMemory(1L << 30);
     boolean losesDisks = this == OLD_DISK || this == CHAOS || this == OPERATIONS;
@@ -126,7 +136,10 @@ public enum Drill {
         .budget(losesDisks ? budget.withLogDisk(SHORT_LOG_BYTES) : budget)
         .faultyDisks((this == CHAOS || this == GREY) && FaultyDisk.isAvailable());
     if (this == GREY) {
-      options.regions(List.of("east", "central", "west"), RoundTrips.FAR).loss(0.0002);
+      options
+          .regions(List.of("east", "central", "west"), RoundTrips.FAR)
+          .loss(0.0002)
+          .application(ExampleApplication.temporaryJar());
     }
     // A drill is about what real nodes do in a fault, so even a light one keeps their lease.
     return (settings.rate() <= LIGHT_RATE ? options.small() : options).lease(chosenLease());

@@ -1,9 +1,11 @@
 package io.tidemark.lab.drill;
 
 import io.tidemark.lab.cluster.FaultyDisk;
+import io.tidemark.lab.history.Event;
 import io.tidemark.lab.link.Conditions;
 import io.tidemark.lab.load.report.Figures;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -13,6 +15,11 @@ import java.util.function.UnaryOperator;
  */
 final class Grey {
   private static final Duration SLOW_SYNC = Duration.ofMillis(400);
+
+  private static final Duration CLOCK_STEP = Duration.ofMinutes(10);
+
+  /** What a narrow link carries for each write that is offered: about a tenth of its bytes. */
+  private static final long NARROW_BYTES_PER_WRITE = 60;
 
   private interface Fault {
     void begin() throws IOException;
@@ -29,6 +36,7 @@ final class Grey {
       endure("slow_follower_disk", () -> disk(follower()).slow(SLOW_SYNC));
       endure("slow_leader_disk", () -> disk(leader()).slow(SLOW_SYNC));
       endure("full_disk", () -> disk(follower()).fill());
+      endure("stepped_clock", () -> disk(leader()).stepClock(CLOCK_STEP));
     }
     endure(
         "lossy_link",
@@ -38,6 +46,15 @@ final class Grey {
               home,
               stage.regionOf(stage.pickOne(stage.network.others(home))),
               link -> link.withLoss(0.02));
+        });
+    endure(
+        "narrow_leader_link",
+        () -> {
+          List<String> leader = List.of(leader());
+          bothWays(
+              leader,
+              stage.network.others(leader),
+              link -> link.withBandwidth(NARROW_BYTES_PER_WRITE * stage.settings.rate()));
         });
     endure(
         "deaf_follower",
@@ -54,6 +71,15 @@ final class Grey {
               leader,
               stage.pick(stage.all.size() - stage.majority(), stage.network.others(leader)),
               Conditions::withCut);
+        });
+    endure(
+        "emptied_follower",
+        () -> {
+          String node = follower();
+          stage.cluster.powerOff(node);
+          Damage.EMPTY.applyTo(Path.of(stage.cluster.file().node(node).data()), stage.random);
+          stage.trial.history.add(new Event.OldDisk(stage.trial.history.instant(node)));
+          stage.cluster.process(node).launch();
         });
   }
 
@@ -78,7 +104,7 @@ final class Grey {
                 .put("wait_max_ms", timeline.longestWaitMillis(start, end))
                 .put(
                     "recovery_s",
-                    timeline.secondsUntilCalm(mended).map(Figures::rounded).orElse(null)));
+                    timeline.secondsUntilUsual(mended).map(Figures::rounded).orElse(null)));
   }
 
   private void bothWays(List<String> one, List<String> other, UnaryOperator<Conditions> how) {

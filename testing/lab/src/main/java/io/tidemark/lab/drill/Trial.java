@@ -128,6 +128,7 @@ final class Trial implements AutoCloseable {
     note("settling what the probes left open");
     probes.settle();
     note("checking the books");
+    load.checkRevisions();
     try {
       load.checkBooks(tally);
     } catch (TidemarkException e) {

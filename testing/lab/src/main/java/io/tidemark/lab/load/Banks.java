@@ -195,7 +195,7 @@ final class Banks implements Target, AutoCloseable {
   }
 
   private static Committed committed(Outcome outcome) {
-    return new Committed(outcome.id(), outcome.declineReason().orElse(null));
+    return new Committed(outcome.id(), outcome.declineReason().orElse(null), outcome.json());
   }
 
   @Override

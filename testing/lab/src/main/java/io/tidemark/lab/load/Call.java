@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public record Call(String procedure, Object arguments) {
   public static final String CURRENCY = "EUR";
 
+  /** In the example jar, whichever application keeps the accounts. */
+  public static final String REVISE = "documents.revise";
+
   /** The call under a new request ID. */
   public Write toWrite() {
     return Write.call(procedure, arguments);
@@ -52,6 +55,7 @@ public record Call(String procedure, Object arguments) {
                       .map(leg -> new Netting.Leg(leg.account().name(), leg.amount()))
                       .toList(),
                   text(message)));
+      case Order.Revision revision -> new Call(REVISE, revision);
       case Order.Rewrite(var accounts, var details) ->
           new Call(
               Ledger.AMEND,

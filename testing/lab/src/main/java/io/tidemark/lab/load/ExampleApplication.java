@@ -55,6 +55,15 @@ public enum ExampleApplication implements Application {
     }
   }
 
+  /** Writes the jar to a file that is deleted when this process ends. */
+  public static Path temporaryJar() throws IOException {
+    Path jar = Files.createTempDirectory("tidemark").resolve("example.jar");
+    writeJar(jar);
+    jar.resolveSibling("").toFile().deleteOnExit();
+    jar.toFile().deleteOnExit();
+    return jar;
+  }
+
   @Override
   public Schema schema() {
     return SCHEMA;
@@ -78,6 +87,7 @@ public enum ExampleApplication implements Application {
               new Netting(
                   legs.stream().map(leg -> new Leg(leg.account().name(), leg.amount())).toList(),
                   message));
+      case Order.Revision _ -> Call.of(order);
       case Order.Rewrite(var accounts, var details) ->
           new Call(
               "bank.amend",

@@ -10,6 +10,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.load.check.Balances;
+import io.tidemark.lab.load.check.Revisions;
 import io.tidemark.lab.load.check.Violations;
 import io.tidemark.lab.load.drive.Drive;
 import io.tidemark.lab.load.drive.Schedule;
@@ -18,6 +19,7 @@ import io.tidemark.lab.load.drive.Source;
 import io.tidemark.lab.load.drive.Target;
 import io.tidemark.lab.load.measure.Tally;
 import io.tidemark.lab.load.traffic.Generator;
+import io.tidemark.lab.load.traffic.Order;
 import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
@@ -68,6 +70,7 @@ public final class Load implements AutoCloseable {
   private final TidemarkClient admin;
   private final Violations violations = new Violations();
   private final CallerTime callerTime = new CallerTime();
+  private final Revisions revisions;
   private @Nullable Banks banks;
   private @Nullable Reckoning checked;
   private int drives;
@@ -88,6 +91,7 @@ public final class Load implements AutoCloseable {
       throws IOException {
     this.cluster = cluster;
     this.placement = placement;
+    revisions = new Revisions(placement.count() == 1);
     shared = new Generator.Shared(traffic, placement.bankRegions(cluster), seed);
     myBanks = placement.banks(shared.population());
     clientsInAll = connections.count() / (connections.toLeader() ? 1 : cluster.nodes().size());
@@ -161,7 +165,14 @@ public final class Load implements AutoCloseable {
     connectBanks();
     Target target = Objects.requireNonNull(banks);
     int stream = drives++ * placement.count() + placement.index();
-    return new Drive(target, sources, stream, delay, violations, observer);
+    return new Drive(
+        target, sources, stream, delay, violations, observer.andThen(this::noteRevision));
+  }
+
+  private void noteRevision(Settled write) {
+    if (write.order() instanceof Order.Revision call && write.answer().decline() == null) {
+      revisions.post(call, write.answer().id().seqno(), write.answer().result());
+    }
   }
 
   /**
@@ -227,6 +238,17 @@ public final class Load implements AutoCloseable {
       found.faults().forEach(violations::add);
       return found;
     }
+  }
+
+  /** Whether the cluster runs the application of this name. */
+  public boolean hasApplication(String name) {
+    return admin.admin().status().getApplicationsList().stream()
+        .anyMatch(each -> each.getName().equals(name) && !each.getActive().isEmpty());
+  }
+
+  /** Checks this driver's revisions of documents. No load may be running. */
+  public void checkRevisions() {
+    revisions.check(violations::add);
   }
 
   /** What each node that is up says about itself. */

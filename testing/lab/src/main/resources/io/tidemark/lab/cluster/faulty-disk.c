@@ -16,6 +16,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 struct state {
@@ -24,6 +25,7 @@ struct state {
   int32_t read_error;   /* Likewise. */
   int32_t capacity_mib; /* Or 0 for the real disk's. */
   char only[64];        /* A part of the path of every file that is affected. */
+  int32_t clock_step_s; /* Added to the wall clock. */
 };
 
 static const struct state healthy;
@@ -115,6 +117,12 @@ ssize_t pread64(int fd, void *data, size_t bytes, off64_t offset) {
 
 ssize_t pread(int fd, void *data, size_t bytes, off_t offset) {
   return pread64(fd, data, bytes, offset);
+}
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+  int result = REAL(clock_gettime)(clock, now);
+  if (result == 0 && clock == CLOCK_REALTIME) now->tv_sec += disk->clock_step_s;
+  return result;
 }
 
 int fsync(int fd) {

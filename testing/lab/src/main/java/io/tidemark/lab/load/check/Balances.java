@@ -61,7 +61,7 @@ public final class Balances {
         pay(hold.from(), hold.to(), amount);
       }
       case Netting netting -> netting.legs().forEach(leg -> credit(leg.account(), leg.amount()));
-      case Rewrite _ -> {}
+      case Rewrite _, Order.Revision _ -> {}
     }
   }
 

@@ -70,7 +70,7 @@ public final class WrittenRows {
           }
         }
       }
-      case Order.Hold _, Order.Release _ -> {}
+      case Order.Hold _, Order.Release _, Order.Revision _ -> {}
     }
   }
 

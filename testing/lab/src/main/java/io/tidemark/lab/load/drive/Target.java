@@ -1,5 +1,6 @@
 package io.tidemark.lab.load.drive;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.lab.load.traffic.Account;
 import io.tidemark.lab.load.traffic.Order;
@@ -30,8 +31,13 @@ public interface Target {
    * The write is Committed.
    *
    * @param decline why it paid nothing, or null if it took effect
+   * @param result the JSON that its procedure returned, or nothing
    */
-  record Committed(TxId id, @Nullable String decline) implements Answer {}
+  record Committed(TxId id, @Nullable String decline, Bytes result) implements Answer {
+    public Committed(TxId id, @Nullable String decline) {
+      this(id, decline, Bytes.EMPTY);
+    }
+  }
 
   /**
    * The client would not take the write now. It will be offered again, so this answer is not final.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Commits and their waits over time, by when the client learned of them. Not thread-safe. */
 public final class Timeline {
@@ -13,6 +14,9 @@ public final class Timeline {
 
   /** A write is late, and so part of a backlog, if its excess is above this. */
   public static final long LATE_NANOS = 100_000_000;
+
+  /** On long links one lost packet makes a write late, so only an excess above this is unusual. */
+  private static final long UNUSUAL_NANOS = 300_000_000;
 
   private static final long MILLI_NANOS = 1_000_000;
   private static final int CALM_TICKS = 10;
@@ -27,6 +31,7 @@ public final class Timeline {
   public static final class Tick {
     @JsonProperty private long commits;
     @JsonProperty private long late;
+    @JsonProperty private long unusual;
     @JsonProperty private long waitMicros;
     @JsonProperty private long longestMicros;
 
@@ -44,6 +49,10 @@ public final class Timeline {
 
     private boolean isCalm() {
       return commits > 0 && late * 100 <= commits;
+    }
+
+    private boolean isUsual() {
+      return commits > 0 && unusual * 100 <= commits;
     }
   }
 
@@ -72,6 +81,7 @@ public final class Timeline {
     Tick tick = grownTo(index(atNanos));
     tick.commits++;
     tick.late += waitNanos - floorNanos > LATE_NANOS ? 1 : 0;
+    tick.unusual += waitNanos - floorNanos > UNUSUAL_NANOS ? 1 : 0;
     tick.waitMicros += waitNanos / 1000;
     tick.longestMicros = Math.max(tick.longestMicros, waitNanos / 1000);
   }
@@ -83,6 +93,7 @@ public final class Timeline {
       Tick theirs = other.ticks.get(i);
       mine.commits += theirs.commits;
       mine.late += theirs.late;
+      mine.unusual += theirs.unusual;
       mine.waitMicros += theirs.waitMicros;
       mine.longestMicros = Math.max(mine.longestMicros, theirs.longestMicros);
     }
@@ -133,9 +144,18 @@ public final class Timeline {
    * came.
    */
   public Optional<Double> secondsUntilCalm(long fromNanos) {
+    return secondsUntil(Tick::isCalm, fromNanos);
+  }
+
+  /** The same for long links that lose packets, where an excess of up to 300 ms is usual. */
+  public Optional<Double> secondsUntilUsual(long fromNanos) {
+    return secondsUntil(Tick::isUsual, fromNanos);
+  }
+
+  private Optional<Double> secondsUntil(Predicate<Tick> isCalm, long fromNanos) {
     int calm = 0;
     for (int i = index(fromNanos) + 1; i < ticks.size(); i++) {
-      calm = ticks.get(i).isCalm() ? calm + 1 : 0;
+      calm = isCalm.test(ticks.get(i)) ? calm + 1 : 0;
       if (calm == CALM_TICKS) {
         return Optional.of(((i + 1 - CALM_TICKS) * TICK_NANOS - fromNanos) / 1e9);
       }

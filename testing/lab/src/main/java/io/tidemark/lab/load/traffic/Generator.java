@@ -5,6 +5,7 @@ import io.tidemark.lab.load.traffic.Order.Hold;
 import io.tidemark.lab.load.traffic.Order.Leg;
 import io.tidemark.lab.load.traffic.Order.Netting;
 import io.tidemark.lab.load.traffic.Order.Release;
+import io.tidemark.lab.load.traffic.Order.Revision;
 import io.tidemark.lab.load.traffic.Order.Rewrite;
 import io.tidemark.lab.load.traffic.Order.Transfer;
 import java.util.ArrayDeque;
@@ -25,6 +26,8 @@ public final class Generator {
 
   private static final int LARGEST_AMOUNT = 10_000;
   static final int LEAST_REWRITE_BYTES = 1300;
+  private static final int LEAST_TEXT_BYTES = 100;
+  private static final int HUGE_TEXT_BYTES = 1_000_000;
 
   /** Holds beyond this many stay open, which only a mix with too few captures reaches. */
   private static final int MOST_OPEN_HOLDS = 10_000;
@@ -126,6 +129,10 @@ public final class Generator {
     if (pick < reach) {
       return rewrite(bank);
     }
+    reach += traffic.revisions;
+    if (pick < reach) {
+      return revision();
+    }
     reach += traffic.holds;
     Hold open = pick < reach ? null : openHolds.get(bank).poll();
     if (open == null) {
@@ -165,7 +172,7 @@ public final class Generator {
       case Capture capture -> isHot(capture.hold());
       case Release release -> isHot(release.hold());
       case Netting netting -> skew.isHot(netting.legs().getFirst().account());
-      case Rewrite _ -> false;
+      case Rewrite _, Revision _ -> false;
     };
   }
 
@@ -230,6 +237,24 @@ public final class Generator {
     return traffic.rewriteValues == 1
         ? new Rewrite(List.of(first), List.of(details))
         : new Rewrite(List.of(first, skew.accountOf(bank, first)), List.of(details, newDetails()));
+  }
+
+  private Revision revision() {
+    SequencedSet<Integer> documents = new LinkedHashSet<>();
+    documents.add(chance(hotPercent) ? skew.hotDocument() : skew.document());
+    for (int more = random.nextInt(traffic.revisionReads); more > 0; more--) {
+      documents.add(skew.document());
+    }
+    int rewritten = Math.min(documents.size(), 1 + random.nextInt(traffic.revisionWrites));
+    List<String> newTexts = new ArrayList<>(rewritten);
+    while (newTexts.size() < rewritten) {
+      int most =
+          newTexts.isEmpty() && chance(traffic.hugeTextPercent)
+              ? HUGE_TEXT_BYTES
+              : traffic.rewriteBytes;
+      newTexts.add(texts.ofLength(random.nextInt(LEAST_TEXT_BYTES, most + 1), random));
+    }
+    return new Revision(List.copyOf(documents), newTexts);
   }
 
   private String newDetails() {

@@ -23,12 +23,15 @@ public sealed interface Order {
   /** Reads and replaces the whole details of accounts of one bank. */
   record Rewrite(List<Account> accounts, List<String> details) implements Order {}
 
+  /** Reads documents that all banks share, and gives the first few of them these texts. */
+  record Revision(List<Integer> documents, List<String> texts) implements Order {}
+
   /** Whether a decline is a right answer: only a thin account can lack funds. */
   default boolean mayBeDeclined() {
     return switch (this) {
       case Transfer transfer -> transfer.from().isThin();
       case Hold hold -> hold.from().isThin();
-      case Capture _, Release _, Netting _, Rewrite _ -> false;
+      case Capture _, Release _, Netting _, Rewrite _, Revision _ -> false;
     };
   }
 }

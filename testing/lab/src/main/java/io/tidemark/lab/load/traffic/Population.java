@@ -19,10 +19,12 @@ public final class Population {
   private final double[] shares;
   private final int[] accounts;
   private final List<String> regions;
+  private final int largestBankRegion;
 
   /** Puts every other bank in the first of {@code regions} and deals the rest among the others. */
   public Population(Traffic traffic, List<String> regions) {
     this.regions = List.copyOf(regions);
+    largestBankRegion = Math.min(traffic.largestBankRegion, regions.size() - 1);
     double[] weights =
         IntStream.rangeClosed(1, traffic.banks)
             .mapToDouble(rank -> Math.pow(rank, -traffic.bankSkew))
@@ -34,9 +36,10 @@ public final class Population {
     double largest = traffic.largestBankPercent > 0 ? traffic.largestBankPercent / 100 : shares[0];
     shares[0] = largest;
     if (traffic.homePercent > 0 && regions.size() > 1) {
-      double home = Math.max(largest, traffic.homePercent / 100);
-      scale(bank -> bank > 0 && isAtHome(bank), home - largest);
-      scale(bank -> !isAtHome(bank), 1 - home);
+      double othersAtHome =
+          Math.clamp(traffic.homePercent / 100 - (isAtHome(0) ? largest : 0), 0, 1 - largest);
+      scale(bank -> bank > 0 && isAtHome(bank), othersAtHome);
+      scale(bank -> bank > 0 && !isAtHome(bank), 1 - largest - othersAtHome);
     } else {
       scale(bank -> bank > 0, 1 - largest);
     }
@@ -51,7 +54,7 @@ public final class Population {
 
   /** Whether this bank is in the first region. */
   public boolean isAtHome(int bank) {
-    return bank % 2 == 0 || regions.size() == 1;
+    return bank == 0 ? largestBankRegion == 0 : bank % 2 == 0 || regions.size() == 1;
   }
 
   /** The name in a bank's certificate: {@code bank-001} for bank 0. */
@@ -105,6 +108,9 @@ public final class Population {
   }
 
   public String region(int bank) {
+    if (bank == 0) {
+      return regions.get(largestBankRegion);
+    }
     return isAtHome(bank) ? regions.getFirst() : regions.get(1 + bank / 2 % (regions.size() - 1));
   }
 }

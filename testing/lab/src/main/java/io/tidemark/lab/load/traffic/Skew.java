@@ -85,6 +85,17 @@ final class Skew {
     return new Account(account.bank(), 1 + account.number() % ordinary);
   }
 
+  /** One of the shared documents, of which there are as many as accounts. */
+  int document() {
+    return (int)
+        (Math.floorMod(ranks.sample() - 1 - shift, traffic.accounts) * SCATTER % traffic.accounts);
+  }
+
+  /** There is one for each hot account, and it moves when that does. */
+  int hotDocument() {
+    return Math.floorMod(hotAccount().id(), traffic.accounts);
+  }
+
   Account hotAccount() {
     return hot.get(random.nextInt(hot.size()));
   }

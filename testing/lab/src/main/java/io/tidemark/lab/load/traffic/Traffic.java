@@ -1,6 +1,7 @@
 package io.tidemark.lab.load.traffic;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -35,6 +36,11 @@ public final class Traffic implements Cloneable {
       names = "--home-share",
       description = "Percent of writes from the first region, likewise.")
   public double homePercent = 0;
+
+  @Option(
+      names = "--largest-bank-region",
+      description = "Its region's place, from 0 (${DEFAULT-VALUE}).")
+  public int largestBankRegion = 0;
 
   @Option(names = "--request-ids", description = "${COMPLETION-CANDIDATES} (${DEFAULT-VALUE}).")
   public RequestIdStyle requestIds = RequestIdStyle.MIXED;
@@ -72,6 +78,25 @@ public final class Traffic implements Cloneable {
       names = "--rewrite-bytes",
       description = "Their largest size; the least is 1,300 (${DEFAULT-VALUE}).")
   public int rewriteBytes = Generator.LEAST_REWRITE_BYTES;
+
+  @Option(
+      names = "--revisions",
+      description =
+          "Weight of calls that read shared documents and rewrite some, with 100 B to --rewrite-bytes (${DEFAULT-VALUE}).")
+  public double revisions = 0;
+
+  @Option(
+      names = "--revision-reads",
+      description = "Most documents that one reads (${DEFAULT-VALUE}).")
+  public int revisionReads = 20;
+
+  @Option(names = "--revision-writes", description = "Most that it rewrites (${DEFAULT-VALUE}).")
+  public int revisionWrites = 3;
+
+  @Option(
+      names = "--huge-texts",
+      description = "Percent of them with a text of up to 1 MB (${DEFAULT-VALUE}).")
+  public double hugeTextPercent = 0.02;
 
   @Option(names = "--max-legs", description = "Most legs of a netting (${DEFAULT-VALUE}).")
   public int maxLegs = 20;
@@ -170,8 +195,17 @@ public final class Traffic implements Cloneable {
    * @param given says which options the user has set, which are left alone
    */
   public String vary(long seed, Predicate<String> given) {
+    return take(Variation.draw(seed, false), given);
+  }
+
+  /** Likewise, but at least a quarter of the writes contend, and the largest bank is far away. */
+  public String contend(long seed, Predicate<String> given) {
+    return take(Variation.draw(seed, true), given);
+  }
+
+  private String take(Map<String, String> shape, Predicate<String> given) {
     List<String> drawn =
-        Variation.draw(seed).entrySet().stream()
+        shape.entrySet().stream()
             .filter(option -> !given.test(option.getKey()))
             .map(option -> option.getKey() + "=" + option.getValue())
             .toList();
@@ -183,7 +217,7 @@ public final class Traffic implements Cloneable {
 
   /** Leaves only transfers: no other kind of write, no declines, no duplicates and no reads. */
   public void plainTransfers() {
-    holds = captures = releases = nettings = rewrites = 0;
+    holds = captures = releases = nettings = rewrites = revisions = 0;
     wideNettingSeconds = declinedPercent = duplicatePercent = readPercent = 0;
   }
 
@@ -204,7 +238,11 @@ public final class Traffic implements Cloneable {
     within("--releases", releases, 0, 100);
     within("--nettings", nettings, 0, 100);
     within("--rewrites", rewrites, 0, 100);
-    within("the sum of the weights", totalWeight(), 0.001, 600);
+    within("--revisions", revisions, 0, 100);
+    within("the sum of the weights", totalWeight(), 0.001, 700);
+    within("--revision-reads", revisionReads, 1, 1000);
+    within("--revision-writes", revisionWrites, 1, 100);
+    within("--huge-texts", hugeTextPercent, 0, 100);
     within("--rewrite-values", rewriteValues, 1, 2);
     within("--max-legs", maxLegs, Generator.LEAST_LEGS, 10_000);
     within("--wide-netting-every", wideNettingSeconds, 0, 86_400);
@@ -223,7 +261,14 @@ public final class Traffic implements Cloneable {
     within("--committed-reads", committedReadPercent, 0, 100);
     within("--largest-bank", largestBankPercent, 0, 90);
     within("--home-share", homePercent, 0, 99);
-    if (homePercent > 0 && largestBankPercent >= homePercent) {
+    within("--largest-bank-region", largestBankRegion, 0, 2);
+    if (largestBankRegion > 0) {
+      within(
+          "the sum of --home-share and a far --largest-bank",
+          homePercent + largestBankPercent,
+          0,
+          99);
+    } else if (homePercent > 0 && largestBankPercent >= homePercent) {
       throw new IllegalArgumentException(
           "--home-share includes --largest-bank, so it must be more");
     }
@@ -244,7 +289,7 @@ public final class Traffic implements Cloneable {
   }
 
   double totalWeight() {
-    return transfers + holds + captures + releases + nettings + rewrites;
+    return transfers + holds + captures + releases + nettings + rewrites + revisions;
   }
 
   /** Refuses an option's value unless it is between the two bounds. */

@@ -19,10 +19,11 @@ final class Variation {
   }
 
   /** The value of each option that this seed decides. The same seed always gives the same. */
-  static Map<String, String> draw(long seed) {
+  static Map<String, String> draw(long seed, boolean contended) {
     var shape = new Variation(seed);
     int home = shape.whole("--home-share", 30, 80);
-    shape.whole("--largest-bank", 5, Math.min(40, home - 5));
+    int region = shape.whole("--largest-bank-region", contended ? 2 : 0, 2);
+    shape.whole("--largest-bank", 5, Math.min(40, (region == 0 ? home : 100 - home) - 5));
     shape.hundredths("--skew", 50, 110);
     shape.whole("--hot", 0, 20);
     shape.oneOf("--request-ids", List.of("ascending", "random", "text"));
@@ -30,8 +31,9 @@ final class Variation {
     shape.whole("--read-keys", 1, 20);
     shape.whole("--wide-reads", 0, 30);
     shape.whole("--followed", 0, 20);
-    // The other kinds of write weigh 98, so 53 makes these 35% of all.
-    shape.whole("--rewrites", 0, 53);
+    // The other kinds of write weigh 98, so 33 makes these two 25% of all, and 53 makes them 35%.
+    int rewrites = shape.whole("--rewrites", 0, 8);
+    shape.whole("--revisions", contended ? 33 - rewrites : 0, 53 - rewrites);
     shape.whole("--rewrite-bytes", Generator.LEAST_REWRITE_BYTES, 4096);
     shape.whole("--message-bytes", 50, 900);
     shape.whole("--clump", 1, 16);

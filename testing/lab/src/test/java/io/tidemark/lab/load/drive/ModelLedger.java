@@ -70,7 +70,7 @@ final class ModelLedger implements Target {
         move(hold.to(), amount);
       }
       case Order.Netting(var legs, var _) -> legs.forEach(leg -> move(leg.account(), leg.amount()));
-      case Order.Rewrite _ -> {}
+      case Order.Rewrite _, Order.Revision _ -> {}
     }
     return true;
   }

@@ -38,6 +38,22 @@ class GeneratorTest {
   }
 
   @Test
+  void everyContendedShapeRewritesAQuarterAndHasItsLargestBankFarAway() {
+    for (long seed = 0; seed < 100; seed++) {
+      var shape = new Traffic();
+      var _ = shape.contend(seed, _ -> false);
+      shape.validate();
+      var banks = new Population(shape, List.of("east", "central", "west"));
+
+      assertThat((shape.rewrites + shape.revisions) / shape.totalWeight()).isBetween(0.25, 0.36);
+      assertThat(banks.region(0)).isEqualTo("west");
+      assertThat(100 * banks.share(banks.allBanks().stream().filter(banks::isAtHome).toList()))
+          .isBetween(shape.homePercent - 0.01, shape.homePercent + 0.01);
+      assertThat(banks.share(banks.allBanks())).isBetween(0.9999, 1.0001);
+    }
+  }
+
+  @Test
   void theSameSeedGivesTheSameOrders() {
     assertThat(orders(generator(REFERENCE, 0), 1000))
         .isEqualTo(orders(generator(REFERENCE, 0), 1000))
