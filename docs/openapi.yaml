@@ -363,6 +363,28 @@ paths:
               schema: {$ref: "#/components/schemas/FeedPage"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/ledger/events:
+    get:
+      operationId: events
+      summary: Follows the caller's payments, nettings, holds, limits and closes, in commit order.
+      description: Any application that declares events has them under its own name, in place of `ledger`.
+      parameters:
+        - name: after
+          in: query
+          description: The `cursor` of the last line, from any node, or a transaction's ID. Without it, the events start now.
+          schema: {type: string}
+        - name: numbers
+          in: query
+          description: Gives numbers as strings.
+          schema: {type: string, enum: [strings]}
+      responses:
+        "200":
+          description: One event a line, without end. If it fails midway, the last line is an `Error`.
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/LedgerEvent"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/pins:
     post:
       operationId: pin
@@ -722,6 +744,46 @@ components:
         archived_through: {$ref: "#/components/schemas/TxId"}
         as_of: {$ref: "#/components/schemas/TxId"}
         committed: {$ref: "#/components/schemas/Committed"}
+    LedgerEvent:
+      type: object
+      description: A `heartbeat` has only a cursor. Every other type has `txid` and `at_ms`. Skip the types that you do not know.
+      required: [type, cursor]
+      properties:
+        type:
+          type: string
+          examples: [payment, netting, hold, hold_ended, funding, limit, freeze, close, heartbeat]
+        cursor: {type: string, description: Resumes just after this line.}
+        txid: {$ref: "#/components/schemas/TxId"}
+        at_ms: {type: integer, format: int64}
+        from: {type: string, description: The paying account of a `payment` or a `hold`.}
+        to: {type: string, description: The account that is paid.}
+        amount: {type: integer, format: int64, description: "What was paid or funded, or is held now."}
+        currency: {type: string}
+        message: {type: string}
+        sender: {type: string, description: "Who sent a `payment`, `netting`, `hold_ended` or `funding`."}
+        request_id: {type: string}
+        request_id_base64: {$ref: "#/components/schemas/Bytes"}
+        hold: {type: string, description: "The name of a `hold`, or of the one that ended or was captured."}
+        expires_at_ms: {type: integer, format: int64}
+        how: {type: string, enum: [captured, released, expired]}
+        returned: {type: integer, format: int64, description: What the end of a hold gave back to the payer.}
+        bank: {type: string, description: That of a `netting` or a `freeze`.}
+        legs:
+          type: array
+          description: Up to 64 of the bank's own legs of a `netting`.
+          items:
+            type: object
+            required: [account, amount]
+            properties:
+              account: {type: string}
+              amount: {type: integer, format: int64}
+        account: {type: string, description: That of a `funding` or a `limit`.}
+        reference: {type: string}
+        opening: {type: boolean, description: Whether a `funding` is the account's opening balance.}
+        credit: {type: integer, format: int64}
+        frozen: {type: boolean}
+        cycle: {type: string, description: The cycle that a `close` ends.}
+        previous: {type: string, description: The cycle before it.}
     FeedPage:
       type: object
       required: [transactions, through]

@@ -23,6 +23,7 @@ import io.tidemark.cli.user.CallCommand;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.CompareCommand;
 import io.tidemark.cli.user.DeleteCommand;
+import io.tidemark.cli.user.EventsCommand;
 import io.tidemark.cli.user.Exit;
 import io.tidemark.cli.user.FeedCommand;
 import io.tidemark.cli.user.GetCommand;
@@ -80,6 +81,7 @@ public final class Main {
           RequestCommand.class,
           HistoryCommand.class,
           FeedCommand.class,
+          EventsCommand.class,
           LedgerCommand.class,
           AppCommand.class,
           TopCommand.class,

@@ -1,23 +1,26 @@
 package io.tidemark.client;
 
+import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.wire.v1.FeedPage;
-import io.tidemark.wire.v1.FeedRequest;
-import io.tidemark.wire.v1.TidemarkGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's feed. It gathers pages while its reader is away, up to a bound, so that a reader who
  * comes seldom and does not wait still keeps up.
  */
-final class FeedStream extends ClientCall.Listener<FeedPage> {
+final class FeedStream<P extends Message> extends ClientCall.Listener<P> {
   /** A node sends a page every 2 or 3 s at least, so one that sends no byte for longer is lost. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -25,54 +28,66 @@ final class FeedStream extends ClientCall.Listener<FeedPage> {
   private static final int GATHERED_BYTES = 1 << 20;
 
   private final String node;
-  private final ClientCall<FeedRequest, FeedPage> call;
-  private FeedPage.@Nullable Builder gathered;
+  private final ClientCall<?, P> call;
+  private final Predicate<P> isEmpty;
+  private final AtomicLong heardAtNanos;
+  private List<P> gathered = new ArrayList<>();
   private long gatheredBytes;
   private @Nullable TidemarkException end;
-  private volatile long heardAtNanos = System.nanoTime();
 
-  private FeedStream(String node, Channel channel) {
+  private FeedStream(
+      String node, ClientCall<?, P> call, Predicate<P> isEmpty, AtomicLong heardAtNanos) {
     this.node = node;
-    call =
-        Session.watched(channel, () -> heardAtNanos = System.nanoTime())
-            .newCall(TidemarkGrpc.getFeedMethod(), CallOptions.DEFAULT);
+    this.call = call;
+    this.isEmpty = isEmpty;
+    this.heardAtNanos = heardAtNanos;
   }
 
-  static FeedStream open(String node, Channel channel, FeedRequest request) {
-    var stream = new FeedStream(node, channel);
-    stream.call.start(stream, new Metadata());
-    stream.call.request(1);
-    stream.call.sendMessage(request);
-    stream.call.halfClose();
+  /** Starts the call. {@code isEmpty} tells the pages that hold nothing but a position. */
+  static <R, P extends Message> FeedStream<P> open(
+      String node,
+      Channel channel,
+      MethodDescriptor<R, P> method,
+      R request,
+      Predicate<P> isEmpty) {
+    var heardAtNanos = new AtomicLong(System.nanoTime());
+    ClientCall<R, P> call =
+        Session.watched(channel, () -> heardAtNanos.set(System.nanoTime()))
+            .newCall(method, CallOptions.DEFAULT);
+    var stream = new FeedStream<>(node, call, isEmpty, heardAtNanos);
+    call.start(stream, new Metadata());
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
     return stream;
   }
 
   /**
-   * All that has come, as one page, or null if nothing does in time.
+   * The pages that have come; none if nothing does in time.
    *
    * @throws TidemarkException once the stream has ended or gone silent, and all of it is taken
    */
-  synchronized @Nullable FeedPage take(long waitNanos) throws InterruptedException {
-    if (gathered == null && end == null) {
+  synchronized List<P> take(long waitNanos) throws InterruptedException {
+    if (gathered.isEmpty() && end == null) {
       TimeUnit.NANOSECONDS.timedWait(this, Math.min(waitNanos, SILENCE_NANOS / 4));
     }
-    if (gathered == null) {
-      if (end == null && System.nanoTime() - heardAtNanos > SILENCE_NANOS) {
+    if (gathered.isEmpty()) {
+      if (end == null && System.nanoTime() - heardAtNanos.get() > SILENCE_NANOS) {
         end = TidemarkException.unavailable(node + " has gone silent");
       }
       if (end != null) {
         throw end;
       }
-      return null;
+      return List.of();
     }
-    FeedPage page = gathered.build();
-    gathered = null;
+    List<P> pages = gathered;
+    gathered = new ArrayList<>();
     if (gatheredBytes >= GATHERED_BYTES) {
-      heardAtNanos = System.nanoTime();
+      heardAtNanos.set(System.nanoTime());
       call.request(1);
     }
     gatheredBytes = 0;
-    return page;
+    return pages;
   }
 
   void cancel() {
@@ -80,12 +95,12 @@ final class FeedStream extends ClientCall.Listener<FeedPage> {
   }
 
   @Override
-  public synchronized void onMessage(FeedPage page) {
-    gathered =
-        gathered == null
-            ? page.toBuilder()
-            : gathered.addAllTransactions(page.getTransactionsList()).setThrough(page.getThrough());
-    gatheredBytes += page.getTransactionsCount() == 0 ? 0 : page.getSerializedSize();
+  public synchronized void onMessage(P page) {
+    if (!gathered.isEmpty() && isEmpty.test(gathered.get(gathered.size() - 1))) {
+      gathered.remove(gathered.size() - 1); // The new page has a later position.
+    }
+    gathered.add(page);
+    gatheredBytes += isEmpty.test(page) ? 0 : page.getSerializedSize();
     if (gatheredBytes < GATHERED_BYTES) {
       call.request(1);
     }

@@ -245,6 +245,19 @@ public final class TidemarkClient implements AutoCloseable {
     return new Feed(dispatcher, after, wanted.setSinceMs(Math.max(0, since.toEpochMilli())));
   }
 
+  /** Follows the events of an application, such as {@code "ledger"}, from now on. */
+  public Events events(String application) {
+    return events(application, version(View.COMMITTED).toString());
+  }
+
+  /** Follows an application's events after a cursor, or after a transaction's ID as text. */
+  public Events events(String application, String after) {
+    if (after.isEmpty()) {
+      throw TidemarkException.badRequest("the cursor is empty");
+    }
+    return new Events(dispatcher, application, after);
+  }
+
   /** The status of any transaction, from a node that can vouch for it. */
   public TxStatus status(TxId id) {
     return dispatcher.await(statusAsync(id, false));

@@ -2,11 +2,12 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.OwnerRule;
+import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.ledger.Grant.Level;
@@ -22,6 +23,19 @@ import org.jspecify.annotations.Nullable;
 final class Access {
   private static final Bytes READ = new Encoder().finish("read");
   private static final Bytes SPEND = new Encoder().finish("spend");
+
+  /** Only a grant on a whole bank opens its rows in the tables. */
+  private static final OwnerRule.Grants WHOLE_BANK =
+      (caller, bank, state) -> granted(Level.READ, caller, bank, null, state);
+
+  /** The rule for keys under {@code BANK/}. */
+  static final OwnerRule BANK = ReadRule.ownedBy(1).orGranted(WHOLE_BANK);
+
+  /** The rule for what the network's operators need to know of a bank, such as its position. */
+  static final OwnerRule BANK_OR_OPERATOR = BANK.orOperators();
+
+  /** The rule for keys under {@code PAYER/PAYEE/}. */
+  static final OwnerRule EITHER_BANK = ReadRule.ownedBy(2).orGranted(WHOLE_BANK);
 
   private Access() {}
 
@@ -101,30 +115,8 @@ final class Access {
         : tx.scan(Tables.GRANTS, KeyRange.only(key), 1).get(0).version().seqno();
   }
 
-  static boolean readsKey(Principal caller, Bytes key, Reader reader) {
-    return readsBank(caller, Keys.segment(key, 0), reader);
-  }
-
-  static boolean readsPosition(Principal caller, Bytes key, Reader reader) {
-    return caller.role() == Role.OPERATOR || readsKey(caller, key, reader);
-  }
-
-  static boolean readsPayment(Principal caller, Bytes key, Reader reader) {
-    String payer = Keys.segment(key, 0);
-    return payer != null
-        && !payer.isEmpty()
-        && (readsBank(caller, payer, reader)
-            || readsBank(caller, Keys.segment(key, payer.length() + 1), reader));
-  }
-
   static TidemarkException forbidden(Transaction tx, String what) {
     return TidemarkException.forbidden(tx.caller().name() + " may not " + what);
-  }
-
-  private static boolean readsBank(Principal caller, @Nullable String bank, Reader reader) {
-    return bank != null
-        && Names.isValid(bank)
-        && (is(caller, bank) || granted(Level.READ, caller, bank, null, reader));
   }
 
   private static boolean has(Level needed, Transaction tx, String account) {

@@ -116,6 +116,7 @@ public final class Cycles {
   }
 
   private static boolean readsPositions(Transaction tx, String bank) {
-    return tx.caller().readsEverything() || Access.readsPosition(tx.caller(), Keys.bank(bank), tx);
+    return tx.caller().readsEverything()
+        || Access.BANK_OR_OPERATOR.allows(tx.caller(), Keys.bank(bank), tx);
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Row;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 
 /** The ledger application, and the names by which its procedures are called. */
 public final class Ledger implements Application {
+  /** The name under which its {@link LedgerEvent}s are followed. */
+  public static final String NAME = "ledger";
+
   /** Takes {@link Open} and returns {@link Open.Result}. */
   public static final String OPEN = "ledger.open";
 
@@ -105,7 +109,7 @@ public final class Ledger implements Application {
 
   @Override
   public String name() {
-    return "ledger";
+    return NAME;
   }
 
   @Override
@@ -116,6 +120,11 @@ public final class Ledger implements Application {
   @Override
   public List<Sweep> sweeps() {
     return Holds.sweeps();
+  }
+
+  @Override
+  public List<EventType> events() {
+    return EventTypes.ALL;
   }
 
   @Override

@@ -28,11 +28,11 @@ public final class Tables {
 
   /** {@code BANK/CURRENCY} to a counter: received from other banks, less paid to them. */
   public static final Table POSITIONS =
-      Table.of("l.po", Layout.SMALL).readableBy(Access::readsPosition);
+      Table.of("l.po", Layout.SMALL).readableBy(Access.BANK_OR_OPERATOR);
 
   /** {@code BANK/CURRENCY} to a counter: opening balances and fundings, less defundings. */
   public static final Table FUNDED =
-      Table.of("l.funded", Layout.SMALL).readableBy(Access::readsPosition);
+      Table.of("l.funded", Layout.SMALL).readableBy(Access.BANK_OR_OPERATOR);
 
   /** {@code CURRENCY} to a counter: the same over all banks. */
   public static final Table SUPPLY = Table.of("l.supply", Layout.SMALL);
@@ -42,29 +42,29 @@ public final class Tables {
       new Index(
           "l.payee",
           (key, value) -> Keys.bank(Keys.bankOf(Hold.decode(key, value).to())),
-          Access::readsKey);
+          Access.BANK);
 
   /** {@code PAYER_BANK/NAME} to an open {@link Hold}. A hold is deleted when it closes. */
   public static final Table HOLDS = granted("l.ho", Layout.SMALL).withIndex(HOLDS_BY_PAYEE);
 
   /** Each {@link Payment}, under {@code PAYER_BANK/PAYEE_BANK/}. */
   public static final Table PAYMENTS =
-      Table.of("l.pa", Layout.RECORD).readableBy(Access::readsPayment);
+      Table.of("l.pa", Layout.RECORD).readableBy(Access.EITHER_BANK);
 
   /** Each {@link EndedHold}, under {@code PAYER_BANK/PAYEE_BANK/}. */
   public static final Table ENDED_HOLDS =
-      Table.of("l.he", Layout.RECORD).readableBy(Access::readsPayment);
+      Table.of("l.he", Layout.RECORD).readableBy(Access.EITHER_BANK);
 
   /** {@code PAYER_BANK/NAME} to a {@link Hold} that lapsed within the last day. */
   public static final Table LAPSED_HOLDS = granted("l.hl", Layout.SMALL);
 
   /** Each {@link NettingShare}, under {@code PARTY/}. */
   public static final Table NETTINGS =
-      Table.of("l.ne", Layout.RECORD).readableBy(Access::readsPosition);
+      Table.of("l.ne", Layout.RECORD).readableBy(Access.BANK_OR_OPERATOR);
 
   /** Each {@link Funding}, under {@code BANK/}. */
   public static final Table FUNDINGS =
-      Table.of("l.fu", Layout.RECORD).readableBy(Access::readsPosition);
+      Table.of("l.fu", Layout.RECORD).readableBy(Access.BANK_OR_OPERATOR);
 
   /** {@code OWNER/GRANTEE}, with {@code /ACCOUNT} if for one account, to a {@link Grant.Level}. */
   public static final Table GRANTS = Table.of("l.grant", Layout.SMALL);
@@ -73,7 +73,7 @@ public final class Tables {
   public static final Table CREDIT = granted("l.credit", Layout.SMALL);
 
   /** {@code BANK/}, for each bank that is frozen. */
-  public static final Table FROZEN = Table.settings("l.frozen").readableBy(Access::readsPosition);
+  public static final Table FROZEN = Table.settings("l.frozen").readableBy(Access.BANK_OR_OPERATOR);
 
   /** A closed cycle's name to its {@link Cycle}. Members read their part by a query. */
   public static final Table CYCLES =
@@ -86,7 +86,7 @@ public final class Tables {
 
   /** {@code BANK/CURRENCY} to a counter: the position when the last cycle closed. */
   public static final Table CLOSED_POSITIONS =
-      Table.of("l.po-closed", Layout.SMALL).readableBy(Access::readsPosition);
+      Table.of("l.po-closed", Layout.SMALL).readableBy(Access.BANK_OR_OPERATOR);
 
   /** Every table, with what turns a row's key and value into a record, a number or a word. */
   private static final Map<Table, BiFunction<Bytes, Bytes, Object>> DECODERS =
@@ -135,6 +135,6 @@ public final class Tables {
   }
 
   private static Table granted(String name, Layout layout) {
-    return Table.of(name, layout).readableBy(Access::readsKey);
+    return Table.of(name, layout).readableBy(Access.BANK);
   }
 }

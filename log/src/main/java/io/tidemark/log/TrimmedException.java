@@ -8,7 +8,7 @@ public final class TrimmedException extends RuntimeException {
 
   private final transient TxId base;
 
-  TrimmedException(long seqno, TxId base) {
+  public TrimmedException(long seqno, TxId base) {
     super("the log after %d has been trimmed; it now starts after %s".formatted(seqno, base));
     this.base = base;
   }

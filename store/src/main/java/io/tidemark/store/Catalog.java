@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Sweep;
@@ -37,12 +38,14 @@ public final class Catalog implements Catalogs {
   private final Map<String, String> procedureOwners = new HashMap<>();
   private final Map<String, StoredTable> retired = new HashMap<>();
   private final List<Sweep> sweeps = new ArrayList<>();
+  private final Map<String, List<EventType>> events = new HashMap<>();
   private final Set<String> expected = new HashSet<>();
 
   /** Why each of these cannot be used here and now. */
   private final Map<String, String> withheldTables = new HashMap<>();
 
   private final Map<String, String> withheldProcedures = new HashMap<>();
+  private final Map<String, String> withheldApplications = new HashMap<>();
 
   private Catalog() {}
 
@@ -72,6 +75,7 @@ public final class Catalog implements Catalogs {
         catalog.procedures.put(procedure.name(), procedure);
       }
       catalog.sweeps.addAll(application.sweeps());
+      catalog.events.put(name, soundEvents(application));
     }
 
     /** A table that its application has given up. Only admins and auditors can still read it. */
@@ -91,6 +95,11 @@ public final class Catalog implements Catalogs {
 
     public void withholdProcedure(String procedure, String reason) {
       catalog.withheldProcedures.putIfAbsent(procedure, reason);
+    }
+
+    /** Makes the application's events {@code UNAVAILABLE}. */
+    public void withholdEvents(String application, String reason) {
+      catalog.withheldApplications.putIfAbsent(application, reason);
     }
 
     public Catalog build() {
@@ -162,6 +171,19 @@ public final class Catalog implements Catalogs {
     return Collections.unmodifiableList(sweeps);
   }
 
+  /** The types of an application's events. Throws if it has none, or this node lacks its code. */
+  public List<EventType> events(String application) {
+    List<EventType> types = events.get(application);
+    if (types == null) {
+      requireNotWithheld(withheldApplications, "application", application);
+    }
+    List<EventType> declared = found(types, "application", application);
+    if (declared.isEmpty()) {
+      throw new TidemarkException(ErrorCode.NOT_FOUND, application + " declares no events");
+    }
+    return declared;
+  }
+
   /** The application that declares the table, if this node runs it. */
   public Optional<Application> applicationOf(String table) {
     return Optional.ofNullable(tableOwners.get(table)).map(applications::get);
@@ -225,6 +247,21 @@ public final class Catalog implements Catalogs {
       throw TidemarkException.badRequest(
           "%s %s is declared twice, by %s and by %s".formatted(kind, name, earlier, owner));
     }
+  }
+
+  /** An event's cursor names its row, so a row can make only one. */
+  private static List<EventType> soundEvents(Application application) {
+    List<EventType> types = List.copyOf(application.events());
+    Set<String> unused = new HashSet<>();
+    application.tables().forEach(table -> unused.add(table.name()));
+    for (EventType type : types) {
+      if (!unused.remove(type.table().name())) {
+        throw TidemarkException.badRequest(
+            "the event type %s needs a table of its own in %s, which %s is not"
+                .formatted(type.name(), application.name(), type.table().name()));
+      }
+    }
+    return types;
   }
 
   private static void requireSound(Table table, String application) {

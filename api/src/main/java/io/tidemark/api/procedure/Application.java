@@ -20,6 +20,11 @@ public interface Application {
     return List.of();
   }
 
+  /** What callers follow at {@code /v1/NAME/events}. Each of its tables has one type at most. */
+  default List<EventType> events() {
+    return List.of();
+  }
+
   /**
    * Adds a row of one of the application's record tables to named totals, which wrap around at 64
    * bits. The store keeps each period's totals for good, so an audit need not read the rows that

@@ -10,7 +10,12 @@ import io.tidemark.api.Principal;
 @FunctionalInterface
 public interface ReadRule {
   /** A member reads the keys that start with its name and a slash. */
-  ReadRule OWNER = (caller, key, state) -> caller.owns(key);
+  ReadRule OWNER = ownedBy(1);
+
+  /** A member reads the keys that have its name among their first {@code owners} names. */
+  static OwnerRule ownedBy(int owners) {
+    return new OwnerRule(owners, null, false);
+  }
 
   /**
    * Says whether the caller may read the key. A scan asks about its prefix, so allowing a prefix

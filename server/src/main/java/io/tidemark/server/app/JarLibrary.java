@@ -11,6 +11,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
@@ -67,6 +68,7 @@ public final class JarLibrary implements Library {
       List<Table> tables,
       List<Procedure<?>> procedures,
       List<Sweep> sweeps,
+      List<EventType> events,
       Application code)
       implements Application {
     @Override
@@ -255,6 +257,7 @@ public final class JarLibrary implements Library {
                     List.copyOf(each.tables()),
                     List.copyOf(each.procedures()),
                     List.copyOf(each.sweeps()),
+                    List.copyOf(each.events()),
                     each))
         .toList();
   }

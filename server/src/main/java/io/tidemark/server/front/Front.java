@@ -80,7 +80,7 @@ public final class Front implements AutoCloseable {
     NodeConfig.Listen listen = parts.config().get().listen();
     var tally = new RequestCounts(parts.registry());
     replica = parts.sources().replica();
-    feedTicker = new FeedTicker(parts.sources().log(), System.nanoTime());
+    feedTicker = new FeedTicker(parts.sources().log(), replica::replicaStatus);
     admission = new Admission(replica.writeFlow());
     admission.bindTo(parts.registry());
     loops = Loops.start();
@@ -127,9 +127,7 @@ public final class Front implements AutoCloseable {
       front.replica.afterStep(front::noticeLeadership);
       var revoker = new Revoker(parts.config().get().name(), parts.sources());
       front.every(Duration.ofMillis(250), revoker::refresh);
-      front.every(
-          FeedTicker.PERIOD,
-          () -> front.feedTicker.tick(front.replica.replicaStatus(), System.nanoTime()));
+      front.feedTicker.start();
       front.every(Duration.ofMillis(250), front.sessions::refresh);
       front.every(Duration.ofMillis(100), front.sessions::pushSignedHeads);
       front.every(Duration.ofSeconds(1), front.statuses::sampleDisk);
@@ -153,6 +151,7 @@ public final class Front implements AutoCloseable {
     // Each takes two seconds over it.
     CompletableFuture.allOf(clientPort.stop(), operationsPort.stop()).join();
     chores.close();
+    feedTicker.close();
     admission.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     saver.close();

@@ -171,7 +171,6 @@ final class Assembly implements AutoCloseable {
       own(
           new CallWatcher(
               monitor, quarantine, running, preparer.timeLimit(), deploying::tellPeers, onFailure));
-      var reader = archive.log(() -> replica.replicaStatus().terms());
       var sources =
           new Sources(
               replica,
@@ -182,7 +181,7 @@ final class Assembly implements AutoCloseable {
               store,
               storage.engine(),
               history,
-              reader,
+              storage.log().reader(),
               revocations,
               clock,
               archive);

@@ -192,6 +192,7 @@ public final class DeployedCatalogs implements Catalogs {
       String reason = lacks(name, deployment.active());
       deployment.tables().forEach(table -> catalog.withholdTable(table, reason));
       deployment.procedures().forEach(procedure -> catalog.withholdProcedure(procedure, reason));
+      catalog.withholdEvents(name, reason);
       return;
     }
     for (Application part : code.parts()) {
@@ -235,6 +236,7 @@ public final class DeployedCatalogs implements Catalogs {
     String reason =
         "version %s of %s is not active; see tidemark app list".formatted(brief(version), name);
     code.procedureNames().forEach(procedure -> catalog.withholdProcedure(procedure, reason));
+    catalog.withholdEvents(name, reason);
     boolean refused =
         deployment.refused() != null && deployment.refused().version().equals(version);
     for (String table : code.tableNames()) {

@@ -28,6 +28,8 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private final WriteFlow writes;
   private final FairPool readers;
   private final FairPool auditors;
+  private final FairPool liveFeeds;
+  private final FairPool archiveReaders;
   private final FairBudget writeBytes =
       new FairBudget(Math.min(256 * MIB, Runtime.getRuntime().maxMemory() / 8));
   private final FairBudget readBytes = new FairBudget(64 * MIB);
@@ -47,6 +49,10 @@ public final class Admission implements MeterBinder, AutoCloseable {
     // Audits yield to settlement by having few threads, of low priority.
     int auditorThreads = Math.clamp(CORES / 2, 2, 6);
     auditors = new FairPool("auditor", auditorThreads, AUDIT_NICENESS, Duration.ofSeconds(5));
+    // A round's pages are short, so more threads would only add wake-ups.
+    liveFeeds = new FairPool("feed", 2, READ_NICENESS, Duration.ofSeconds(5));
+    archiveReaders =
+        new FairPool("archive-reader", auditorThreads, AUDIT_NICENESS, Duration.ofSeconds(5));
   }
 
   public IdentityBudget account(Principal principal) {
@@ -58,6 +64,8 @@ public final class Admission implements MeterBinder, AutoCloseable {
         writes.queueOf(principal),
         readers.newLane(),
         auditors.newLane(),
+        liveFeeds.newLane(),
+        archiveReaders.newLane(),
         writeBytes.newShare(),
         readBytes.newShare(),
         bufferBytes.newShare(),
@@ -109,5 +117,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   public void close() {
     readers.close();
     auditors.close();
+    liveFeeds.close();
+    archiveReaders.close();
   }
 }

@@ -22,6 +22,8 @@ public record IdentityBudget(
     QueuedWrites proposed,
     FairPool.Lane readers,
     FairPool.Lane auditors,
+    FairPool.Lane liveFeeds,
+    FairPool.Lane archiveReaders,
     FairBudget.Share writeBytes,
     FairBudget.Share readBytes,
     FairBudget.Share bufferBytes,

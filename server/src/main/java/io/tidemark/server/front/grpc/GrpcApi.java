@@ -25,6 +25,8 @@ import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
+import io.tidemark.wire.v1.EventPage;
+import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.FoundReply;
@@ -201,6 +203,12 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   @Override
   public void feed(FeedRequest request, StreamObserver<FeedPage> pages) {
     GrpcPump.start(callContext(), caller -> heads().guard(operations.feed(caller, request)), pages);
+  }
+
+  @Override
+  public void events(EventsRequest request, StreamObserver<EventPage> pages) {
+    GrpcPump.start(
+        callContext(), caller -> heads().guard(operations.events(caller, request)), pages);
   }
 
   @Override

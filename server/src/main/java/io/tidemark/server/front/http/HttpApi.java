@@ -29,6 +29,7 @@ import io.tidemark.server.front.request.CallInterceptor;
 import io.tidemark.server.front.request.ClientErrors;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.BackupRequest;
+import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -109,6 +110,13 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
                   heads(context).guard(operations.feed(callContext.caller(), feed)),
                   JSON_LINES,
                   Responses::line)
+              .start();
+      case EventsRequest events ->
+          new HttpPump<>(
+                  callContext,
+                  heads(context).guard(operations.events(callContext.caller(), events)),
+                  JSON_LINES,
+                  new EventLines(quote)::of)
               .start();
       case BackupRequest backup ->
           new HttpPump<>(

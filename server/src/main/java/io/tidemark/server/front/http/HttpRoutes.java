@@ -21,6 +21,7 @@ import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.Call;
 import io.tidemark.wire.v1.Commit;
 import io.tidemark.wire.v1.DigestRequest;
+import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.HeadRequest;
@@ -70,7 +71,7 @@ final class HttpRoutes {
     this.body = body;
   }
 
-  /** Returns a {@link Request}, a {@link FeedRequest} or a {@link BackupRequest}. */
+  /** Returns a {@link Request}, or the request for a stream: a feed, events or a backup. */
   static Message parse(Target target, RequestHeaders headers, ByteString body) {
     Message message = new HttpRoutes(target, headers, body).route().build();
     target.finish();
@@ -78,7 +79,9 @@ final class HttpRoutes {
   }
 
   private Message.Builder route() {
-    String route = headers.method() + " /" + target.segment() + "/" + target.segment();
+    String api = headers.method() + " /" + target.segment() + "/";
+    String resource = target.segment();
+    String route = api + resource;
     if (headers.method() != HttpMethod.GET && !POSTED_READS.contains(route)) {
       UnsupportedHeaders.refuse(headers);
     }
@@ -142,8 +145,12 @@ final class HttpRoutes {
                   .setName(target.text("name").orElse(""))
                   .setConfirm(
                       target.choice("confirm", Map.of("true", true, "false", false), false)));
-      default ->
-          throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no " + Bytes.utf8(route));
+      default -> {
+        if (api.equals("GET /v1/") && target.segment().equals("events")) {
+          yield events(resource);
+        }
+        throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no " + Bytes.utf8(route));
+      }
     };
   }
 
@@ -276,6 +283,15 @@ final class HttpRoutes {
     target.version("after").ifPresent(feed::setAfter);
     target.text("tables").map(Splitter.on(',')::split).ifPresent(feed::addAllTables);
     return feed.setAppendsOnly(target.flag("appends_only"));
+  }
+
+  private EventsRequest.Builder events(String application) {
+    Optional<String> after = target.text("after");
+    // Starting now would skip events in silence, for a caller whose stored cursor is missing.
+    if (after.filter(String::isEmpty).isPresent()) {
+      throw TidemarkException.badRequest("after is empty; leave it out to start now");
+    }
+    return EventsRequest.newBuilder().setApplication(application).setAfter(after.orElse(""));
   }
 
   private PinRequest.Builder newPin() {

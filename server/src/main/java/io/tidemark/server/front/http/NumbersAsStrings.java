@@ -29,11 +29,12 @@ final class NumbersAsStrings {
 
   private NumbersAsStrings() {}
 
-  /** Only a request whose reply has a result takes the parameter. */
+  /** Only a request whose reply has a result, or events, takes the parameter. */
   static boolean areAskedFor(String path, Target target) {
     return (path.startsWith("/v1/call/")
             || path.startsWith("/v1/query/")
-            || path.startsWith("/v1/request/"))
+            || path.startsWith("/v1/request/")
+            || path.endsWith("/events"))
         && target.choice("numbers", Map.of("strings", true), false);
   }
 
@@ -50,7 +51,7 @@ final class NumbersAsStrings {
     return quoted.build();
   }
 
-  private static ByteString quote(ByteString json) {
+  static ByteString quote(ByteString json) {
     ByteString.Output quoted = ByteString.newOutput();
     // A copy, as one factory's parsers share a table of all the field names that they have met.
     try (JsonParser in = ANY_RESULT.copy().createParser(json.toByteArray());

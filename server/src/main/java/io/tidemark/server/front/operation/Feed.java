@@ -1,19 +1,20 @@
 package io.tidemark.server.front.operation;
 
-import io.tidemark.api.ErrorCode;
-import io.tidemark.api.KeyRange;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.Message;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.TxId;
-import io.tidemark.api.procedure.Table;
-import io.tidemark.log.LogEntry;
-import io.tidemark.log.LogReader;
-import io.tidemark.log.TrimmedException;
-import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.tail.CommittedTail;
+import io.tidemark.replica.tail.DecodedSpan;
+import io.tidemark.replica.tail.FeedPosition;
+import io.tidemark.replica.tail.Selection;
+import io.tidemark.replica.tail.Viewer;
 import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
-import io.tidemark.wire.v1.FeedPage;
-import java.util.List;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.app.Deployment;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,28 +22,39 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One caller's way through the committed log. It holds nothing between pages but a position. It is
- * never silent: it sends empty pages while nothing is committed, and fails if this node cannot
- * tell.
+ * One caller's way through the committed log. It holds no rows between pages, only a position. It
+ * is never silent: it sends empty pages while there is nothing for the caller, and fails if this
+ * node cannot tell. Its steps run one after another, on the threads that {@link FeedLog} picks.
+ *
+ * @param <P> a page
  */
-final class Feed implements Source<FeedPage> {
-  private static final long HEARTBEAT_NANOS = FeedTicker.HEARTBEAT.toNanos();
+final class Feed<P extends Message> implements Source<P> {
+  private static final long HEARTBEAT_NANOS = CommittedTail.HEARTBEAT.toNanos();
+
+  /** A feed checks its caller and the catalog when it wakes, so a change of either wakes it. */
+  private static final Set<String> ALWAYS_WATCHED =
+      Set.of(Revocations.TABLE, Deployment.TABLE.name());
 
   private final Sources sources;
-  private final LogReader log;
-  private final FeedTicker ticker;
+  private final FeedLog log;
   private final Caller caller;
-  private final Set<String> tables;
+  private final FeedPages<P> pages;
   private final Consumer<Caller> check;
+  private final Viewer viewer;
 
-  /** Completes when it is worth reading again, with the version to read after. */
-  private CompletableFuture<TxId> position;
+  /** Completes when it is worth reading again, with the place to read after. */
+  private CompletableFuture<FeedPosition> resume;
+
+  /** The catalog from which {@link #selection} follows; null before the first step. */
+  private @Nullable Catalog catalog;
+
+  private Selection selection = Selection.NOTHING;
+
+  /** Where the last step ended; null before the first. */
+  private @Nullable FeedPosition reached;
 
   /** A large page counts against the caller's share until another has followed it. */
-  private boolean pageDue;
-
-  /** Where the last page ended; null before the first. */
-  private @Nullable TxId delivered;
+  private boolean pageDue = true;
 
   private long pageAtNanos;
 
@@ -53,24 +65,27 @@ final class Feed implements Source<FeedPage> {
 
   Feed(
       Sources sources,
-      LogReader log,
-      FeedTicker ticker,
+      FeedLog log,
       Caller caller,
-      Set<String> tables,
-      CompletableFuture<TxId> after,
+      FeedPages<P> pages,
+      CompletableFuture<FeedPosition> after,
       Consumer<Caller> check) {
     this.sources = sources;
     this.log = log;
-    this.ticker = ticker;
     this.caller = caller;
-    this.tables = tables;
-    this.position = after;
+    this.pages = pages;
+    this.resume = after;
     this.check = check;
+    this.viewer = new Viewer(caller.principal());
   }
 
   @Override
-  public CompletableFuture<Optional<FeedPage>> next() {
-    var page = new CompletableFuture<Optional<FeedPage>>();
+  public CompletableFuture<Optional<P>> next() {
+    if (catalog == null) {
+      CompletableFuture<FeedPosition> after = resume;
+      resume = Tasks.run(after, caller.account().readers(), () -> begin(after.join()));
+    }
+    var page = new CompletableFuture<Optional<P>>();
     poll(page);
     return page;
   }
@@ -80,10 +95,20 @@ final class Feed implements Source<FeedPage> {
     closed = true;
   }
 
+  private FeedPosition begin(FeedPosition after) {
+    requireServing();
+    try (var access = ReadRights.toCommitted(caller, sources)) {
+      pages.requireKnown(access);
+      var _ = followCatalog(access);
+    }
+    return after;
+  }
+
   /** Loops through callbacks, as a chain of futures would grow for as long as the log is quiet. */
-  private void poll(CompletableFuture<Optional<FeedPage>> result) {
+  private void poll(CompletableFuture<Optional<P>> result) {
     var _ =
-        Tasks.run(position, caller.account().auditors(), this::read)
+        resume
+            .thenCompose(after -> log.read(after, selection, found -> step(after, found)))
             .whenComplete(
                 (page, thrown) -> {
                   if (thrown != null) {
@@ -96,82 +121,74 @@ final class Feed implements Source<FeedPage> {
                 });
   }
 
-  private Optional<FeedPage> read() {
-    check.accept(caller);
-    ReplicaStatus replicaStatus = sources.replica().replicaStatus();
-    replicaStatus.requireServing();
+  /** Passes over what was found, and returns a page if one is to be sent now. */
+  private Optional<P> step(FeedPosition after, FeedLog.Found found) {
+    requireServing();
+    FeedPosition through = gather(after, found);
+    long nowNanos = System.nanoTime();
+    boolean moved = !through.equals(reached);
+    reached = through;
+    boolean behind = through.passedSeqno() < found.committed().seqno();
+    String obstacle = moved ? null : obstacle(behind && found.origin() != FeedLog.Origin.PAUSED);
+    failIfStuck(obstacle, nowNanos);
 
-    TxId after = position.join();
-    var page = new FeedPageBuilder(caller.principal(), tables, after);
-    // Pages that the caller has not taken count against its share, so its feeds wait for it.
-    boolean hasRoom = caller.account().bufferBytes().isWithinShare();
+    // Most of a live span is other members' rows, and telling each feed so would cost a page.
+    boolean tellsProgress =
+        found.origin() == FeedLog.Origin.OWN_READ || caller.principal().readsEverything();
+    Optional<P> page = Optional.empty();
+    if (pages.bytes() > 0
+        || pageDue
+        || (moved && tellsProgress)
+        || nowNanos - pageAtNanos >= HEARTBEAT_NANOS / 2) {
+      page = Optional.of(pages.finish(through));
+      pageAtNanos = nowNanos;
+      pageDue = page.get().getSerializedSize() >= CallContext.UNIT_BYTES / 2;
+    }
+
+    if (pageDue || (behind && moved && found.origin() == FeedLog.Origin.OWN_READ)) {
+      resume = completedFuture(through);
+    } else if (obstacle != null || found.origin() == FeedLog.Origin.PAUSED) {
+      resume = Tasks.after(FeedTicker.PERIOD).thenApply(_ -> through);
+    } else {
+      resume = log.tail().await(through, selection, Sets.union(ALWAYS_WATCHED, viewer.consulted()));
+    }
+    return page;
+  }
+
+  /** The rights are taken after the spans were read, so that they are never older than those. */
+  private FeedPosition gather(FeedPosition after, FeedLog.Found found) {
     try (var access = ReadRights.toCommitted(caller, sources)) {
-      if (delivered == null) {
-        tables.forEach(table -> requireKnown(table, access));
+      if (followCatalog(access)) {
+        return after; // The spans lack a table that is now needed, and are read again.
       }
-      for (LogEntry entry : hasRoom ? entriesAfter(after, replicaStatus) : List.<LogEntry>of()) {
-        if (!page.add(entry, access)) {
-          break;
+      if (found.origin() != FeedLog.Origin.TAIL) {
+        viewer.forget(); // A grant may have ended far ahead of these spans.
+      }
+      Viewer.Sight sight = viewer.lookAt(found.spans(), access);
+      FeedPosition through = after;
+      for (DecodedSpan span : found.spans()) {
+        if (pages.bytes() < FeedPages.PAGE_BYTES) {
+          through = pages.add(span, through, sight, access);
         }
       }
+      return through;
     }
-    long nowNanos = System.nanoTime();
-    TxId through = page.through();
-    boolean moved = !through.equals(delivered);
-    boolean behind = through.seqno() < replicaStatus.committed().seqno();
-    failIfStuck(moved ? null : obstacle(behind && hasRoom), nowNanos);
-    Optional<FeedPage> built = Optional.empty();
-    if (moved || pageDue || nowNanos - pageAtNanos >= HEARTBEAT_NANOS / 2) {
-      built = Optional.of(page.build());
-      delivered = through;
-      pageAtNanos = nowNanos;
-      pageDue = built.get().getSerializedSize() >= CallContext.UNIT_BYTES / 2;
-    }
-    if (pageDue || (behind && moved)) {
-      position = CompletableFuture.completedFuture(through);
-    } else if (behind) {
-      position = Tasks.after(FeedTicker.PERIOD).thenApply(_ -> through);
-    } else {
-      position = ticker.await(through, tables);
-    }
-    return built;
   }
 
-  /** About a page of the committed entries after a version, as far as the disk has them. */
-  static List<LogEntry> committedEntries(LogReader log, TxId after, ReplicaStatus replicaStatus) {
-    if (after.seqno() >= replicaStatus.committed().seqno()) {
-      return List.of();
+  /** Takes up a new version of an application, and says whether that changed the selection. */
+  private boolean followCatalog(ReadRights access) {
+    Selection before = selection;
+    if (!access.catalog().latest().equals(catalog)) {
+      selection = pages.selection(access);
+      catalog = access.catalog().latest();
+      viewer.forget();
     }
-    // The disk may still hold a deposed leader's entry where a committed one now belongs.
-    return log.read(after.seqno(), FeedPageBuilder.PAGE_BYTES).stream()
-        .takeWhile(
-            entry ->
-                entry.lastSeqno() <= replicaStatus.committed().seqno()
-                    && replicaStatus.terms().termAt(entry.lastSeqno()) == entry.term())
-        .toList();
+    return !selection.equals(before);
   }
 
-  /**
-   * A plain table may be followed before its first write, so only a name that an application's
-   * prefix claims can be known to be a mistake. A record table that a version has left out is none,
-   * though its rows may all be in the archive.
-   */
-  private void requireKnown(String table, ReadRights access) {
-    String prefix = table.substring(0, table.indexOf('.') + 1);
-    List<String> siblings =
-        access.catalog().tables().stream()
-            .map(Table::name)
-            .filter(name -> !prefix.isEmpty() && name.startsWith(prefix))
-            .toList();
-    if (!siblings.isEmpty()
-        && !siblings.contains(table)
-        && access.catalog().table(table).layout() != Table.Layout.RECORD
-        && access.scan(access.catalog().table(table), KeyRange.ALL, 1).isEmpty()) {
-      throw new TidemarkException(
-          ErrorCode.NOT_FOUND,
-          "there is no table %s; those declared under %s are %s"
-              .formatted(table, prefix, String.join(", ", siblings)));
-    }
+  private void requireServing() {
+    check.accept(caller);
+    sources.replica().replicaStatus().requireServing();
   }
 
   /** Why a read brought nothing, if that is this node's fault. */
@@ -189,19 +206,6 @@ final class Feed implements Source<FeedPage> {
       stuckSinceNanos = nowNanos;
     } else if (nowNanos - stuckSinceNanos >= HEARTBEAT_NANOS) {
       throw TidemarkException.unavailable(obstacle + "; follow the feed on another");
-    }
-  }
-
-  private List<LogEntry> entriesAfter(TxId after, ReplicaStatus replicaStatus) {
-    try {
-      return committedEntries(log, after, replicaStatus);
-    } catch (TrimmedException _) {
-      TxId oldest = log.base();
-      throw TidemarkException.about(
-          ErrorCode.TOO_OLD,
-          oldest,
-          "this node's feed starts after %s; try another node, or scan at a version and follow from it"
-              .formatted(oldest));
     }
   }
 }

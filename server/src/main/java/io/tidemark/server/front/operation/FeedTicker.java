@@ -1,133 +1,64 @@
 package io.tidemark.server.front.operation;
 
-import io.tidemark.api.TxId;
-import io.tidemark.log.LogEntry;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.log.LogReader;
-import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.status.ReplicaStatus;
-import io.tidemark.store.data.Space;
-import io.tidemark.store.data.TxBatch;
-import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.replica.tail.CommittedTail;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Wakes the feeds that have caught up. It reads each newly committed entry once for all of them, so
- * a feed costs next to nothing while none of its tables is written.
+ * The thread that moves the node's {@link CommittedTail}. What commits between two of its rounds
+ * shares a page. Sending a page costs as much as sending dozens of events, so rounds come less
+ * often the more feeds they wake.
  */
-public final class FeedTicker {
-  /** How often {@link #tick} is to be called. Changes within one period share a page. */
-  public static final Duration PERIOD = Duration.ofMillis(20);
+public final class FeedTicker implements AutoCloseable {
+  /** The time from one round to the next while few feeds are busy. */
+  static final Duration PERIOD = Duration.ofMillis(20);
 
-  /** Feeds are woken at least this often. It is also longer than an election takes. */
-  static final Duration HEARTBEAT = Duration.ofSeconds(2);
+  private static final Duration LONGEST_PERIOD = Duration.ofMillis(40);
+  private static final Duration PERIOD_FOR_EACH_FEED = Duration.ofMillis(2);
+  private static final Logger LOG = LoggerFactory.getLogger(FeedTicker.class);
 
-  private record Waiter(TxId position, Set<String> tables, CompletableFuture<TxId> resume) {}
+  private final CommittedTail tail;
+  private final Supplier<ReplicaStatus> status;
+  private final Thread thread = Thread.ofPlatform().daemon().name("tail").unstarted(this::run);
+  private volatile boolean closed;
 
-  private final LogReader log;
-  private final BatchReader batch = new BatchReader();
-  private final List<Waiter> waiters = new ArrayList<>();
-
-  /** No waiter's table is written between its position and this. Null while there is no waiter. */
-  private @Nullable TxId examined;
-
-  private long heartbeatAtNanos;
-
-  public FeedTicker(LogReader log, long nowNanos) {
-    this.log = log;
-    heartbeatAtNanos = nowNanos + HEARTBEAT.toNanos();
+  public FeedTicker(LogReader log, Supplier<ReplicaStatus> status) {
+    this.tail = new CommittedTail(log, System.nanoTime());
+    this.status = status;
   }
 
-  /**
-   * Completes when there may be more to read, with the position to go on from.
-   *
-   * @param tables empty for all
-   */
-  synchronized CompletableFuture<TxId> await(TxId position, Set<String> tables) {
-    if (examined != null && position.seqno() < examined.seqno()) {
-      return CompletableFuture.completedFuture(position);
-    }
-    examined = examined == null ? position : examined;
-    waiters.add(new Waiter(position, tables, new CompletableFuture<>()));
-    return waiters.getLast().resume();
+  public void start() {
+    thread.start();
   }
 
-  /** Call it from one thread at a time. It reads the disk. */
-  public void tick(ReplicaStatus replicaStatus, long nowNanos) {
-    if (nowNanos - heartbeatAtNanos >= 0) {
-      heartbeatAtNanos = nowNanos + HEARTBEAT.toNanos();
-      wake(_ -> true);
-    }
-    wake(
-        waiter ->
-            waiter.tables().isEmpty()
-                && waiter.position().seqno() < replicaStatus.committed().seqno());
-    try {
-      examine(replicaStatus);
-    } catch (TrimmedException _) {
-      wake(_ -> true); // This node has installed a checkpoint. Each feed finds out for itself.
-    }
+  CommittedTail tail() {
+    return tail;
   }
 
-  private void examine(ReplicaStatus replicaStatus) {
-    TxId from = examined();
-    while (from != null && from.seqno() < replicaStatus.committed().seqno()) {
-      Set<String> written = new HashSet<>();
-      TxId through = from;
-      for (LogEntry entry : Feed.committedEntries(log, from, replicaStatus)) {
-        noteTables(entry, written);
-        through = entry.lastId();
+  @Override
+  public void close() {
+    closed = true;
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  private void run() {
+    while (!closed) {
+      long startNanos = System.nanoTime();
+      long periodNanos = LONGEST_PERIOD.toNanos();
+      try {
+        long woken = tail.advance(status.get(), startNanos);
+        periodNanos =
+            Math.clamp(woken * PERIOD_FOR_EACH_FEED.toNanos(), PERIOD.toNanos(), periodNanos);
+      } catch (RuntimeException e) {
+        LOG.warn("The committed log could not be read for the feeds", e);
       }
-      if (through.equals(from)) {
-        return; // The disk is a little behind.
-      }
-      from = advance(written, through);
-    }
-  }
-
-  private synchronized @Nullable TxId examined() {
-    return examined;
-  }
-
-  /** Only {@link #tick} ends waits, so {@code examined} is still where the entries began. */
-  private synchronized @Nullable TxId advance(Set<String> written, TxId through) {
-    // A feed checks its caller when it wakes, so a revocation wakes all.
-    boolean all = written.contains(Revocations.TABLE);
-    wake(
-        waiter ->
-            all || waiter.tables().isEmpty() || !Collections.disjoint(written, waiter.tables()));
-    examined = waiters.isEmpty() ? null : through;
-    return examined;
-  }
-
-  private synchronized void wake(Predicate<Waiter> due) {
-    List<Waiter> woken = new ArrayList<>();
-    waiters.removeIf(waiter -> due.test(waiter) && woken.add(waiter));
-    TxId quiet = examined;
-    examined = waiters.isEmpty() ? null : examined;
-    for (Waiter waiter : woken) {
-      boolean skips = quiet != null && quiet.seqno() > waiter.position().seqno();
-      waiter.resume().complete(skips ? quiet : waiter.position());
-    }
-  }
-
-  private void noteTables(LogEntry entry, Set<String> written) {
-    if (entry.kind() == LogEntry.Kind.DATA) {
-      batch.open(new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), entry.payload()));
-      int spaces = 0;
-      while (batch.next()) {
-        if (batch.spaceIndex() == spaces) {
-          spaces++;
-          written.add(Space.ofKey(batch.keyArray()).name());
-        }
-      }
+      LockSupport.parkNanos(startNanos + periodNanos - System.nanoTime());
     }
   }
 }

@@ -5,7 +5,7 @@ import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.log.LogReader;
+import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.server.archive.Reading;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.OrderIntake;
@@ -19,8 +19,11 @@ import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.store.rights.Rights;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
+import io.tidemark.wire.v1.EventPage;
+import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Reply;
@@ -139,10 +142,24 @@ public final class Operations {
     }
     var reading =
         new Reading(request.getFromArchive(), request.getAppendsOnly(), request.getSinceMs());
-    LogReader log = sources.archive().log(() -> sources.replica().replicaStatus().terms(), reading);
+    var log = new FeedLog(sources, feedTicker.tail(), caller.account(), reading);
+    var pages = new ChangePages(caller.principal(), Set.copyOf(request.getTablesList()));
     var after = versions.committed(request.hasAfter() ? request.getAfter() : null);
-    return new Feed(
-        sources, log, feedTicker, caller, Set.copyOf(request.getTablesList()), after, this::check);
+    return new Feed<>(
+        sources, log, caller, pages, after.thenApply(FeedPosition::after), this::check);
+  }
+
+  /** Like {@link #feed}, for an application's events. */
+  public Source<EventPage> events(Caller caller, EventsRequest request) {
+    var pages = new EventPages(Names.require("application", request.getApplication()));
+    var log = new FeedLog(sources, feedTicker.tail(), caller.account(), Reading.WHOLE);
+    FeedPosition cursor =
+        request.getAfter().isEmpty() ? null : FeedPosition.parse(request.getAfter());
+    CompletableFuture<FeedPosition> after =
+        cursor == null
+            ? versions.committed(null).thenApply(FeedPosition::after)
+            : versions.committed(Wire.version(cursor.id())).thenApply(_ -> cursor);
+    return new Feed<>(sources, log, caller, pages, after, this::check);
   }
 
   public Source<BackupChunk> backup(Caller caller, BackupRequest request) {

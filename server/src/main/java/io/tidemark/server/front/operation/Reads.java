@@ -59,23 +59,34 @@ final class Reads {
   private final ReplicaService replica;
   private final Sources sources;
   private final ReadVersions versions;
-  private final RecordScans recordScans;
+  private final RecordScans localRecord;
+  private final RecordScans wholeRecord;
   private final ReadAhead readAhead = new ReadAhead();
 
   Reads(Sources sources, ReadVersions versions) {
     this.replica = sources.replica();
     this.sources = sources;
     this.versions = versions;
-    this.recordScans = new RecordScans(sources);
+    this.localRecord = new RecordScans(sources, false);
+    this.wholeRecord = new RecordScans(sources, true);
   }
 
   CompletableFuture<GetReply> get(ReplyChannel origin, GetRequest request) {
     Limits.require("the number of keys in a get", request.getKeysCount(), Limits.PAGE_ROWS);
+    var local = get(origin, request, lane(origin.caller(), request.getKeysCount()), localRecord);
+    return RecordScans.mayReplay(request)
+        ? ArchiveNeeded.ifSo(local, () -> get(origin, request, archiveLane(origin), wholeRecord))
+        : local;
+  }
+
+  private CompletableFuture<GetReply> get(
+      ReplyChannel origin, GetRequest request, FairPool.Lane lane, RecordScans recordScans) {
     boolean mayWait = RecordScans.mayReplay(request);
     return read(
         origin,
         request.getOptions(),
-        mayWait ? Limits.PAGE_ROWS : request.getKeysCount(),
+        List.of(),
+        lane,
         (access, snapshot) -> {
           GetReply.Builder reply = GetReply.newBuilder();
           long bytes = 0;
@@ -175,17 +186,22 @@ final class Reads {
   }
 
   private CompletableFuture<Page> readPage(ReplyChannel origin, ScanRequest request) {
+    return ArchiveNeeded.ifSo(
+        readPage(origin, request, lane(origin.caller(), rowLimit(request)), localRecord),
+        () -> readPage(origin, request, archiveLane(origin), wholeRecord));
+  }
+
+  private CompletableFuture<Page> readPage(
+      ReplyChannel origin, ScanRequest request, FairPool.Lane lane, RecordScans recordScans) {
     KeyRange range = Wire.range(request.getRange());
     boolean packed = request.getPacked();
-    int limit = rowLimit(request.getLimit(), packed ? Limits.PACKED_PAGE_ROWS : Limits.PAGE_ROWS);
-    // Whatever may wait for the archive shares threads with long reads.
-    boolean mayWait = RecordScans.followsOneOwner(range);
+    int limit = rowLimit(request);
     Limits.require("the number of IDs for a span", request.getSpanIdsCount(), 2);
     return read(
         origin,
         request.getOptions(),
         request.getSpanIdsList(),
-        mayWait ? Limits.PAGE_ROWS : limit,
+        lane,
         (access, snapshot) -> {
           Table table = access.table(request.getRange().getTable(), snapshot);
           access.requireRange(table, range);
@@ -227,6 +243,11 @@ final class Reads {
     return rowLimit(asked, Limits.PAGE_ROWS);
   }
 
+  private static int rowLimit(ScanRequest request) {
+    return rowLimit(
+        request.getLimit(), request.getPacked() ? Limits.PACKED_PAGE_ROWS : Limits.PAGE_ROWS);
+  }
+
   private static int rowLimit(int asked, int most) {
     Limits.require("a page's limit", Integer.toUnsignedLong(asked), most);
     return asked == 0 ? DEFAULT_ROWS : asked;
@@ -244,7 +265,7 @@ final class Reads {
       ReadOptions options,
       int rows,
       BiFunction<ReadRights, Snapshot, T> body) {
-    return read(origin, options, List.of(), rows, body);
+    return read(origin, options, List.of(), lane(origin.caller(), rows), body);
   }
 
   /** The same, once some IDs are Committed. */
@@ -252,7 +273,7 @@ final class Reads {
       ReplyChannel origin,
       ReadOptions options,
       List<Version> committed,
-      int rows,
+      FairPool.Lane lane,
       BiFunction<ReadRights, Snapshot, T> body) {
     ReadVersions.Choice choice = versions.choose(options);
     CompletableFuture<?> ready = choice.ready();
@@ -261,7 +282,7 @@ final class Reads {
     }
     return Tasks.run(
         ready,
-        lane(origin.caller(), rows),
+        lane,
         () -> {
           requireRoom(origin);
           try (Snapshot snapshot = choice.open().get();
@@ -288,6 +309,10 @@ final class Reads {
   private static FairPool.Lane lane(Caller caller, int rows) {
     int mostRows = caller.principal().role() == Role.AUDITOR ? 1 : DEFAULT_ROWS;
     return rows > mostRows ? caller.account().auditors() : caller.account().readers();
+  }
+
+  private static FairPool.Lane archiveLane(ReplyChannel origin) {
+    return origin.caller().account().archiveReaders();
   }
 
   private ReadPoint vouch(Snapshot snapshot) {

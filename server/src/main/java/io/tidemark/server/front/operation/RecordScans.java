@@ -39,9 +39,12 @@ final class RecordScans {
   private static final int MOST_KEYS = 16;
 
   private final Sources sources;
+  private final boolean waitsForArchive;
 
-  RecordScans(Sources sources) {
+  /** Unless it may wait for the archive, it throws {@link ArchiveNeeded} for a retired row. */
+  RecordScans(Sources sources, boolean waitsForArchive) {
     this.sources = sources;
+    this.waitsForArchive = waitsForArchive;
   }
 
   /** Whether the request needs this class, or is refused by it. */
@@ -147,6 +150,9 @@ final class RecordScans {
   }
 
   private List<LogEntry> committedAfter(long seqno) {
+    if (!waitsForArchive) {
+      throw new ArchiveNeeded();
+    }
     try {
       // The disk may still hold a deposed leader's entry where a committed one now belongs.
       var terms = sources.replica().replicaStatus().terms();

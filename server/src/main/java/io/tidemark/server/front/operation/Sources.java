@@ -14,7 +14,10 @@ import io.tidemark.wire.v1.ApplicationStatus;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The parts of a node that answers come from. Only {@code replica} is ever asked to change. */
+/**
+ * The parts of a node that answers come from. Only {@code replica} is ever asked to change. The
+ * {@code log} is that on its own disk, so it never waits for the archive.
+ */
 public record Sources(
     ReplicaService replica,
     Catalogs catalog,

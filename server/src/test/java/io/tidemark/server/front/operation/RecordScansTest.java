@@ -85,7 +85,7 @@ class RecordScansTest {
   private static Page page(EmbeddedStore store, KeyRange range, ScanRequest request) {
     var page = new PageWriter(10, false, Bytes::successor);
     try (Snapshot snapshot = store.committedSnapshot()) {
-      new RecordScans(null).read(snapshot, EVENTS, range, request, page);
+      new RecordScans(null, false).read(snapshot, EVENTS, range, request, page);
     }
     return page.finish(ReadPoint.getDefaultInstance());
   }

@@ -167,6 +167,11 @@ public final class BatchReader {
     return hasEnvelope && envelope.hasRequestId() ? Next.REQUEST_ROW : Next.WRITE;
   }
 
+  /** At the start of a transaction, passes over the rows of its date and its request. */
+  public void skipDerivedRows() {
+    next = Next.WRITE;
+  }
+
   /** Moves to this transaction's next write, if it has one. */
   public boolean nextWrite() {
     switch (next) {

@@ -46,6 +46,9 @@ class OpenApiIT {
   private static final Set<String> REFUSED =
       Set.of("syncArchive", "takeOverArchive", "waiveArchive", "scanIndex");
 
+  /** The server routes events by an application's name, so its source does not spell this out. */
+  private static final String EVENTS = "GET /v1/ledger";
+
   private record Operation(String method, String path, JsonNode item, JsonNode spec) {
     String id() {
       return spec.get("operationId").asText();
@@ -76,7 +79,7 @@ class OpenApiIT {
             .toList();
 
     assertThat(operations().map(op -> op.method() + " /v1/" + op.path().split("/", -1)[2]))
-        .hasSameElementsAs(served);
+        .hasSameElementsAs(Stream.concat(served.stream(), Stream.of(EVENTS)).toList());
     assertThat(description.at("/components/schemas/Error/properties/error/enum"))
         .map(JsonNode::asText)
         .hasSameElementsAs(Arrays.stream(ErrorCode.values()).map(Enum::name).toList());

@@ -12,6 +12,8 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.Change;
+import io.tidemark.client.Event;
+import io.tidemark.client.Events;
 import io.tidemark.client.Feed;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
@@ -19,6 +21,8 @@ import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.ledger.Close;
+import io.tidemark.ledger.Ledger;
 import io.tidemark.server.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;
@@ -57,6 +61,7 @@ class LogArchiveIT {
         first = old.file();
         old.file().identity(AUDITOR);
         old.file().identity(THIEF);
+        admin.write(Write.call(Ledger.CLOSE, new Close("monday")));
         fill(admin, 20);
         kept = admin.write(payment).id();
         shell.ok("tidemark archive sync --dir old");
@@ -90,6 +95,14 @@ class LogArchiveIT {
             .returns(true, Outcome::duplicate);
         assertThat(admin.status(kept)).isEqualTo(TxStatus.COMMITTED);
         assertThatThrownBy(() -> admin.status(lost)).hasMessageContaining("was lost");
+        try (Events archived = auditor.events(Ledger.NAME, TxId.ZERO.toString());
+            Events cutOff = auditor.events(Ledger.NAME, lost + ".1")) {
+          assertThat(archived.poll(Duration.ofMinutes(1)))
+              .map(Event::type)
+              .containsExactly("close");
+          assertThatThrownBy(() -> cutOff.poll(Duration.ofMinutes(1)))
+              .hasMessageContaining("was lost");
+        }
         assertThatThrownBy(() -> noteIn(thief)).hasMessageContaining("revoked");
         assertThat(notesThrough(auditor, admin.write(note("new")).id()))
             .containsExactly("kept", "new");

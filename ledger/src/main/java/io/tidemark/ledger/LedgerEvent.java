@@ -1,0 +1,137 @@
+package io.tidemark.ledger;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a bank hears when it follows the ledger's events. Each is dated {@code atMs}. Where there is
+ * a {@code sender}, it and the request ID are those of the record's {@link Origin}.
+ */
+public sealed interface LedgerEvent {
+  /** The transaction's date, in milliseconds since 1970. */
+  long atMs();
+
+  /** Reads an event's JSON. Returns null for a type that a later release has added. */
+  static @Nullable LedgerEvent parse(String type, Bytes json) {
+    return switch (type) {
+      case Paid.TYPE -> Json.readStored(json, Paid.class);
+      case Netted.TYPE -> Json.readStored(json, Netted.class);
+      case Held.TYPE -> Json.readStored(json, Held.class);
+      case HoldEnded.TYPE -> Json.readStored(json, HoldEnded.class);
+      case Funded.TYPE -> Json.readStored(json, Funded.class);
+      case Limited.TYPE -> Json.readStored(json, Limited.class);
+      case Frozen.TYPE -> Json.readStored(json, Frozen.class);
+      case Closed.TYPE -> Json.readStored(json, Closed.class);
+      default -> null;
+    };
+  }
+
+  /**
+   * A transfer or a capture, for both banks.
+   *
+   * @param hold the hold that was captured, or null for a transfer
+   */
+  record Paid(
+      String from,
+      String to,
+      long amount,
+      String currency,
+      @Nullable String hold,
+      @Nullable String message,
+      long atMs,
+      String sender,
+      @Nullable String requestId,
+      @Nullable Bytes requestIdBase64)
+      implements LedgerEvent {
+    public static final String TYPE = "payment";
+  }
+
+  /** Up to 64 of one bank's legs of a netting. If it has more, further events follow at once. */
+  record Netted(
+      String bank,
+      String currency,
+      List<Netting.Leg> legs,
+      @Nullable String message,
+      long atMs,
+      String sender,
+      @Nullable String requestId,
+      @Nullable Bytes requestIdBase64)
+      implements LedgerEvent {
+    public static final String TYPE = "netting";
+  }
+
+  /**
+   * A hold was placed, or a part of it was captured. Both banks hear of it.
+   *
+   * @param amount what is held now
+   */
+  record Held(
+      String hold,
+      String from,
+      String to,
+      long amount,
+      String currency,
+      @Nullable Long expiresAtMs,
+      @Nullable String message,
+      long atMs)
+      implements LedgerEvent {
+    public static final String TYPE = "hold";
+  }
+
+  /**
+   * A hold has ended, for both banks.
+   *
+   * @param returned what went back to the payer
+   */
+  record HoldEnded(
+      String hold,
+      EndedHold.How how,
+      long returned,
+      long atMs,
+      String sender,
+      @Nullable String requestId,
+      @Nullable Bytes requestIdBase64)
+      implements LedgerEvent {
+    public static final String TYPE = "hold_ended";
+  }
+
+  /**
+   * Money entered an account from outside the network, or left it if the amount is negative.
+   *
+   * @param opening whether the account was opened with it
+   */
+  record Funded(
+      String account,
+      long amount,
+      String currency,
+      @Nullable String reference,
+      boolean opening,
+      long atMs,
+      String sender,
+      @Nullable String requestId,
+      @Nullable Bytes requestIdBase64)
+      implements LedgerEvent {
+    public static final String TYPE = "funding";
+  }
+
+  /** An account's credit was set. */
+  record Limited(String account, String currency, long credit, long atMs) implements LedgerEvent {
+    public static final String TYPE = "limit";
+  }
+
+  /** A bank was frozen, or unfrozen. */
+  record Frozen(String bank, boolean frozen, long atMs) implements LedgerEvent {
+    public static final String TYPE = "freeze";
+  }
+
+  /**
+   * A cycle was closed, which everybody hears. It has the payments since the close before it.
+   *
+   * @param previous that earlier cycle, if there was one
+   */
+  record Closed(String cycle, @Nullable String previous, long atMs) implements LedgerEvent {
+    public static final String TYPE = "close";
+  }
+}

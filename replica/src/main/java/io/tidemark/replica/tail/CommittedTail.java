@@ -1,0 +1,183 @@
+package io.tidemark.replica.tail;
+
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.status.ReplicaStatus;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's one cursor over the newly committed log. It decodes what its readers have lately asked
+ * for, keeps the last few spans for them to share, and wakes those whom a span concerns.
+ *
+ * <p>It waits for no reader and knows of none that is busy. One that falls behind finds its spans
+ * gone, and reads the log for itself until it has caught up. While nobody asks, the cursor rests.
+ */
+public final class CommittedTail {
+  /** Readers are woken at least this often. It is also longer than an election takes. */
+  public static final Duration HEARTBEAT = Duration.ofSeconds(2);
+
+  /** Spans are small objects by the thousand, so keeping more would lengthen collections. */
+  static final int MOST_SPANS = 16;
+
+  private static final long MOST_BYTES = 2L * MOST_SPANS * DecodedSpan.BYTES;
+
+  private record Waiter(
+      FeedPosition position,
+      Selection selection,
+      Set<String> watched,
+      CompletableFuture<FeedPosition> resume) {}
+
+  private final LogReader log;
+  private final Deque<DecodedSpan> spans = new ArrayDeque<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  /** Where the spans end; nothing concerns a waiter up to here. Null while the cursor rests. */
+  private @Nullable FeedPosition cursor;
+
+  /** What readers have asked for since the last heartbeat, and since the one before that. */
+  private Selection askedLately = Selection.NOTHING;
+
+  private Selection decoded = Selection.NOTHING;
+
+  private long heartbeatAtNanos;
+
+  public CommittedTail(LogReader log, long nowNanos) {
+    this.log = log;
+    heartbeatAtNanos = nowNanos + HEARTBEAT.toNanos();
+  }
+
+  /**
+   * All the spans from a place up to the cursor; the first may start before that place. Null if the
+   * tail lacks any of that, so that the reader must turn to the log.
+   */
+  public synchronized @Nullable List<DecodedSpan> after(FeedPosition position, Selection wanted) {
+    long seqno = position.passedSeqno();
+    if (cursor == null
+        || seqno < (spans.isEmpty() ? cursor.passedSeqno() : spans.getFirst().afterSeqno())) {
+      return null;
+    }
+    ask(wanted);
+    List<DecodedSpan> later = new ArrayList<>();
+    for (DecodedSpan span : spans) {
+      if (span.through().seqno() > seqno) {
+        if (!span.selection().covers(wanted)) {
+          return null;
+        }
+        later.add(span);
+      }
+    }
+    return later;
+  }
+
+  /**
+   * For a reader that has caught up. Completes when there may be more for it, with the place to go
+   * on from, which is past the spans that held nothing for it.
+   *
+   * @param watched further tables whose writes it must not be led past, such as that of grants
+   */
+  public synchronized CompletableFuture<FeedPosition> await(
+      FeedPosition position, Selection wanted, Set<String> watched) {
+    ask(wanted);
+    if (cursor != null && position.passedSeqno() < cursor.passedSeqno()) {
+      return CompletableFuture.completedFuture(position);
+    }
+    cursor = cursor == null ? position : cursor;
+    waiters.add(new Waiter(position, wanted, Set.copyOf(watched), new CompletableFuture<>()));
+    return waiters.getLast().resume();
+  }
+
+  /**
+   * Moves the cursor to the watermark, as far as the disk allows, and returns how many readers that
+   * woke. Call it from one thread at a time.
+   */
+  public int advance(ReplicaStatus status, long nowNanos) {
+    int woken = 0;
+    try {
+      for (DecodedSpan span = next(status); span != null; span = next(status)) {
+        woken += run(add(span));
+      }
+    } catch (TrimmedException _) {
+      woken += run(rest()); // This node has installed a checkpoint.
+    } catch (RuntimeException unreadable) {
+      var _ = run(rest()); // Each reader finds out for itself.
+      throw unreadable;
+    }
+    if (nowNanos - heartbeatAtNanos >= 0) {
+      heartbeatAtNanos = nowNanos + HEARTBEAT.toNanos();
+      woken += run(beat());
+    }
+    return woken;
+  }
+
+  private @Nullable DecodedSpan next(ReplicaStatus status) {
+    FeedPosition from;
+    Selection selection;
+    synchronized (this) {
+      from = cursor;
+      selection = decoded;
+    }
+    return from == null ? null : DecodedSpan.read(log, from.passedSeqno(), status, selection);
+  }
+
+  private void ask(Selection wanted) {
+    askedLately = askedLately.and(wanted);
+    decoded = decoded.and(wanted);
+  }
+
+  private synchronized List<Runnable> add(DecodedSpan span) {
+    List<Runnable> wakings =
+        release(
+            waiter ->
+                waiter.selection.concerns(span.written())
+                    || !Collections.disjoint(span.written(), waiter.watched));
+    spans.add(span);
+    cursor = FeedPosition.after(span.through());
+    while (spans.size() > MOST_SPANS
+        || (spans.size() > 1
+            && spans.stream().mapToLong(DecodedSpan::logBytes).sum() > MOST_BYTES)) {
+      spans.removeFirst();
+    }
+    return wakings;
+  }
+
+  /** Every reader that is still there asks again, so what the others wanted lapses. */
+  private synchronized List<Runnable> beat() {
+    decoded = askedLately;
+    askedLately = Selection.NOTHING;
+    return decoded.equals(Selection.NOTHING) ? rest() : release(_ -> true);
+  }
+
+  private synchronized List<Runnable> rest() {
+    List<Runnable> wakings = release(_ -> true);
+    cursor = null;
+    spans.clear();
+    return wakings;
+  }
+
+  /** Returns what wakes these waiters, which is to be run outside the lock. */
+  private List<Runnable> release(Predicate<Waiter> due) {
+    List<Runnable> wakings = new ArrayList<>();
+    FeedPosition quiet = cursor;
+    waiters.removeIf(
+        waiter -> {
+          boolean skips = quiet != null && quiet.passedSeqno() > waiter.position.passedSeqno();
+          return due.test(waiter)
+              && wakings.add(() -> waiter.resume.complete(skips ? quiet : waiter.position));
+        });
+    return wakings;
+  }
+
+  private static int run(List<Runnable> wakings) {
+    wakings.forEach(Runnable::run);
+    return wakings.size();
+  }
+}

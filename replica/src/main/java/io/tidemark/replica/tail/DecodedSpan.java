@@ -1,0 +1,205 @@
+package io.tidemark.replica.tail;
+
+import io.tidemark.api.Principal;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.EventType;
+import io.tidemark.api.procedure.LedgerTime;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.log.LogEntry;
+import io.tidemark.log.LogReader;
+import io.tidemark.replica.Batches;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.batch.BatchReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link Selection} wants of consecutive committed transactions. Any number of threads may
+ * share it. Decoding runs no application's code: rows are routed when the first reader asks.
+ */
+public final class DecodedSpan {
+  /** A span has about this much of the log, or one entry if that is larger. */
+  static final int BYTES = 1 << 20;
+
+  /** A table that the span wrote, with its rows if it is selected. */
+  private record Written(String table, @Nullable List<LoggedRow> rows) {}
+
+  /** Stands for indexes, request IDs and the ledger's time, which no feed shows. */
+  private static final Written NO_TABLE = new Written("", null);
+
+  private final long afterSeqno;
+  private final TxId through;
+  private final Selection selection;
+  private final long logBytes;
+  private final Map<String, Written> written = new HashMap<>();
+  private final List<LoggedTransaction> calls = new ArrayList<>();
+  private final Map<Principal, List<LoggedTransaction>> callsByCaller = new HashMap<>();
+  private final Map<Table, Routed<LoggedRow>> routedRows = new ConcurrentHashMap<>();
+  private final Map<EventType, Routed<LoggedEvent>> routedEvents = new ConcurrentHashMap<>();
+
+  private DecodedSpan(long afterSeqno, List<LogEntry> entries, Selection selection) {
+    this.afterSeqno = afterSeqno;
+    this.through = entries.getLast().lastId();
+    this.selection = selection;
+    this.logBytes = entries.stream().mapToLong(entry -> entry.payload().length).sum();
+    var batch = new BatchReader();
+    for (LogEntry entry : entries) {
+      decode(batch.open(Batches.of(entry)), entry.term());
+    }
+  }
+
+  /**
+   * Reads the next span after a sequence number, or returns null if the disk has nothing committed
+   * there. It throws what the log throws.
+   */
+  public static @Nullable DecodedSpan read(
+      LogReader log, long afterSeqno, ReplicaStatus status, Selection selection) {
+    if (afterSeqno >= status.committed().seqno()) {
+      return null;
+    }
+    // The disk may still hold a deposed leader's entry where a committed one now belongs.
+    List<LogEntry> entries =
+        log.read(afterSeqno, BYTES).stream()
+            .takeWhile(
+                entry ->
+                    entry.lastSeqno() <= status.committed().seqno()
+                        && status.terms().termAt(entry.lastSeqno()) == entry.term())
+            .toList();
+    return entries.isEmpty() ? null : new DecodedSpan(afterSeqno, entries, selection);
+  }
+
+  /** The last transaction that the span covers. */
+  public TxId through() {
+    return through;
+  }
+
+  /** The selected tables in which the span has a row after this place. */
+  public List<String> tablesAfter(FeedPosition position) {
+    List<String> tables = new ArrayList<>();
+    for (Written each : written.values()) {
+      if (each.rows != null && each.rows.getLast().follows(position)) {
+        tables.add(each.table);
+      }
+    }
+    return tables;
+  }
+
+  /**
+   * The transactions whose outcome this reader may know, declines among them: its own, or all for
+   * one who reads everything. Those that only read are left out.
+   */
+  public List<LoggedTransaction> callsShownTo(Principal reader) {
+    return reader.readsEverything() ? calls : callsByCaller.getOrDefault(reader, List.of());
+  }
+
+  /** Every table that the span wrote, selected or not. */
+  Set<String> written() {
+    return written.keySet();
+  }
+
+  long afterSeqno() {
+    return afterSeqno;
+  }
+
+  Selection selection() {
+    return selection;
+  }
+
+  long logBytes() {
+    return logBytes;
+  }
+
+  Routed<LoggedRow> rows(Table table) {
+    return routedRows.computeIfAbsent(
+        table, _ -> new Routed<>(rowsOf(table), table.readRule(), LoggedRow::key));
+  }
+
+  Routed<LoggedEvent> events(EventType type) {
+    return routedEvents.computeIfAbsent(
+        type,
+        _ -> {
+          List<LoggedEvent> events = new ArrayList<>();
+          for (LoggedRow row : rowsOf(type.table())) {
+            LoggedEvent event = LoggedEvent.of(type, row);
+            if (event != null) {
+              events.add(event);
+            }
+          }
+          return new Routed<>(events, type.readRule(), LoggedEvent::audience);
+        });
+  }
+
+  private List<LoggedRow> rowsOf(Table table) {
+    Written found = written.get(table.name());
+    return found == null ? List.of() : Objects.requireNonNull(found.rows, "it was not selected");
+  }
+
+  private void decode(BatchReader batch, long term) {
+    List<@Nullable Written> spaces = new ArrayList<>();
+    while (batch.nextTransaction()) {
+      if (batch.seqno() <= afterSeqno) {
+        continue;
+      }
+      LoggedTransaction transaction = selection.allTables() ? transactionAt(batch, term) : null;
+      batch.skipDerivedRows();
+      for (int number = 0; batch.nextWrite(); ) {
+        Written target = targetOf(batch, spaces);
+        number += target.table.isEmpty() ? 0 : 1;
+        if (target.rows != null) {
+          transaction = transaction == null ? transactionAt(batch, term) : transaction;
+          target.rows.add(new LoggedRow(transaction, number, target.table, batch));
+        }
+      }
+    }
+  }
+
+  private LoggedTransaction transactionAt(BatchReader batch, long term) {
+    Envelope envelope = selection.envelopes() || !batch.isDated() ? batch.envelope() : null;
+    var id = new TxId(term, batch.seqno());
+    if (envelope == null) {
+      return new LoggedTransaction(id, batch.wallMillis(), null);
+    }
+    var transaction =
+        new LoggedTransaction(
+            id,
+            batch.isDated() ? batch.wallMillis() : envelope.millis(),
+            new LoggedTransaction.Call(envelope, batch.verdict(), batch.body()));
+    if (selection.allTables() && batch.verdict() != Verdict.READ) {
+      calls.add(transaction);
+      callsByCaller.computeIfAbsent(envelope.caller(), _ -> new ArrayList<>()).add(transaction);
+    }
+    return transaction;
+  }
+
+  /** Where the write that the batch is at belongs. {@code spaces} has those met in this batch. */
+  private Written targetOf(BatchReader batch, List<@Nullable Written> spaces) {
+    while (spaces.size() <= batch.spaceIndex()) {
+      spaces.add(null);
+    }
+    Written target = spaces.get(batch.spaceIndex());
+    if (target == null) {
+      Space space = Space.ofKey(batch.keyArray());
+      String name = space.name();
+      boolean isTable =
+          !space.family().holdsRequests()
+              && !name.contains("/")
+              && !name.equals(LedgerTime.TABLE.name());
+      target =
+          isTable
+              ? written.computeIfAbsent(
+                  name, _ -> new Written(name, selection.has(name) ? new ArrayList<>() : null))
+              : NO_TABLE;
+      spaces.set(batch.spaceIndex(), target);
+    }
+    return target;
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.replica.tail;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.RowChange;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.batch.BatchReader;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+
+/** A committed write to a table. Its value stays in the log entry until somebody needs it. */
+public final class LoggedRow {
+  public static final Comparator<LoggedRow> LOG_ORDER =
+      (one, other) ->
+          one.seqno() != other.seqno()
+              ? Long.compare(one.seqno(), other.seqno())
+              : Integer.compare(one.number, other.number);
+
+  private final LoggedTransaction transaction;
+  private final int number;
+  private final String table;
+  private final Bytes key;
+  private final boolean deleted;
+  private final byte[] valueArray;
+  private final int valueOffset;
+  private final int valueLength;
+
+  /** The write that the batch is at. */
+  LoggedRow(LoggedTransaction transaction, int number, String table, BatchReader batch) {
+    this.transaction = transaction;
+    this.number = number;
+    this.table = table;
+    byte[] stored = batch.keyArray();
+    key = Bytes.wrap(Arrays.copyOfRange(stored, Space.prefixLength(stored, 0), batch.keyLength()));
+    deleted = batch.isDelete();
+    valueArray = batch.valueArray();
+    valueOffset = batch.valueOffset();
+    valueLength = batch.valueLength();
+  }
+
+  public LoggedTransaction transaction() {
+    return transaction;
+  }
+
+  public long seqno() {
+    return transaction.id().seqno();
+  }
+
+  /** The place just after this row. It is the same on every node. */
+  public FeedPosition position() {
+    return new FeedPosition(transaction.id(), number);
+  }
+
+  public boolean follows(FeedPosition position) {
+    long seqno = position.id().seqno();
+    return seqno() > seqno || (seqno() == seqno && number > position.rows());
+  }
+
+  public String table() {
+    return table;
+  }
+
+  public Bytes key() {
+    return key;
+  }
+
+  public boolean isDeleted() {
+    return deleted;
+  }
+
+  /** The value, which is shared and must not be changed. */
+  public ByteBuffer value() {
+    return ByteBuffer.wrap(valueArray, valueOffset, valueLength);
+  }
+
+  RowChange asChange() {
+    byte[] value = Arrays.copyOfRange(valueArray, valueOffset, valueOffset + valueLength);
+    return new RowChange(key, Bytes.wrap(value), deleted, transaction.millis());
+  }
+}

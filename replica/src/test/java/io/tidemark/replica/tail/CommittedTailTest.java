@@ -1,0 +1,261 @@
+package io.tidemark.replica.tail;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Order;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.EventType;
+import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.ReadRule;
+import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.log.LogEntry;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.batch.BatchWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class CommittedTailTest {
+  private static final Table GRANTS = Table.of("grants", Table.Layout.SMALL);
+  private static final Table NOTES = Table.of("notes", Table.Layout.LARGE);
+  private static final Table PAYMENTS =
+      Table.of("payments", Table.Layout.APPEND)
+          .readableBy(
+              ReadRule.ownedBy(2)
+                  .orGranted(
+                      (caller, owner, state) ->
+                          state.get(GRANTS, Bytes.utf8(owner + "/" + caller.name())) != null));
+  private static final Selection WANTED = Selection.rowsOf(Set.of(PAYMENTS.name()));
+  private static final FeedPosition START = FeedPosition.after(TxId.ZERO);
+
+  private final FakeLog log = new FakeLog();
+  private final Grants grants = new Grants();
+  private final CommittedTail tail = new CommittedTail(log, 0);
+
+  @Test
+  void oneReadOfTheLogServesEveryBankExactlyTheRowsThatItsRuleAllows() {
+    var random = new Random(1);
+    grants.given.addAll(Set.of("b1/b2", "b3/b2", "b2/b1"));
+    List<String> keys = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      keys.add("b%d/b%d/%d".formatted(random.nextInt(12), random.nextInt(12), i));
+      log.append(1, PAYMENTS, keys.getLast());
+    }
+    var _ = tail.await(START, WANTED, Set.of());
+    advance(0);
+
+    for (int bank = 0; bank < 12; bank++) {
+      var caller = new Principal("b" + bank, Role.MEMBER);
+      assertThat(seenBy(new Viewer(caller), START))
+          .isNotEmpty()
+          .isEqualTo(
+              keys.stream()
+                  .filter(key -> PAYMENTS.readRule().allows(caller, Bytes.utf8(key), grants))
+                  .toList());
+    }
+    assertThat(seenBy(new Viewer(new Principal("b1", Role.OPERATOR)), START))
+        .allMatch(key -> key.contains("b2/"));
+    assertThat(log.reads).isOne();
+  }
+
+  @Test
+  void aGrantIsLookedUpOnceAndAgainAfterItsTableIsWritten() {
+    var agent = new Viewer(new Principal("agent", Role.MEMBER));
+    grants.given.add("north/agent");
+    var _ = tail.await(START, WANTED, Set.of());
+    FeedPosition first = commit(PAYMENTS, "north/south/1");
+    assertThat(seenBy(agent, START)).containsExactly("north/south/1");
+
+    int lookUps = grants.lookUps;
+    FeedPosition second = commit(PAYMENTS, "north/south/2");
+    assertThat(seenBy(agent, first)).containsExactly("north/south/2");
+    assertThat(grants.lookUps).isEqualTo(lookUps);
+
+    var resume = tail.await(second, WANTED, agent.consulted());
+    grants.given.clear();
+    var _ = commit(GRANTS, "north/agent");
+    var _ = commit(PAYMENTS, "north/south/3");
+    assertThat(seenBy(agent, resume.resultNow())).isEmpty();
+  }
+
+  @Test
+  void aReaderSleepsThroughOtherTablesAndResumesAfterThem() {
+    var resume = tail.await(START, WANTED, Set.of());
+    FeedPosition note = commit(NOTES, "north/a");
+    assertThat(resume).isNotDone();
+
+    var _ = commit(PAYMENTS, "north/south/1");
+    assertThat(resume).isCompletedWithValue(note);
+  }
+
+  @Test
+  void aSlowReaderIsSentToTheLogWhileOthersGoOn() {
+    var _ = tail.await(START, WANTED, Set.of());
+    FeedPosition first = commit(PAYMENTS, "north/south/first");
+    for (int i = 0; i < CommittedTail.MOST_SPANS; i++) {
+      var _ = commit(PAYMENTS, "north/south/" + i);
+    }
+
+    assertThat(tail.after(START, WANTED)).isNull();
+    assertThat(tail.after(first, WANTED)).hasSize(CommittedTail.MOST_SPANS);
+  }
+
+  @Test
+  void spansThatWereDecodedWithoutATableAreNotGivenToItsReader() {
+    var _ = tail.await(START, WANTED, Set.of());
+    var _ = commit(NOTES, "north/a");
+
+    assertThat(tail.after(START, Selection.rowsOf(Set.of(NOTES.name())))).isNull();
+    assertThat(tail.after(START, Selection.transactionsOf(WANTED.tables()))).isNull();
+  }
+
+  @Test
+  void aDeposedLeadersEntryOnDiskIsNotTakenForTheCommittedOne() {
+    var resume = tail.await(START, WANTED, Set.of());
+    log.append(1, PAYMENTS, "north/south/undone");
+
+    var _ = tail.advance(status(new TxId(2, 1)), 0);
+
+    assertThat(resume).isNotDone();
+    assertThat(tail.after(START, WANTED)).isEmpty();
+  }
+
+  @Test
+  void theCursorRestsOnceNobodyAsks() {
+    var resume = tail.await(START, WANTED, Set.of());
+    advance(CommittedTail.HEARTBEAT.toNanos());
+    assertThat(resume).isCompletedWithValue(START);
+    advance(2 * CommittedTail.HEARTBEAT.toNanos());
+
+    var _ = commit(PAYMENTS, "north/south/1");
+    assertThat(log.reads).isZero();
+  }
+
+  @Test
+  void aTrimmedLogWakesReadersWhereTheyWere() {
+    var resume = tail.await(START, WANTED, Set.of());
+    log.trimmed = true;
+    var _ = commit(PAYMENTS, "north/south/1");
+
+    assertThat(resume).isCompletedWithValue(START);
+    assertThat(tail.after(START, WANTED)).isNull();
+  }
+
+  @Test
+  void anEventsCursorResumesWithinItsTransaction() {
+    var type = EventType.of("paid", PAYMENTS, row -> Map.of("key", row.key().asUtf8()));
+    var _ = tail.await(START, WANTED, Set.of());
+    var _ = commit(PAYMENTS, "north/south/1", "east/west/2", "west/north/3");
+    List<DecodedSpan> spans = requireNonNull(tail.after(FeedPosition.parse("1.1.1"), WANTED));
+
+    var sight = new Viewer(new Principal("north", Role.MEMBER)).lookAt(spans, grants);
+    assertThat(sight.events(spans.getFirst(), type))
+        .filteredOn(event -> event.row().follows(FeedPosition.parse("1.1.1")))
+        .map(event -> event.message().getJson().toStringUtf8())
+        .containsExactly(
+            "{\"type\":\"paid\",\"txid\":\"1.1\",\"cursor\":\"1.1.3\",\"key\":\"west/north/3\"}");
+    assertThatThrownBy(() -> FeedPosition.parse("1.1.x")).hasMessageContaining("cursor");
+  }
+
+  private FeedPosition commit(Table table, String... keys) {
+    log.append(1, table, keys);
+    advance(0);
+    return FeedPosition.after(log.entries.getLast().lastId());
+  }
+
+  private void advance(long nowNanos) {
+    var _ = tail.advance(status(new TxId(1, log.entries.size())), nowNanos);
+  }
+
+  private static ReplicaStatus status(TxId committed) {
+    TermHistory terms = TermHistory.EMPTY.with(committed.term(), 1);
+    return new ReplicaStatus(
+        committed.term(), "a", true, true, committed, committed, terms, committed, 0);
+  }
+
+  private List<String> seenBy(Viewer viewer, FeedPosition after) {
+    List<DecodedSpan> spans = requireNonNull(tail.after(after, WANTED));
+    Viewer.Sight sight = viewer.lookAt(spans, grants);
+    return spans.stream()
+        .flatMap(span -> sight.rows(span, PAYMENTS).stream())
+        .map(row -> row.key().asUtf8())
+        .toList();
+  }
+
+  /** Each entry is one transaction. */
+  private static final class FakeLog implements LogReader {
+    final List<LogEntry> entries = new ArrayList<>();
+    int reads;
+    boolean trimmed;
+
+    void append(long term, Table table, String... keys) {
+      var batch = new BatchWriter();
+      batch.begin(term, entries.size() + 1, 0);
+      for (String key : keys) {
+        batch.write(Space.of(table).key(Bytes.utf8(key)), new byte[] {1});
+      }
+      batch.endTransaction();
+      entries.add(
+          new LogEntry(term, entries.size() + 1, 1, LogEntry.Kind.DATA, batch.seal().payload()));
+    }
+
+    @Override
+    public TxId base() {
+      return TxId.ZERO;
+    }
+
+    @Override
+    public List<LogEntry> read(long seqno, int maxBytes) {
+      if (trimmed) {
+        throw new TrimmedException(seqno, entries.getLast().lastId());
+      }
+      reads++;
+      return entries.subList((int) seqno, entries.size());
+    }
+
+    @Override
+    public LogPosition positionAt(long seqno) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  private static final class Grants implements Reader {
+    final Set<String> given = new HashSet<>();
+    int lookUps;
+
+    @Override
+    public @Nullable Bytes get(Table table, Bytes key) {
+      lookUps++;
+      return given.contains(key.asUtf8()) ? Bytes.EMPTY : null;
+    }
+
+    @Override
+    public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<Row> scanIndex(
+        Table table, Index index, KeyRange keys, Order order, @Nullable Row after, int limit) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

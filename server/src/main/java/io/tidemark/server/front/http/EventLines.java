@@ -1,0 +1,30 @@
+package io.tidemark.server.front.http;
+
+import com.google.protobuf.ByteString;
+import com.linecorp.armeria.common.HttpData;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.tidemark.api.Json;
+import io.tidemark.api.procedure.EventType;
+import io.tidemark.wire.v1.Event;
+import io.tidemark.wire.v1.EventPage;
+
+/** Writes events as lines of JSON. A page that has none becomes one heartbeat, with its cursor. */
+record EventLines(boolean numbersAsStrings) {
+  HttpData of(EventPage page) {
+    if (page.getEventsCount() == 0) {
+      return Responses.line(
+          Json.MAPPER
+              .createObjectNode()
+              .put("type", EventType.HEARTBEAT)
+              .put("cursor", page.getCursor()));
+    }
+    ByteBuf lines = PooledByteBufAllocator.DEFAULT.directBuffer(page.getSerializedSize());
+    for (Event event : page.getEventsList()) {
+      ByteString json =
+          numbersAsStrings ? NumbersAsStrings.quote(event.getJson()) : event.getJson();
+      lines.writeBytes(json.asReadOnlyByteBuffer()).writeByte('\n');
+    }
+    return HttpData.wrap(lines);
+  }
+}

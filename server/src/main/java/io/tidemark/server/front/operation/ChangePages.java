@@ -1,0 +1,173 @@
+package io.tidemark.server.front.operation;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Principal;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.tail.DecodedSpan;
+import io.tidemark.replica.tail.FeedPosition;
+import io.tidemark.replica.tail.LoggedRow;
+import io.tidemark.replica.tail.LoggedTransaction;
+import io.tidemark.replica.tail.Selection;
+import io.tidemark.replica.tail.Viewer;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.app.TableDrop;
+import io.tidemark.store.data.Envelope;
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Result;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Change;
+import io.tidemark.wire.v1.FeedPage;
+import io.tidemark.wire.v1.FeedTransaction;
+import io.tidemark.wire.v1.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The pages of a plain feed: transactions, with the changes that one reader may see.
+ *
+ * <p>Whoever may read one of a transaction's changes also learns its time and procedure. Its
+ * caller, request ID and outcome are shown to that caller and to those who read everything. They
+ * also see transactions that changed nothing, such as declines, unless they follow certain tables.
+ */
+final class ChangePages implements FeedPages<FeedPage> {
+  private final Principal reader;
+  private final Selection selection;
+  private FeedPage.Builder page = FeedPage.newBuilder();
+  private long bytes;
+
+  /** No tables means all of them. */
+  ChangePages(Principal reader, Set<String> tables) {
+    this.reader = reader;
+    this.selection = Selection.transactionsOf(tables);
+  }
+
+  @Override
+  public void requireKnown(ReadRights access) {
+    selection.tables().forEach(table -> requireKnown(table, access));
+  }
+
+  /**
+   * A plain table may be followed before its first write, so only a name that an application's
+   * prefix claims can be known to be a mistake. A record table that a version has left out is none,
+   * though its rows may all be in the archive.
+   */
+  private static void requireKnown(String table, ReadRights access) {
+    String prefix = table.substring(0, table.indexOf('.') + 1);
+    List<String> siblings =
+        access.catalog().tables().stream()
+            .map(Table::name)
+            .filter(name -> !prefix.isEmpty() && name.startsWith(prefix))
+            .toList();
+    if (!siblings.isEmpty()
+        && !siblings.contains(table)
+        && access.catalog().table(table).layout() != Table.Layout.RECORD
+        && access.scan(access.catalog().table(table), KeyRange.ALL, 1).isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.NOT_FOUND,
+          "there is no table %s; those declared under %s are %s"
+              .formatted(table, prefix, String.join(", ", siblings)));
+    }
+  }
+
+  @Override
+  public Selection selection(ReadRights access) {
+    return selection;
+  }
+
+  @Override
+  public FeedPosition add(
+      DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
+    List<LoggedRow> rows = new ArrayList<>();
+    for (String table : span.tablesAfter(after)) {
+      if (selection.has(table)) {
+        rows.addAll(sight.rows(span, followed(table, access)));
+      }
+    }
+    rows.removeIf(row -> !row.follows(after));
+    rows.sort(LoggedRow.LOG_ORDER);
+
+    List<LoggedTransaction> shown =
+        new ArrayList<>(selection.allTables() ? span.callsShownTo(reader) : List.of());
+    rows.forEach(row -> shown.add(row.transaction()));
+    shown.sort(Comparator.comparingLong(transaction -> transaction.id().seqno()));
+
+    long addedSeqno = after.passedSeqno();
+    int next = 0;
+    for (LoggedTransaction transaction : shown) {
+      if (transaction.id().seqno() > addedSeqno) {
+        addedSeqno = transaction.id().seqno();
+        FeedTransaction.Builder described = describe(transaction);
+        for (; next < rows.size() && rows.get(next).seqno() == addedSeqno; next++) {
+          described.addChanges(change(rows.get(next)));
+        }
+        FeedTransaction built = described.build();
+        page.addTransactions(built);
+        bytes += built.getSerializedSize();
+        if (bytes >= PAGE_BYTES) {
+          return FeedPosition.after(transaction.id());
+        }
+      }
+    }
+    return after.orAfter(span.through());
+  }
+
+  @Override
+  public long bytes() {
+    return bytes;
+  }
+
+  @Override
+  public FeedPage finish(FeedPosition through) {
+    FeedPage built = page.setThrough(Wire.version(through.id())).build();
+    page = FeedPage.newBuilder();
+    bytes = 0;
+    return built;
+  }
+
+  private FeedTransaction.Builder describe(LoggedTransaction transaction) {
+    var described = FeedTransaction.newBuilder().setTxid(Wire.version(transaction.id()));
+    LoggedTransaction.Call call = transaction.call();
+    if (call == null) {
+      return described;
+    }
+    Envelope envelope = call.envelope();
+    described.setTimeMs(transaction.millis());
+    if (!envelope.procedure().isEmpty()) {
+      described.setProcedure(envelope.procedure());
+    }
+    if (reader.readsEverything() || reader.equals(envelope.caller())) {
+      described.setCaller(envelope.caller().name());
+      described.setRole(envelope.caller().role().name().toLowerCase(Locale.ROOT));
+      Optional.ofNullable(envelope.requestId()).map(Wire::bytes).ifPresent(described::setRequestId);
+      var outcome =
+          new Outcome.Applied(transaction.id(), Result.of(call.verdict(), call.body()), false);
+      described.setOutcome(
+          WriteReplies.describe(outcome).clearTxid().setStatus(Status.STATUS_COMMITTED));
+    }
+    return described;
+  }
+
+  /** A feed cannot come back to what it leaves out, so a plain table keeps its rule in a drop. */
+  private Table followed(String name, ReadRights access) {
+    Catalog catalog = access.catalog().latest();
+    return !reader.readsEverything()
+            && catalog.isRetired(name)
+            && TableDrop.closesPlain(name, access.committed())
+        ? Table.of(name, Table.Layout.LARGE)
+        : catalog.table(name);
+  }
+
+  private static Change.Builder change(LoggedRow row) {
+    Change.Builder change = Change.newBuilder().setTable(row.table()).setKey(Wire.bytes(row.key()));
+    return row.isDeleted()
+        ? change.setDeleted(true)
+        : change.setValue(UnsafeByteOperations.unsafeWrap(row.value()));
+  }
+}

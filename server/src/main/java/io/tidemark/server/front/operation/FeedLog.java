@@ -1,0 +1,116 @@
+package io.tidemark.server.front.operation;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.tail.CommittedTail;
+import io.tidemark.replica.tail.DecodedSpan;
+import io.tidemark.replica.tail.FeedPosition;
+import io.tidemark.replica.tail.Selection;
+import io.tidemark.server.archive.Reading;
+import io.tidemark.server.front.admission.IdentityBudget;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Finds a feed's next spans: in the shared tail, else in this node's log, else in the archive. Each
+ * of the three has its own threads, so a reader of old log never holds up a live one.
+ */
+final class FeedLog {
+  enum Origin {
+    /** The spans are the tail's, and reach to its cursor. */
+    TAIL,
+    /** The feed has read the log or the archive for itself, and there may be more at once. */
+    OWN_READ,
+    /** Nothing was read, as the pages that the caller has not taken fill its share. */
+    PAUSED
+  }
+
+  /** Consecutive spans, and the watermark from before they were read. */
+  record Found(Origin origin, List<DecodedSpan> spans, TxId committed) {}
+
+  private final Sources sources;
+  private final CommittedTail tail;
+  private final IdentityBudget account;
+  private final boolean archiveOnly;
+  private final LogReader withArchive;
+
+  FeedLog(Sources sources, CommittedTail tail, IdentityBudget account, Reading reading) {
+    this.sources = sources;
+    this.tail = tail;
+    this.account = account;
+    this.archiveOnly = reading.archiveOnly();
+    this.withArchive =
+        sources.archive().log(() -> sources.replica().replicaStatus().terms(), reading);
+  }
+
+  CommittedTail tail() {
+    return tail;
+  }
+
+  /** Finds what follows a place, and uses it on the thread that found it. This never waits. */
+  <T> CompletableFuture<T> read(FeedPosition after, Selection selection, Function<Found, T> use) {
+    TxId committed = sources.replica().replicaStatus().committed();
+    if (!account.bufferBytes().isWithinShare()) {
+      return inMemory(new Found(Origin.PAUSED, List.of(), committed), use);
+    }
+    List<DecodedSpan> shared = archiveOnly ? null : tail.after(after, selection);
+    if (shared != null) {
+      return inMemory(new Found(Origin.TAIL, shared, committed), use);
+    }
+    return ArchiveNeeded.ifSo(
+        Tasks.run(Tasks.now(), account.auditors(), () -> use.apply(fromDisk(after, selection))),
+        () ->
+            Tasks.run(
+                Tasks.now(),
+                account.archiveReaders(),
+                () -> use.apply(fromArchive(after, selection))));
+  }
+
+  private <T> CompletableFuture<T> inMemory(Found found, Function<Found, T> use) {
+    return Tasks.run(Tasks.now(), account.liveFeeds(), () -> use.apply(unlessPaused(found)));
+  }
+
+  /** The caller's other feeds may have filled its share while this one waited for a thread. */
+  private Found unlessPaused(Found found) {
+    return account.bufferBytes().isWithinShare()
+        ? found
+        : new Found(Origin.PAUSED, List.of(), found.committed);
+  }
+
+  private Found fromDisk(FeedPosition after, Selection selection) {
+    if (archiveOnly) {
+      throw new ArchiveNeeded();
+    }
+    try {
+      return from(sources.log(), after, selection);
+    } catch (TrimmedException _) {
+      throw new ArchiveNeeded();
+    }
+  }
+
+  private Found fromArchive(FeedPosition after, Selection selection) {
+    try {
+      return from(withArchive, after, selection);
+    } catch (TrimmedException _) {
+      TxId oldest = withArchive.base();
+      throw TidemarkException.about(
+          ErrorCode.TOO_OLD,
+          oldest,
+          "this node's feed starts after %s; try another node, or scan at a version and follow from it"
+              .formatted(oldest));
+    }
+  }
+
+  private Found from(LogReader log, FeedPosition after, Selection selection) {
+    ReplicaStatus status = sources.replica().replicaStatus();
+    status.requireServing();
+    DecodedSpan span = DecodedSpan.read(log, after.passedSeqno(), status, selection);
+    return unlessPaused(
+        new Found(Origin.OWN_READ, span == null ? List.of() : List.of(span), status.committed()));
+  }
+}

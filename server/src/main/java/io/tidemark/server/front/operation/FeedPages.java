@@ -1,0 +1,33 @@
+package io.tidemark.server.front.operation;
+
+import com.google.protobuf.Message;
+import io.tidemark.replica.tail.DecodedSpan;
+import io.tidemark.replica.tail.FeedPosition;
+import io.tidemark.replica.tail.Selection;
+import io.tidemark.replica.tail.Viewer;
+
+/**
+ * What a {@link Feed} makes of the log: changes to rows, or an application's events. It gathers one
+ * page at a time.
+ *
+ * @param <P> a page
+ */
+interface FeedPages<P extends Message> {
+  /** A page ends with the transaction or the event that takes it past this size. */
+  int PAGE_BYTES = 1 << 20;
+
+  /** Refuses a feed that names something which does not exist. It is called at the start. */
+  void requireKnown(ReadRights access);
+
+  /** What the pages need of the log, which may change with the catalog. */
+  Selection selection(ReadRights access);
+
+  /** Adds what the span has after a place, until the page is full. Returns where it stopped. */
+  FeedPosition add(DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access);
+
+  /** The size of what has been added to the present page. */
+  long bytes();
+
+  /** Ends the page, and begins the next. */
+  P finish(FeedPosition through);
+}
