@@ -58,6 +58,7 @@ independent testers are given.
 | [Fan-out](fan-out.md) | Two packed copies to the region that completes the majority, which relays to those beyond |
 | [Checkpoint transfer](checkpoint-transfer.md) | A lagging replica pulls the engine's files, while every member keeps the log after them |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
+| [Troubled buckets](troubled-buckets.md) | A stalled upload is ended, throttling is ridden out, and a cold object counts as unreadable |
 | [Founding](founding.md) | Only an administrator's order founds a cluster, and it names the disks |
 | [Repair from the archive](repair-from-the-archive.md) | A state that no peer can replace is rebuilt from the archive, under the node's own log |
 | [Whose an archive is](archive-identity.md) | An archive names its history, and a restored cluster only reads it until it takes over |

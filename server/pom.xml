@@ -68,7 +68,7 @@
       <artifactId>tink</artifactId>
       <version>1.24.0</version>
     </dependency>
-    <!-- The JDK's HTTP client is enough for a few large objects, and the others weigh 10 MB. -->
+    <!-- One HTTP client is enough. The JDK's cannot end an upload that has stalled over TLS. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
@@ -80,17 +80,13 @@
         </exclusion>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>
-          <artifactId>apache5-client</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
           <artifactId>netty-nio-client</artifactId>
         </exclusion>
       </exclusions>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
-      <artifactId>url-connection-client</artifactId>
+      <artifactId>apache5-client</artifactId>
       <version>${aws.version}</version>
     </dependency>
     <dependency>

@@ -39,6 +39,7 @@ public final class MemberCommand {
     var files = new MemberFiles(cluster, folder.path());
     files.place(member);
     try (var nodes = admin.connect(cluster)) {
+      files.requireCurrent(nodes, name);
       int generation = nodes.changeMember(Kind.ADD, name).getGeneration();
       Unfinished.after(
           name + " is a member",
@@ -78,6 +79,7 @@ public final class MemberCommand {
     boolean inFolder = files.drop(name);
     List<String> staying = cluster.names().stream().filter(n -> !n.equals(name)).toList();
     try (var nodes = admin.connect(cluster)) {
+      files.requireCurrent(nodes, name);
       NodeStatus before = leaderAmong(nodes, cluster.names());
       // The log says who is a member, and this folder may disagree.
       String voters = nodes.changeMember(Kind.REMOVE, name).getMessage();

@@ -1,5 +1,6 @@
 package io.tidemark.cli.operate;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
@@ -14,6 +15,8 @@ import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.RevokeRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +45,39 @@ final class MemberFiles {
       configs.put(name, ConfigFile.readAsWritten(folder.configFile(name)));
     }
     model = configs.values().iterator().next();
+  }
+
+  /**
+   * Refuses a folder that has missed a change of members, as its files would cut a member off. A
+   * command about one of those members may go on, since that is how the folder is mended.
+   */
+  void requireCurrent(Nodes nodes, String subject) {
+    NodeStatus leader = nodes.awaitStatus(nodes.awaitLeader());
+    Map<String, String> differences = new LinkedHashMap<>();
+    for (Replica replica :
+        Iterables.concat(leader.getReplicasList(), leader.getUnlistedReplicasList())) {
+      String name = replica.getName();
+      // The leader's own file may still list a removed member, which has no generation.
+      boolean isMember = !replica.getNonVoter() || replica.getGeneration() > 0;
+      Member known = model.member(name).orElse(null);
+      if (isMember && known == null) {
+        differences.put(name, "it lacks " + name);
+      } else if (known != null && known.generation() < replica.getGeneration()) {
+        differences.put(name, "it has an earlier machine of " + name);
+      }
+    }
+    boolean mends = differences.remove(subject) != null;
+    if (differences.isEmpty()) {
+      return;
+    }
+    String problem = folder.root() + " is out of date: " + String.join(", ", differences.values());
+    if (!mends) {
+      throw new IllegalStateException(
+          problem
+              + ". Nothing was done. Use the folder in which the members were last changed,"
+              + " or repeat the 'member add' or 'replace' of each such member in this one");
+    }
+    System.err.println("tidemark: warning: " + problem + ". Install no node.toml from it yet");
   }
 
   /** Gives a member this address. A new one gets the other settings of the first. */

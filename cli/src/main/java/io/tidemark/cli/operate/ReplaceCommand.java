@@ -41,6 +41,7 @@ public final class ReplaceCommand implements Callable<Integer> {
         throw new IllegalStateException(
             node + " is running, so nothing was done; check the name, and stop it or add --force");
       }
+      files.requireCurrent(nodes, node);
       int generation = nodes.changeMember(ChangeMemberRequest.Kind.REPLACE, node).getGeneration();
       Unfinished.after(
           "the old " + node + " is shut out and no longer counts",

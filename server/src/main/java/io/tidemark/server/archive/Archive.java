@@ -391,7 +391,8 @@ public record Archive(
       } catch (DamagedObjectException e) {
         throw new IOException(
             e.getMessage()
-                + ". If the key is right, delete that object, restore, and then repeat the revocations"
+                + (e.isUnreadable() ? ". If that cannot be mended" : ". If the key is right")
+                + ", delete that object, restore, and then repeat the revocations"
                 + " that were made after the restored point",
             e);
       }

@@ -13,14 +13,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -32,18 +36,37 @@ import software.amazon.awssdk.utils.Md5Utils;
  */
 final class S3Store implements ObjectStore {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(3);
+
+  /** A bucket that is down fails within about a second. One that throttles gets over a minute. */
+  private static final RetryStrategy RETRIES =
+      AwsRetryStrategy.standardRetryStrategy().toBuilder()
+          .maxAttempts(12)
+          .circuitBreakerEnabled(false)
+          .backoffStrategy(
+              BackoffStrategy.exponentialDelay(Duration.ofMillis(20), Duration.ofMillis(100)))
+          .throttlingBackoffStrategy(
+              BackoffStrategy.exponentialDelayHalfJitter(
+                  Duration.ofMillis(250), Duration.ofSeconds(25)))
+          .build();
 
   /** The statuses with which various servers refuse to overwrite a protected object. */
   private static final Set<Integer> REFUSALS = Set.of(400, 403, 405, 409, 412);
 
+  private final Duration attemptTimeout;
   private final String bucket;
   private final String prefix;
   private final Map<String, String> options;
   private @Nullable S3Client client;
 
   S3Store(URI url) {
+    this(url, ATTEMPT_TIMEOUT);
+  }
+
+  S3Store(URI url, Duration attemptTimeout) {
+    this.attemptTimeout = attemptTimeout;
     String path = CharMatcher.is('/').trimFrom(url.getPath());
-    bucket = url.getHost();
+    bucket = url.getAuthority();
     prefix = path.isEmpty() ? "" : path + "/";
     options = ArchiveConfig.optionsOf(url);
   }
@@ -64,8 +87,16 @@ final class S3Store implements ObjectStore {
 
   @Override
   public byte[] get(String name) throws IOException {
-    return call(s3 -> s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name)))
-        .asByteArrayUnsafe();
+    try {
+      return call(s3 -> s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name)))
+          .asByteArrayUnsafe();
+    } catch (RefusedException e) {
+      throw e.getCause() instanceof InvalidObjectStateException
+          ? DamagedObjectException.unreadable(
+              name,
+              new IOException("it is in a cold storage class, and must be brought back first", e))
+          : e;
+    }
   }
 
   @Override
@@ -121,10 +152,15 @@ final class S3Store implements ObjectStore {
       // these.
       S3ClientBuilder builder =
           S3Client.builder()
-              .httpClientBuilder(UrlConnectionHttpClient.builder())
+              .httpClientBuilder(Apache5HttpClient.builder())
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-              .overrideConfiguration(calls -> calls.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+              .overrideConfiguration(
+                  calls ->
+                      calls
+                          .apiCallAttemptTimeout(attemptTimeout)
+                          .apiCallTimeout(CALL_TIMEOUT)
+                          .retryStrategy(RETRIES))
               .forcePathStyle(
                   endpoint != null
                       || System.getenv("AWS_ENDPOINT_URL") != null

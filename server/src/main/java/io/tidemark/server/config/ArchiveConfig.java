@@ -23,13 +23,20 @@ public record ArchiveConfig(URI url, Path key, Duration delay, @Nullable Duratio
   public ArchiveConfig {
     boolean folder =
         "file".equals(url.getScheme()) && !url.isOpaque() && url.getAuthority() == null;
-    boolean bucket = "s3".equals(url.getScheme()) && url.getHost() != null;
-    if ((!folder && !bucket) || url.getUserInfo() != null) {
+    boolean bucket =
+        "s3".equals(url.getScheme())
+            && url.getAuthority() != null
+            && url.getAuthority().matches("[\\w.-]+");
+    if (!folder && !bucket) {
       throw new ConfigException("archive.url", "must be file:///FOLDER or s3://BUCKET/PREFIX");
     }
     if (!(bucket ? Set.of("region", "endpoint") : Set.of()).containsAll(optionsOf(url).keySet())
         || url.getFragment() != null) {
       throw new ConfigException("archive.url", "takes only region= and endpoint=, and only for s3");
+    }
+    String endpoint = optionsOf(url).get("endpoint");
+    if (endpoint != null && !endpoint.matches("(?i)https?://[^/].*")) {
+      throw new ConfigException("archive.url", "needs https:// or http:// before its endpoint");
     }
     if (!delay.isPositive() || (retention != null && !retention.isPositive())) {
       throw new ConfigException("archive", "needs a delay and a retention longer than zero");

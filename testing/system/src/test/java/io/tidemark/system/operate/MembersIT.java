@@ -91,6 +91,27 @@ class MembersIT {
     shell.eventually("tidemark compare --dir c", "1 of 1");
   }
 
+  @Test
+  void anOldCopyOfTheFolderChangesNoMembersAndNamesWhatItLacks() throws IOException {
+    var shell = new Shell(folder);
+    int port = Ports.find(9);
+    shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
+    shell.ok("cp -a c old");
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/a-1/node.toml"));
+    shell.eventually("tidemark put --dir c notes k first", "Committed");
+    String addFirst = "tidemark member add b-1 b=127.0.0.1:" + (port + 3);
+    String addSecond = "tidemark member add b-2 b=127.0.0.1:" + (port + 6);
+    shell.ok(addFirst + " --dir c");
+
+    Shell.Result refused = shell.run(addSecond + " --dir old");
+
+    assertThat(refused.output()).contains("out of date", "lacks b-1");
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(shell.run("tidemark status --dir c").output()).doesNotContain("b-2");
+    shell.ok(addFirst + " --dir old");
+    assertThat(shell.ok(addSecond + " --dir old")).contains("b-2 is a member");
+  }
+
   private static Optional<NodeStatus> asSent(Nodes direct) {
     try {
       return Optional.of(

@@ -5,6 +5,7 @@ import io.tidemark.store.os.Libc;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -14,9 +15,12 @@ import org.rocksdb.Status;
 public final class EngineFailures {
   // Neither RocksDB nor Java gives the error number, only the C library's words for it.
   private static final String ENOENT = Libc.describe(2);
-  private static final String EIO = Libc.describe(5);
   private static final String ENOSPC = Libc.describe(28);
   private static final String EDQUOT = Libc.describe(122);
+
+  /** EIO, and the ENODATA and EILSEQ by which direct I/O reports a medium or integrity error. */
+  private static final List<String> BAD_SECTOR =
+      List.of(Libc.describe(5), Libc.describe(61), Libc.describe(84));
 
   /** How RocksDB names a read that failed, as against a write or a sync. */
   private static final Pattern READING = Pattern.compile("While (pread|reading) ");
@@ -42,14 +46,15 @@ public final class EngineFailures {
    * For the failure of a read. A sector that cannot be read is as lost as one that reads wrongly.
    */
   public static EngineException ofReading(IOException cause, Path file) {
-    return String.valueOf(cause.getMessage()).contains(EIO)
-        ? new EngineException(EngineException.Kind.DAMAGED, file + " cannot be read: " + EIO, cause)
+    return isBadSector(cause.getMessage())
+        ? new EngineException(
+            EngineException.Kind.DAMAGED, file + " cannot be read: " + cause.getMessage(), cause)
         : of(cause, file);
   }
 
   /** Whether damage is a read that the disk refused. Unlike a bad checksum, that may pass. */
   public static boolean mayPass(EngineException damage) {
-    return String.valueOf(damage.getMessage()).contains(EIO);
+    return isBadSector(damage.getMessage());
   }
 
   private static EngineException.Kind kindOf(@Nullable Status status) {
@@ -62,9 +67,13 @@ public final class EngineFailures {
     }
     return status.getCode() == Status.Code.Corruption
             || text.contains(ENOENT)
-            || (text.contains(EIO) && READING.matcher(text).find())
+            || (isBadSector(text) && READING.matcher(text).find())
         ? EngineException.Kind.DAMAGED
         : EngineException.Kind.FAILED;
+  }
+
+  private static boolean isBadSector(@Nullable String message) {
+    return message != null && BAD_SECTOR.stream().anyMatch(message::contains);
   }
 
   private static boolean isNoSpace(@Nullable String message) {

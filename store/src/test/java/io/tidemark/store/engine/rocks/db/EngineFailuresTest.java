@@ -14,6 +14,8 @@ class EngineFailuresTest {
   @CsvSource({
     "While pread offset 8 len 9: db/000008.blob: Input/output error, DAMAGED",
     "While reading file sequentially: db/MANIFEST-000005: Input/output error, DAMAGED",
+    "While pread offset 8 len 9: db/000008.sst: No data available, DAMAGED",
+    "While pread offset 8 len 9: db/8.sst: Invalid or incomplete multibyte or wide character, DAMAGED",
     "While fdatasync: db/000008.sst: Input/output error, FAILED",
     "While appending to file: db/000008.sst: Input/output error, FAILED",
     "While appending to file: db/000008.sst: Disk quota exceeded, DISK_FULL",
