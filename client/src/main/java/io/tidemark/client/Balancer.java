@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the node for each operation. The client keeps to one, its <em>home</em>, so that its
- * calls share messages. That is a near follower if there is one, which spares the leader.
+ * calls share messages. That is a near follower if there is one, which spares the leader. A leader
+ * with only one neighbour left shares its region's clients with that follower, by their loads.
  */
 final class Balancer {
   /** Differences in distance below this are noise. */
@@ -31,13 +32,19 @@ final class Balancer {
   /** Longer than an election, through which a node keeps what it holds. */
   private static final long LEADERLESS_NANOS = SECONDS.toNanos(1);
 
+  /** After an election, nodes get this long to work off what they held through it. */
+  private static final long CATCH_UP_NANOS = SECONDS.toNanos(1);
+
   /** The mean time between looks at the load. Nodes measure it several times as often. */
   private static final long REBALANCE_NANOS = SECONDS.toNanos(1);
 
   /** A smaller difference in load, which runs from 0 to 100, is not worth a move. */
   private static final int LOAD_SLACK = 10;
 
-  /** Below this a node has room enough, whatever the others have. */
+  /** Below this a node has room enough, whatever its neighbours have. */
+  private static final int BUSY_LOAD = 20;
+
+  /** Below this a node's lack of credit is not for lack of cores, so a farther one cannot help. */
   private static final int HIGH_LOAD = 40;
 
   /** A leader that is busier than this needs its cores for what only it can do. */
@@ -60,7 +67,8 @@ final class Balancer {
   private @Nullable Link home;
   private long firstGreetedAtNanos = Alarm.NEVER;
   private boolean heardEnough;
-  private int mostChoices;
+  private int choices;
+  private boolean used;
   private long rebalanceAtNanos;
   private @Nullable Link asked;
   private long askedAtNanos;
@@ -102,13 +110,39 @@ final class Balancer {
       home = null;
       return;
     }
-    // If all are overdue then the cluster is slow, and moving would gain nothing.
-    narrow(best, link -> !link.isOverdue());
     // The first node to connect is the same for most clients, so they draw again as others join.
-    boolean joining = best.size() > mostChoices && alarm.now() < FIRST_DIAL_NANOS;
-    mostChoices = best.contains(home) ? Math.max(mostChoices, best.size()) : best.size();
+    boolean starting = alarm.now() < FIRST_DIAL_NANOS || !used;
+    boolean joining = starting && (best.size() > choices || (home != null && !isFollower(home)));
+    choices = best.size();
+    addLeaderToLoneFollower();
+    // If all are overdue then the cluster is slow, and moving would gain nothing. After an election
+    // all are, and the first to answer again would get the whole region's clients.
+    if (!nodes.hasChangedLeader() || alarm.isDue(nodes.electedAtNanos() + CATCH_UP_NANOS)) {
+      narrow(best, link -> !link.isOverdue());
+    }
     if (home == null || joining || !best.contains(home)) {
       home = best.get(random.nextInt(best.size()));
+      home = isFollower(home) ? home : best.get(0);
+    }
+  }
+
+  /**
+   * One follower cannot serve a region that was sized for two. So the leader, if it is that
+   * follower's only neighbour, keeps the clients that it had and is a choice for the others.
+   */
+  private void addLeaderToLoneFollower() {
+    Link lone = best.get(0);
+    Link leader = nodes.named(nodes.leader());
+    if (best.size() > 1 || !isFollower(lone) || leader == null) {
+      return;
+    }
+    List<Link> neighbours =
+        nodes.links().stream()
+            .filter(link -> link.region().equals(lone.region()) && !link.equals(lone))
+            .filter(link -> link.isConnected() && isInTouch(link))
+            .toList();
+    if (neighbours.equals(List.of(leader)) && leader.isUsable() && isUnshunned(leader)) {
+      best.add(leader);
     }
   }
 
@@ -129,7 +163,7 @@ final class Balancer {
         home = asked;
       }
       asked = null;
-    } else if (alarm.now() >= rebalanceAtNanos && load >= HIGH_LOAD && best.size() > 1) {
+    } else if (alarm.now() >= rebalanceAtNanos && load >= BUSY_LOAD && best.size() > 1) {
       rebalanceAtNanos = alarm.now() + random.nextLong(2 * REBALANCE_NANOS);
       asked = best.get((best.indexOf(current) + random.nextInt(1, best.size())) % best.size());
       askedAtNanos = alarm.now();
@@ -142,6 +176,7 @@ final class Balancer {
     if (!heardEnough || home == null || !isInTouch(home)) {
       return null;
     }
+    used = true;
     Link link = home;
     for (int i = 0; i < best.size() && !hasRoom(link); i++) {
       link = best.get(i);
@@ -225,6 +260,7 @@ final class Balancer {
     if (named != null && isAwaited(named)) {
       return null;
     }
+    used = true;
     return home != null && isUnshunned(home) && route.avoid().isEmpty() ? home : nearby(route);
   }
 

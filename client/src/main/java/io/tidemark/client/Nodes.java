@@ -35,6 +35,7 @@ final class Nodes {
   private long incarnation;
   private long term = -1;
   private long electedAtNanos;
+  private boolean changedLeader;
   private String leader = "";
 
   Nodes(Settings settings, BiFunction<String, @Nullable URI, Link> newLink) {
@@ -67,6 +68,11 @@ final class Nodes {
     return electedAtNanos;
   }
 
+  /** Whether the client knew another leader, or another term, before that one. */
+  boolean hasChangedLeader() {
+    return changedLeader;
+  }
+
   /** Empty until a node has named one. */
   String leader() {
     return leader;
@@ -78,6 +84,7 @@ final class Nodes {
     if (leadership.getLeader().isEmpty() || leadership.getTerm() <= term) {
       return false;
     }
+    changedLeader = !leader.isEmpty();
     term = leadership.getTerm();
     leader = leadership.getLeader();
     electedAtNanos = nowNanos;

@@ -44,6 +44,7 @@ final class ModelCluster implements Environment {
   private long nowNanos;
   private long scheduled;
   private long seqno;
+  private int timersRung;
 
   /** Adds a node at a new address, in place of any other of its name. */
   Node add(String name, String region, long oneWayMillis) {
@@ -60,6 +61,10 @@ final class ModelCluster implements Environment {
     ClientBuilder builder = TidemarkClient.builder().environment(this);
     members.values().forEach(node -> builder.node(node.name, node.url));
     return builder;
+  }
+
+  int timersRung() {
+    return timersRung;
   }
 
   long nowMillis() {
@@ -103,6 +108,7 @@ final class ModelCluster implements Environment {
         delayNanos,
         () -> {
           if (!cancelled[0]) {
+            timersRung++;
             task.run();
           }
         });

@@ -369,6 +369,88 @@ class SchedulingTest {
     }
   }
 
+  /** Has each client write once in each round, and leaves the last round in the nodes' lists. */
+  private void writeInRounds(List<TidemarkClient> clients, int rounds, long millis) {
+    for (int round = 0; round < rounds; round++) {
+      near.forEach(node -> node.requests.clear());
+      clients.forEach(each -> each.writeAsync(put()).isDone());
+      cluster.run(millis);
+    }
+  }
+
+  private List<TidemarkClient> hundredClients() {
+    var clients = Stream.generate(() -> cluster.client().build()).limit(100).toList();
+    cluster.run(2000);
+    writeInRounds(clients, 20, 50);
+    return clients;
+  }
+
+  private void elect(Node winner) {
+    Stream.of(leader, far, near.getFirst(), near.getLast()).forEach(n -> n.announce(2, winner.name));
+  }
+
+  @Test
+  void newClientsSpreadEvenlyOverTheNearFollowers() {
+    var _ = hundredClients();
+
+    assertThat(near.getFirst().requests.size()).isBetween(35, 65);
+  }
+
+  @Test
+  void theFirstFollowerToAnswerAfterAnElectionDoesNotGetItsNeighboursClients() {
+    var clients = hundredClients();
+    near.forEach(Node::stall);
+    writeInRounds(clients, 20, 25);
+
+    elect(far);
+    near.getFirst().resume();
+    writeInRounds(clients, 4, 25);
+    near.getLast().resume();
+    writeInRounds(clients, 30, 50);
+
+    assertThat(near.getFirst().requests.size()).isBetween(35, 65);
+  }
+
+  @Test
+  void aNewLeaderWithOneNeighbourKeepsItsClients() {
+    var clients = hundredClients();
+
+    elect(near.getFirst());
+    writeInRounds(clients, 30, 50);
+
+    assertThat(near.getFirst().requests.size()).isBetween(35, 65);
+  }
+
+  @Test
+  void aLoneFollowerAndItsLeaderShareTheirRegionsClientsByLoad() {
+    Node leading = near.getFirst();
+    Node lone = near.getLast();
+    elect(leading);
+    var clients = hundredClients();
+    assertThat(leading.requests).as("an idle follower needs no help").isEmpty();
+
+    for (int round = 0; round < 60; round++) {
+      leading.reportLoad(30 + leading.requests.size());
+      lone.reportLoad(Math.min(99, lone.requests.size()));
+      writeInRounds(clients, 1, 250);
+    }
+
+    assertThat(leading.requests.size()).as("35 would be equal").isBetween(25, 45);
+  }
+
+  @Test
+  void aClientWhoseAnswersComeInTimeIsWokenByNoTimer() {
+    warmUp(cluster.client());
+    int rung = cluster.timersRung();
+
+    for (int i = 0; i < 500; i++) {
+      var _ = client.writeAsync(put());
+      cluster.run(i % 50);
+    }
+
+    assertThat(cluster.timersRung()).isEqualTo(rung);
+  }
+
   @Test
   void aClientFollowsTheClusterWhileEveryMachineIsReplaced() {
     client = TidemarkClient.builder().environment(cluster).seed(leader.url).build();
