@@ -386,7 +386,8 @@ class SchedulingTest {
   }
 
   private void elect(Node winner) {
-    Stream.of(leader, far, near.getFirst(), near.getLast()).forEach(n -> n.announce(2, winner.name));
+    Stream.of(leader, far, near.getFirst(), near.getLast())
+        .forEach(n -> n.announce(2, winner.name));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.server.front;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
 /** A node's client port and operations port, and the threads behind them. */
 public final class Front implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Front.class);
+
+  /** A single request's deadline, so that none is cut off before it. */
+  private static final Duration LONGEST_DRAIN = Duration.ofSeconds(10);
 
   /**
    * What the rest of the node provides.
@@ -144,6 +148,22 @@ public final class Front implements AutoCloseable {
   /** The port on which clients are served. */
   public int port() {
     return clientPort.activeLocalPort();
+  }
+
+  /**
+   * Sends clients to other nodes, and waits until the writes that this one has taken are answered.
+   * It waits no longer once the node has lost touch with the leader, as no answer will come then.
+   */
+  public void drain() {
+    operations.refuseWrites();
+    sessions.announceLeadership();
+    var _ = operationsPort.stop(); // A load balancer then finds the node not ready.
+    long deadlineNanos = System.nanoTime() + LONGEST_DRAIN.toNanos();
+    while (admission.holdsWrites()
+        && !replica.writeFlow().hasLostTouch()
+        && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
   }
 
   @Override

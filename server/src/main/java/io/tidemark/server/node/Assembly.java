@@ -79,6 +79,7 @@ final class Assembly implements AutoCloseable {
   private final Peers peers;
   private final ReplicaService replica;
   private final Repair repair;
+  private final Front front;
   private final KeptRevocations keptRevocations;
   private final KeptPins keptPins;
   private final KeptCallers keptCallers;
@@ -193,9 +194,10 @@ final class Assembly implements AutoCloseable {
               new ShownHeads(replica, new HeadVerifier(config.cluster(), tls::trusted, revoked)),
               new GivenHeads(replica::replicaStatus, leadersHash, signing));
       Startup.awaitArmeria();
-      own(
-          Front.start(
-              new Front.Parts(() -> this.config, tls, sources, heads, orders, peers, meters)));
+      front =
+          own(
+              Front.start(
+                  new Front.Parts(() -> this.config, tls, sources, heads, orders, peers, meters)));
       // Clients can now show their heads, before a roll call or an election goes by old disks.
       core.onClientPortOpen();
     } catch (IOException | RuntimeException e) {
@@ -219,10 +221,14 @@ final class Assembly implements AutoCloseable {
     return repair.step(replica, !config.peers().isEmpty());
   }
 
-  /** Stopping takes seconds, in which an election must not fall to this node. */
+  /**
+   * Lets the cluster and the clients do without this node. Stopping takes seconds, in which an
+   * election must not fall to it.
+   */
   void retire() {
     replica.retire();
     stepAside();
+    front.drain();
   }
 
   /** Hands leadership over if this node has it, so that stopping it costs no election. */

@@ -55,6 +55,11 @@ public final class Admission implements MeterBinder, AutoCloseable {
         new FairPool("archive-reader", auditorThreads, AUDIT_NICENESS, Duration.ofSeconds(5));
   }
 
+  /** Whether any write that was admitted has yet to be told its end. */
+  public boolean holdsWrites() {
+    return writeBytes.used() > 0;
+  }
+
   public IdentityBudget account(Principal principal) {
     return accounts.computeIfAbsent(principal, this::newAccount);
   }

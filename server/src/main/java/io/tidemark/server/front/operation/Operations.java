@@ -34,6 +34,9 @@ import java.util.function.Supplier;
 
 /** Every request, from whichever interface or node it came. */
 public final class Operations {
+  private static final TidemarkException STOPPING =
+      TidemarkException.unavailable("this node is stopping; nothing was written, so ask another");
+
   private final Sources sources;
   private final Revocations revocations;
   private final FeedTicker feedTicker;
@@ -50,6 +53,7 @@ public final class Operations {
   private final Administration administration;
   private final Recoveries recoveries;
   private final OrderIntake orders;
+  private volatile boolean stopping;
 
   public Operations(
       Supplier<NodeConfig> config,
@@ -107,6 +111,9 @@ public final class Operations {
       Limits.require("a request's size", request.getSerializedSize(), Limits.REQUEST_BYTES);
       long bytes = (long) request.getSerializedSize() + Admission.REQUEST_OVERHEAD_BYTES;
       if (request.hasWrite()) {
+        if (stopping) {
+          throw STOPPING;
+        }
         writes.admit(origin, request, bytes);
       } else {
         answer(origin, request, bytes);
@@ -117,6 +124,15 @@ public final class Operations {
       }
       tally.fail(origin, request.getTag(), ClientErrors.explain(e));
     }
+  }
+
+  /** Refuses writes from now on, as the node is about to stop. Any thread may call this. */
+  public void refuseWrites() {
+    stopping = true;
+  }
+
+  public boolean takesWrites() {
+    return !stopping;
   }
 
   /** As {@link #handle}, for a request that another node has passed on. It checks the caller. */

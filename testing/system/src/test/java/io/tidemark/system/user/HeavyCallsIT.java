@@ -5,19 +5,27 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Call;
+import io.tidemark.wire.v1.Mutation;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.WriteRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -26,6 +34,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -42,7 +51,7 @@ class HeavyCallsIT {
   private static LocalCluster cluster;
   private static TidemarkClient client;
 
-  /** One procedure writes 7 MiB, and one never returns. */
+  /** One procedure writes 7 MiB, one takes 2 s, and one never returns. */
   public static class Heavy implements Application {
     static final Table BLOBS = Table.of("blobs", Table.Layout.LARGE);
 
@@ -60,6 +69,7 @@ class HeavyCallsIT {
     public List<Procedure<?>> procedures() {
       return List.of(
           new Procedure<>("bulk", Long.class, Heavy::bulk),
+          new Procedure<>("slow", String.class, Heavy::slow),
           new Procedure<>("block", Long.class, Heavy::block));
     }
 
@@ -68,6 +78,18 @@ class HeavyCallsIT {
         tx.put(BLOBS, Bytes.ofLong(i), Bytes.wrap(new byte[1 << 20]));
       }
       return number;
+    }
+
+    /** Makes the given file, to show that it has begun. */
+    private static String slow(Transaction tx, String file) {
+      try {
+        Files.writeString(Path.of(file), "");
+        Thread.sleep(2000);
+      } catch (IOException | InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
+      tx.put(BLOBS, Bytes.utf8("slow"), Bytes.EMPTY);
+      return "done";
     }
 
     private static Long block(Transaction tx, long number) {
@@ -91,13 +113,17 @@ class HeavyCallsIT {
       }
     }
     cluster = LocalCluster.options().voters(3).small().application(jar).start();
-    Inventory.KeyFiles keys = cluster.file().identity(new Principal("admin", Role.ADMIN));
     client =
-        TidemarkClient.builder()
-            .identity(Path.of(cluster.file().ca()), Path.of(keys.cert()), Path.of(keys.key()))
+        asAdmin()
             .seed(cluster.file().nodes().getFirst().url().toString())
             .timeout(Duration.ofMinutes(3))
             .build();
+  }
+
+  private static ClientBuilder asAdmin() throws IOException {
+    Inventory.KeyFiles keys = cluster.file().identity(new Principal("admin", Role.ADMIN));
+    return TidemarkClient.builder()
+        .identity(Path.of(cluster.file().ca()), Path.of(keys.cert()), Path.of(keys.key()));
   }
 
   @AfterAll
@@ -127,6 +153,43 @@ class HeavyCallsIT {
         .extracting(NodeStatus::getLimitedBy)
         .contains("execution: blocked in procedure block");
     client.write(Write.put("notes", Bytes.utf8("k"), Bytes.utf8("afterwards")));
+  }
+
+  @Test
+  void aStoppingLeaderAnswersTheSlowCallsThatItHasTakenAndRefusesNewWrites(@TempDir Path folder)
+      throws IOException {
+    String leader = cluster.nodes().awaitLeader();
+    var stub = cluster.nodes().stub(leader, Duration.ofMinutes(1));
+    List<Path> begun = List.of(folder.resolve("unary"), folder.resolve("session"));
+    var call = Call.newBuilder().setProcedure("slow");
+    call.setArguments(Wire.bytes(Json.write(begun.getFirst().toString())));
+    var request = WriteRequest.newBuilder().setCall(call).build();
+
+    try (var pinned = asAdmin().node(leader, cluster.file().node(leader).url().toString()).build();
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var unary = CompletableFuture.supplyAsync(() -> stub.write(request), threads);
+      var onSession = pinned.writeAsync(Write.call("slow", begun.getLast().toString()));
+      Await.until(
+          "both calls to run", Duration.ofMinutes(1), () -> begun.stream().allMatch(Files::exists));
+
+      threads.execute(cluster.process(leader)::stop);
+
+      var delete = Mutation.newBuilder().setTable("notes").setKey(Wire.bytes(Bytes.utf8("k")));
+      var quick = WriteRequest.newBuilder();
+      quick.getCommitBuilder().addMutations(delete.setDelete(true));
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  stub.write(quick.build());
+                }
+              })
+          .hasMessageContaining("this node is stopping; nothing was written");
+      assertThat(unary.join().getStatus()).isEqualTo(Status.STATUS_COMMITTED);
+      assertThat(onSession.join().result(String.class)).isEqualTo("done");
+    } finally {
+      cluster.start(List.of(leader));
+      cluster.nodes().awaitHealthy(cluster.file().names());
+    }
   }
 
   private static List<CompletableFuture<Outcome>> call(String procedure, int times) {
