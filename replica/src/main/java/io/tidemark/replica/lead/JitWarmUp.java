@@ -32,7 +32,10 @@ public final class JitWarmUp {
   /** The JVM's best compiler takes up a method after about a third as many calls. */
   static final int WARM_WRITES = 50_000;
 
-  private static final long COLD_GAP_NANOS = 50_000_000;
+  /** A busy node fills the sample in about this time, so it rehearses all that it proposes. */
+  private static final long COLD_GAP_NANOS = 8_000_000;
+
+  private static final long IDLE_GAP_NANOS = 50_000_000;
 
   /** Traffic changes, and the JVM drops code that is never run. */
   private static final long WARM_GAP_NANOS = 2_000_000_000L;
@@ -76,7 +79,10 @@ public final class JitWarmUp {
         // The state is being replaced, and has no snapshot.
       }
     }
-    return rehearsed < WARM_WRITES ? COLD_GAP_NANOS : WARM_GAP_NANOS;
+    if (rehearsed >= WARM_WRITES) {
+      return WARM_GAP_NANOS;
+    }
+    return proposals.isEmpty() ? IDLE_GAP_NANOS : COLD_GAP_NANOS;
   }
 
   /** How many writes have been given a scratch ID. */
