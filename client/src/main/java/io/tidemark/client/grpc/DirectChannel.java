@@ -17,6 +17,8 @@ import java.net.ProtocolException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class DirectChannel extends io.grpc.Channel {
   /** A task to run on the loop whenever the call receives bytes, even if no message is whole. */
   public static final CallOptions.Key<Runnable> ON_BYTES =
       CallOptions.Key.createWithDefault("on-bytes", () -> {});
+
+  /** Signing and checking certificates takes milliseconds, for which no reply should wait. */
+  private static final Executor HANDSHAKES = Executors.newWorkStealingPool();
 
   final EventLoop loop;
   private final URI url;
@@ -110,7 +115,8 @@ public final class DirectChannel extends io.grpc.Channel {
       return;
     }
     Channel connected = socket.getNow();
-    SslHandler handler = tls.newHandler(connected.alloc(), Dialer.host(url), url.getPort());
+    SslHandler handler =
+        tls.newHandler(connected.alloc(), Dialer.host(url), url.getPort(), HANDSHAKES);
     SSLParameters parameters = handler.engine().getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     handler.engine().setSSLParameters(parameters);
