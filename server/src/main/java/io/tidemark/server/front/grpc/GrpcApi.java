@@ -1,5 +1,7 @@
 package io.tidemark.server.front.grpc;
 
+import io.netty.channel.Channel;
+import java.util.Objects;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -88,7 +90,9 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
 
   @Override
   public StreamObserver<ClientMessage> session(StreamObserver<ServerMessage> replies) {
-    return sessions.open(callContext(), (ServerCallStreamObserver<ServerMessage>) replies);
+    Channel connection =
+        Objects.requireNonNull(ServiceRequestContext.current().log().partial().channel());
+    return sessions.open(callContext(), connection, (ServerCallStreamObserver<ServerMessage>) replies);
   }
 
   @Override

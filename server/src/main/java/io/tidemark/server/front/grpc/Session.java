@@ -1,5 +1,6 @@
 package io.tidemark.server.front.grpc;
 
+import io.netty.channel.Channel;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.Bytes;
@@ -24,7 +25,7 @@ import java.time.Duration;
  * One session stream. It has one message in flight each way: replies that arrive meanwhile share
  * the next. It stops reading only while its client does, and never because writes are waiting.
  */
-final class Session extends ReplyChannel implements StreamObserver<ClientMessage> {
+final class Session extends ReplyChannel implements SessionStream.Listener {
   /** With this much unsent, no more requests are read. */
   private static final long PAUSE_BYTES = 1 << 20;
 
@@ -35,7 +36,7 @@ final class Session extends ReplyChannel implements StreamObserver<ClientMessage
   private static final Duration STALL = Duration.ofSeconds(30);
 
   private final CallContext callContext;
-  private final ServerCallStreamObserver<ServerMessage> stream;
+  private final SessionStream stream;
   private final Operations operations;
   private final Sessions sessions;
   private final Outbox outbox = new Outbox();
@@ -53,7 +54,6 @@ final class Session extends ReplyChannel implements StreamObserver<ClientMessage
   private long pong;
   private int toldLoad;
 
-  private boolean reading;
   private boolean resting;
   private long restNanos;
   private long unanswered;
@@ -62,29 +62,33 @@ final class Session extends ReplyChannel implements StreamObserver<ClientMessage
 
   Session(
       CallContext callContext,
-      ServerCallStreamObserver<ServerMessage> stream,
+      ServerCallStreamObserver<ServerMessage> call,
       Operations operations,
       Sessions sessions) {
     super(callContext.caller(), callContext.mailbox());
     this.callContext = callContext;
-    this.stream = stream;
+    this.stream = new SessionStream(call, this);
     this.operations = operations;
     this.sessions = sessions;
     credit = new SessionCredit(caller().account());
     heads = new SessionHeads(operations.heads(), this, operations::handle, this::flushSoon);
   }
 
-  void start() {
-    stream.disableAutoRequest();
-    stream.setOnReadyHandler(this::onSent);
-    stream.setOnCancelHandler(this::close);
+  /** Returns what Armeria is to give the client's messages to. */
+  StreamObserver<ClientMessage> start(Channel connection) {
+    stream.start(connection);
     callContext.whileReceiving(this::announceLeadership);
     flushSoon();
+    return stream;
   }
 
   @Override
-  public void onNext(ClientMessage message) {
-    reading = false;
+  public boolean wantsMessages() {
+    return !resting && !closed && outbox.bytes() < PAUSE_BYTES;
+  }
+
+  @Override
+  public void onMessage(ClientMessage message) {
     callContext.releaseInput();
     if (closed || !accept(message)) {
       return;
@@ -108,17 +112,16 @@ final class Session extends ReplyChannel implements StreamObserver<ClientMessage
       resting = true;
       var _ = mailbox().postLater(this::endRest, restNanos);
     }
-    readMore();
   }
 
   @Override
-  public void onCompleted() {
+  public void onInputEnded() {
     clientDone = true;
     flushSoon();
   }
 
   @Override
-  public void onError(Throwable cause) {
+  public void onCancelled() {
     close();
   }
 
@@ -244,24 +247,18 @@ final class Session extends ReplyChannel implements StreamObserver<ClientMessage
   private void end(TidemarkException reason) {
     if (!closed) {
       close();
-      stream.onError(GrpcErrors.exception(Wire.failure(reason)));
+      stream.fail(reason);
     }
   }
 
   private void endRest() {
     resting = false;
     restNanos = 0;
-    readMore();
+    stream.readMore();
   }
 
-  private void readMore() {
-    if (!reading && !resting && !closed && outbox.bytes() < PAUSE_BYTES) {
-      reading = true;
-      stream.request(1);
-    }
-  }
-
-  private void onSent() {
+  @Override
+  public void onSent() {
     callContext.handedOver(sendingBytes);
     leadershipDue |= sendingBytes >= CallContext.UNIT_BYTES && outbox.isEmpty();
     sendingBytes = 0;
@@ -291,13 +288,13 @@ final class Session extends ReplyChannel implements StreamObserver<ClientMessage
     if (hasOutput() && stream.isReady()) {
       ServerMessage message = nextMessage();
       sendingBytes = message.getSerializedSize();
-      stream.onNext(message);
+      stream.send(message);
     }
     if (clientDone && unanswered == 0 && !hasOutput()) {
       close();
-      stream.onCompleted();
+      stream.complete();
     }
-    readMore();
+    stream.readMore();
   }
 
   private ServerMessage nextMessage() {

@@ -1,5 +1,8 @@
 package io.tidemark.server.front.grpc;
 
+import io.netty.channel.Channel;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.wire.v1.ClientMessage;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.tidemark.api.Principal;
 import io.tidemark.log.Ancestry;
@@ -105,11 +108,11 @@ public final class Sessions {
     return replica.writeFlow().isSaturated() ? 100 : load.percent();
   }
 
-  Session open(CallContext callContext, ServerCallStreamObserver<ServerMessage> stream) {
-    var session = new Session(callContext, stream, operations, this);
+  StreamObserver<ClientMessage> open(
+      CallContext callContext, Channel connection, ServerCallStreamObserver<ServerMessage> call) {
+    var session = new Session(callContext, call, operations, this);
     open.add(session);
-    session.start();
-    return session;
+    return session.start(connection);
   }
 
   void remove(Session session) {

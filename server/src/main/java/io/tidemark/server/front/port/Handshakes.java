@@ -33,6 +33,8 @@ final class Handshakes extends ChannelInboundHandlerAdapter {
         var _ = context.close();
       } else if (http1 != null) {
         pipeline.addAfter(http1.name(), null, new PipelineLimit()).addFirst(new LingeringClose());
+      } else {
+        DirectStreams.install(context.channel());
       }
       pipeline.remove(this);
     }
