@@ -3,7 +3,7 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.ClusterFolder;
-import io.tidemark.server.front.operation.Revocations;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.identity.Identity;
 import java.io.IOException;
 import java.io.PrintWriter;

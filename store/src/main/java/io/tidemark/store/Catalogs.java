@@ -5,6 +5,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Table;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog as it changes with the store, since the log decides which version of an application
@@ -16,6 +17,14 @@ public interface Catalogs {
 
   /** The catalog at the head, which may yet be undone. */
   Catalog latest();
+
+  /**
+   * The same if it is at hand and was already in force at this sequence number, and otherwise null.
+   * It never waits, and runs no application's code.
+   */
+  default @Nullable Catalog latestIfKnownBy(long seqno) {
+    return null;
+  }
 
   /**
    * The same catalogs, with that of a committed version as the latest for good.

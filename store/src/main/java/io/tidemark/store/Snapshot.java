@@ -105,6 +105,14 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
         : new Snapshot(base, window, watermark, latest, heads);
   }
 
+  /**
+   * This snapshot for a thread that must not wait. A read that neither the window nor a cache can
+   * answer throws {@link io.tidemark.store.engine.NotInMemory}. It shares this one's hold.
+   */
+  public Snapshot inMemory() {
+    return new Snapshot(new CachedView(base), window, version, latest, heads);
+  }
+
   public boolean isRolledBack() {
     return lineage().undid(version.seqno());
   }

@@ -7,6 +7,10 @@ import java.util.Locale;
  * them. Metrics carry the {@link #label}, and {@code status} prints the {@link #cause}.
  */
 public enum Gate {
+  /** The writes wait in their client, so the time counted is that of sessions without credit. */
+  SESSION_CREDIT("their identity already has a queue on this node"),
+  /** This one only refuses. */
+  MEMORY("their identity holds its share of the memory for writes"),
   NO_LEADER("this node has no leader to propose to"),
   BEHIND("this node is too far behind the leader to run them"),
   LINK("the link to the leader is full"),
@@ -19,7 +23,9 @@ public enum Gate {
   /** No rule holds the write. It lacks only a thread. */
   EXECUTION("the executors are busy"),
   /** The leader has the write, and has given it no ID yet. */
-  LEADER("the leader holds them, for room in its window or log, or for contended keys");
+  LEADER("the leader holds them, for room in its window or log, or for contended keys"),
+  /** This one holds replies, and so the retries that would follow them. */
+  CONFLICTS("their identity's transactions keep losing conflicts");
 
   private final String cause;
 

@@ -67,7 +67,8 @@ final class Replies {
     if (write.inDoubt || reason.code() == ErrorCode.UNKNOWN) {
       tell(write).unknown(write.inDoubt ? IN_DOUBT : reason);
     } else {
-      tell(write).refused(reason);
+      // Advice to wait for an ID that will never arrive becomes LOST or ROLLED_BACK.
+      tell(write).refused(contact.replicaStatus().finalForm(reason));
     }
   }
 

@@ -14,6 +14,7 @@ import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.replica.Replica;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.message.ReadIndex.Proof;
 import io.tidemark.replica.message.ReadIndex.Vouch;
@@ -79,6 +80,7 @@ public final class LocalReplicaService implements ReplicaService {
   @Override
   public void requireKeepingUp() {
     if (replica.farBehind()) {
+      proposer.gates().addRefusal(Gate.BEHIND);
       throw FAR_BEHIND;
     }
   }
@@ -143,14 +145,26 @@ public final class LocalReplicaService implements ReplicaService {
     CompletableFuture<?> includes =
         after == null
             ? completedFuture(view)
-            : watchBriefly(after, view == ReadView.CURRENT ? Until.VISIBLE : Until.FINAL)
-                .thenApply(status -> unlessInvalid(after, status));
+            : watchBriefly(after, until(view)).thenApply(status -> unlessInvalid(after, status));
     if (view != ReadView.LINEARIZABLE) {
       return includes;
     }
     return askLeader(Proof.MAJORITY)
         .thenCompose(vouch -> watchBriefly(vouch.committed(), Until.FINAL))
         .thenCompose(_ -> includes);
+  }
+
+  @Override
+  public boolean isReady(ReadView view, @Nullable TxId after) {
+    if (view == ReadView.LINEARIZABLE || after == null) {
+      return view != ReadView.LINEARIZABLE;
+    }
+    TxStatus known = until(view).statusIn(replicaStatus(), after, clock.getAsLong());
+    return known != null && known != TxStatus.INVALID;
+  }
+
+  private static Until until(ReadView view) {
+    return view == ReadView.CURRENT ? Until.VISIBLE : Until.FINAL;
   }
 
   @Override

@@ -78,6 +78,9 @@ public interface ReplicaService {
    */
   CompletableFuture<?> prepareRead(ReadView view, @Nullable TxId after);
 
+  /** Whether the view may be opened now, with no {@link #prepareRead}. */
+  boolean isReady(ReadView view, @Nullable TxId after);
+
   /**
    * Opens the view after {@link #prepareRead}, with the same arguments. Call {@link #vouch} after
    * reading and before answering, and close the snapshot.

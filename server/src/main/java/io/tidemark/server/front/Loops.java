@@ -13,7 +13,7 @@ import io.tidemark.store.os.Scheduler;
 final class Loops {
   /** Few loops are cheaper than many: each turn then finds more to do. */
   private static final int THREADS =
-      Integer.getInteger("x.loops", Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 8, 1, 4));
+      Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 8, 1, 4);
 
   private Loops() {}
 

@@ -5,7 +5,7 @@ import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.log.meta.MetaFile;
 import io.tidemark.log.meta.Stored;
-import io.tidemark.server.front.operation.Revocations;
+import io.tidemark.replica.answer.Revocations;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -69,6 +69,16 @@ public final class DeployedCatalogs implements Catalogs {
   }
 
   @Override
+  public @Nullable Catalog latestIfKnownBy(long seqno) {
+    Head known = head;
+    return known != null
+            && known.settings().equals(store.window().view().settings())
+            && known.state().epoch().seqno() <= seqno
+        ? known.state().catalog()
+        : null;
+  }
+
+  @Override
   public Catalogs asOf(TxId committed, Supplier<Snapshot> state) {
     State atHead = stateAtHead();
     State last = atHead.epoch().seqno() <= committed.seqno() ? atHead : stateAt(state.get());

@@ -13,6 +13,15 @@ public interface View extends AutoCloseable {
   /** The key's value, or null if it is absent. May wait for the disk. */
   @Nullable Versioned get(byte[] key);
 
+  /**
+   * As {@link #get}, but it never waits.
+   *
+   * @throws NotInMemory if no cache has the answer
+   */
+  default @Nullable Versioned cached(byte[] key) {
+    throw new NotInMemory();
+  }
+
   /** The rows of a range, whose ends are of one family. */
   Cursor scan(ScanRange range);
 

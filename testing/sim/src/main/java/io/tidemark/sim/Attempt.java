@@ -88,6 +88,7 @@ final class Attempt implements Write {
   @Override
   public void pending(Outcome.Applied outcome) {
     answered(outcome, TxStatus.PENDING);
+    node.reads().answeredPending(outcome.id());
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.Environment;
+import io.tidemark.replica.answer.WriteCall;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.wire.Wire;
@@ -14,9 +15,7 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TxReply;
-import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.Welcome;
-import io.tidemark.wire.v1.WriteReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -144,13 +143,20 @@ final class ClientLine implements Environment.Connection {
     var move =
         Json.read(Wire.bytes(request.getWrite().getCall().getArguments()), Bank.Arguments.class)
             .move();
-    boolean pending = request.getWrite().getWait() == Wait.WAIT_PENDING;
-    var attempt =
-        new Attempt(
-            cluster, to, move, pending ? Write.Wait.PENDING : Write.Wait.FINAL_AHEAD_OF_READS);
+    // The judge knows a move by the request ID that the move itself gives.
+    io.tidemark.store.txn.Request named = move.request();
+    var write = request.getWrite().toBuilder();
+    write.setRequestId(Wire.bytes(Objects.requireNonNull(named.requestId())));
+    var call =
+        new WriteCall(
+            new SimulatedCaller(named.caller()),
+            request.getTag(),
+            write.clearFirstAttemptMs().build(),
+            new WayBack(Wire.writeCost(request)));
+    var attempt = new Attempt(cluster, to, move, call.waitsFor());
     attempts.add(attempt);
     clients.attempts().add(attempt);
-    to.service().submit(List.of(new Replying(attempt, reply, Wire.writeCost(request))));
+    to.service().submit(List.of(new Replying(attempt, call)));
   }
 
   private static TxReply.Builder tx(TxId id, TxStatus status) {
@@ -174,68 +180,74 @@ final class ClientLine implements Environment.Connection {
     return Math.max(lastNanos, world.now() + delayNanos + holdUpNanos);
   }
 
-  /** Passes a node's answers to the judge, and then to the client. */
-  private final class Replying implements Write {
-    private final Attempt attempt;
-    private final Reply.Builder reply;
-    private final long cost;
-    private boolean answered;
-
-    Replying(Attempt attempt, Reply.Builder reply, long cost) {
-      this.attempt = attempt;
-      this.reply = reply;
-      this.cost = cost;
-    }
-
+  /** Passes a node's answers to the judge, and then to the real code that tells the client. */
+  private record Replying(Attempt attempt, WriteCall call) implements Write {
     @Override
     public io.tidemark.store.txn.Request request() {
-      return attempt.request();
+      return call.request();
     }
 
     @Override
     public Write.Wait waitsFor() {
-      return attempt.waitsFor();
+      return call.waitsFor();
     }
 
     @Override
     public void pending(Outcome.Applied outcome) {
       attempt.pending(outcome);
-      answer(outcome.id(), TxStatus.PENDING);
+      call.tellPending(outcome);
     }
 
     @Override
     public void settled(Outcome.Applied outcome, TxStatus status) {
       attempt.settled(outcome, status);
-      if (answered) {
-        push(ServerMessage.newBuilder().addFinals(tx(outcome.id(), status)));
-      } else {
-        answer(outcome.id(), status);
-      }
+      call.tellSettled(outcome, status);
     }
 
     @Override
     public void refused(TidemarkException reason) {
       attempt.refused(reason);
-      answer(reply.setFailure(Wire.failure(reason)));
+      call.tellFailed(reason);
     }
 
     @Override
     public void unknown(TidemarkException reason) {
       attempt.unknown(reason);
-      answer(reply.setFailure(Wire.failure(reason)));
+      call.tellFailed(reason);
+    }
+  }
+
+  /** Sends one write's answers, and gives its credit back with the reply. */
+  private final class WayBack implements WriteCall.Listener {
+    private final long cost;
+
+    WayBack(long cost) {
+      this.cost = cost;
     }
 
-    private void answer(TxId id, TxStatus status) {
-      var write = WriteReply.newBuilder().setTxid(Wire.version(id)).setStatus(Wire.status(status));
-      answer(reply.setWrite(write));
+    @Override
+    public void reply(Reply reply) {
+      credit += cost;
+      push(ServerMessage.newBuilder().addReplies(reply));
     }
 
-    private void answer(Reply.Builder whole) {
-      if (!answered) {
-        answered = true;
-        credit += cost;
-        push(ServerMessage.newBuilder().addReplies(whole));
-      }
+    @Override
+    public void answeredPending(TxId id) {}
+
+    @Override
+    public void settled(TxReply status) {
+      push(ServerMessage.newBuilder().addFinals(status));
+    }
+
+    @Override
+    public void cannotSettle(TidemarkException reason) {
+      world.after(
+          Math.max(0, arrivesAtClientNanos - world.now()),
+          () -> {
+            if (!closed) {
+              listener.closed(reason);
+            }
+          });
     }
   }
 }

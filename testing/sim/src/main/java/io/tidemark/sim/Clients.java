@@ -119,7 +119,7 @@ final class Clients {
     Node leader = world.pick(leaders.isEmpty() ? nodes : leaders);
     Node any = world.chance(0.3) ? leader : world.pick(nodes);
     switch (world.random().nextInt(allKinds ? 6 : 5)) {
-      case 0 -> Question.read(cluster, any, world.pick(VIEWS), world.chance(0.5) ? someId() : null);
+      case 0 -> read(any);
       case 1 -> Question.status(cluster, any, world.chance(0.9) ? someId() : madeUpId());
       case 5 ->
           Question.read(cluster, any, world.pick(VIEWS), null).thenUse(seen -> book(seen.seats()));
@@ -128,6 +128,15 @@ final class Clients {
               world.chance(0.3) ? leader : any,
               Stream.generate(this::someMove).limit(batchSize()).toList(),
               world.pick(WAITS));
+    }
+  }
+
+  private void read(Node node) {
+    ReadView view = world.pick(VIEWS);
+    if (world.chance(0.2)) {
+      Question.readAt(cluster, node, view, someId());
+    } else {
+      Question.read(cluster, node, view, world.chance(0.5) ? someId() : null);
     }
   }
 

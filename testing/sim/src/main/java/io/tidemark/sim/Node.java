@@ -53,6 +53,7 @@ final class Node implements Core {
   private final Replica replica;
   private final LocalReplicaService service;
   private final Proposer proposer;
+  private final NodeReads reads;
   private final @Nullable Deploying deploying;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final List<Runnable> listeners = new ArrayList<>();
@@ -116,6 +117,7 @@ final class Node implements Core {
             machine::clock,
             world.random().nextLong());
     service = new LocalReplicaService(replica, storage.store(), proposer, this, machine::clock);
+    reads = new NodeReads(cluster, this, deployed == null ? CATALOG : deployed);
     deploying = deployed == null ? null : new Deploying(cluster, this, deployed);
     stepWithin(0);
   }
@@ -136,6 +138,10 @@ final class Node implements Core {
 
   Replica replica() {
     return replica;
+  }
+
+  NodeReads reads() {
+    return reads;
   }
 
   LocalReplicaService service() {

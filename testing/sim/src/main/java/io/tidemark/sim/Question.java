@@ -4,11 +4,16 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.replica.read.ReadView;
 import io.tidemark.sim.Violation.Rule;
 import io.tidemark.store.Snapshot;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ReadOptions;
+import io.tidemark.wire.v1.View;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +46,35 @@ final class Question {
   }
 
   static Question read(Cluster cluster, Node node, ReadView view, @Nullable TxId after) {
-    var question = new Question(cluster, node);
+    ReadOptions.Builder options = options(view);
+    if (after != null) {
+      options.setAfter(Wire.version(after));
+    }
+    return new Question(cluster, node).ask(options.build(), after);
+  }
+
+  /** Reads exactly the named version. */
+  static Question readAt(Cluster cluster, Node node, ReadView view, TxId at) {
+    return new Question(cluster, node).ask(options(view).setAt(Wire.version(at)).build(), at);
+  }
+
+  private static ReadOptions.Builder options(ReadView view) {
+    return ReadOptions.newBuilder().setView(View.valueOf("VIEW_" + view));
+  }
+
+  /** {@code named} is the ID that the read must include. */
+  private Question ask(ReadOptions options, @Nullable TxId named) {
     node.now(
-        () ->
-            question.then(
-                node.service().prepareRead(view, after),
-                _ -> question.open(view, after),
-                after,
-                after == null || cluster.history().isIssued(after)));
-    return question;
+        () -> {
+          boolean issued = named == null || history.isIssued(named);
+          try {
+            ReadVersions.Choice choice = node.reads().versions().choose(options);
+            then(choice.ready(), _ -> open(choice, options, named), named, issued);
+          } catch (TidemarkException refused) {
+            failed(refused, named, issued);
+          }
+        });
+    return this;
   }
 
   /** Gives the client what a read saw, if it succeeds. */
@@ -103,43 +128,52 @@ final class Question {
     world.tally().count("status " + told);
   }
 
-  private void open(ReadView view, @Nullable TxId after) {
+  private void open(ReadVersions.Choice choice, ReadOptions options, @Nullable TxId after) {
     Snapshot snapshot;
     try {
-      snapshot = node.service().open(view, after);
+      snapshot = choice.open().get();
     } catch (TidemarkException refused) {
       failedInStore(refused);
       return;
     }
-    soon(() -> read(snapshot, view, after));
+    if (options.getView() == View.VIEW_CURRENT && !options.hasAt()) {
+      node.reads().judgeOwnWrites(snapshot.version());
+    }
+    soon(() -> read(snapshot, options, after));
   }
 
-  private void read(Snapshot snapshot, ReadView view, @Nullable TxId after) {
+  private void read(Snapshot snapshot, ReadOptions options, @Nullable TxId after) {
     Bank.State state;
     try (snapshot) {
       state = Bank.read(snapshot);
+      node.reads().judgeRights(snapshot);
     } catch (TidemarkException refused) {
       failedInStore(refused);
       return;
     }
-    soon(() -> vouch(snapshot.version(), state, view, after));
+    soon(() -> vouch(snapshot.version(), state, options, after));
   }
 
-  private void vouch(TxId seen, Bank.State state, ReadView view, @Nullable TxId after) {
+  private void vouch(TxId seen, Bank.State state, ReadOptions options, @Nullable TxId after) {
     boolean committed;
     try {
-      committed = node.service().vouch(seen);
+      committed = node.reads().versions().vouch(seen).getCommitted();
     } catch (TidemarkException refused) {
       failed(refused, seen, true);
       return;
     }
+    var view = ReadView.valueOf(options.getView().name().substring("VIEW_".length()));
+    Violation.unless(!options.hasAt() || seen.equals(after), Rule.READS_ONE_VERSION, node, seen);
     Bank.State expected = history.version(seen).state();
     Violation.unless(state.equals(expected), Rule.READS_ONE_VERSION, node, seen, state, expected);
     TxStatus truth = history.status(seen);
     Violation.unless(truth != TxStatus.INVALID, Rule.INVALID_IS_GONE, node, "shows", seen);
     boolean claimed = committed || view != ReadView.CURRENT;
     Violation.unless(!claimed || truth == TxStatus.COMMITTED, Rule.COMMITTED_READS, node, seen);
-    boolean fresh = view != ReadView.LINEARIZABLE || seen.seqno() >= watermarkAtStart.seqno();
+    boolean fresh =
+        view != ReadView.LINEARIZABLE
+            || options.hasAt()
+            || seen.seqno() >= watermarkAtStart.seqno();
     Violation.unless(fresh, Rule.COMMITTED_READS, node, seen, "lacks", watermarkAtStart);
     boolean own = after == null || history.version(seen).includes(after);
     Violation.unless(own, Rule.OWN_WRITES, node, "shows", seen, "without", after);
@@ -148,18 +182,20 @@ final class Question {
     onRead.accept(state);
   }
 
-  /** The store's "rolled back" only means undone on this node, so it claims no status. */
   private void failedInStore(TidemarkException refused) {
-    error = refused.code();
-    world.tally().count("error " + error);
+    TidemarkException told = node.reads().versions().explain(refused);
+    failed(told, told.version().orElse(null), false);
   }
 
   private void failed(Throwable thrown, @Nullable TxId about, boolean issued) {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-    if (!(cause instanceof TidemarkException refused)) {
-      throw new IllegalStateException("a question failed", thrown);
-    }
-    failedInStore(refused);
+    error =
+        switch (cause) {
+          case TidemarkException refused -> refused.code();
+          case TimeoutException _ -> ErrorCode.UNAVAILABLE;
+          case null, default -> throw new IllegalStateException("a question failed", thrown);
+        };
+    world.tally().count("error " + error);
     if (about == null) {
       return;
     }

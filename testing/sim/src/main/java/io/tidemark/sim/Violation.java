@@ -31,6 +31,8 @@ final class Violation extends RuntimeException {
     COMMITTED_READS,
     /** 5: a read includes the write that it was asked to follow. */
     OWN_WRITES,
+    /** A member is shown data only if it may read that at the watermark, and in newer data. */
+    RIGHTS,
     /** 7: results are those of running the transactions one by one in ID order. */
     SERIALIZABLE,
     /** 7: a term has one leader, and an ID names one transaction. */

@@ -1,7 +1,5 @@
 package io.tidemark.server.front.grpc;
 
-import io.netty.channel.Channel;
-import java.util.Objects;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -10,6 +8,7 @@ import io.grpc.DecompressorRegistry;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.Channel;
 import io.tidemark.server.front.heads.HeadHeaders;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.CallContext;
@@ -62,6 +61,7 @@ import io.tidemark.wire.v1.TxReply;
 import io.tidemark.wire.v1.TxRequest;
 import io.tidemark.wire.v1.WriteReply;
 import io.tidemark.wire.v1.WriteRequest;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** The gRPC service. */
@@ -92,7 +92,8 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   public StreamObserver<ClientMessage> session(StreamObserver<ServerMessage> replies) {
     Channel connection =
         Objects.requireNonNull(ServiceRequestContext.current().log().partial().channel());
-    return sessions.open(callContext(), connection, (ServerCallStreamObserver<ServerMessage>) replies);
+    return sessions.open(
+        callContext(), connection, (ServerCallStreamObserver<ServerMessage>) replies);
   }
 
   @Override

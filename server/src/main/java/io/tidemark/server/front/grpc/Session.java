@@ -1,8 +1,8 @@
 package io.tidemark.server.front.grpc;
 
-import io.netty.channel.Channel;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.Channel;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
@@ -70,7 +70,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     this.stream = new SessionStream(call, this);
     this.operations = operations;
     this.sessions = sessions;
-    credit = new SessionCredit(caller().account());
+    credit = new SessionCredit(caller().account(), sessions.gates());
     heads = new SessionHeads(operations.heads(), this, operations::handle, this::flushSoon);
   }
 

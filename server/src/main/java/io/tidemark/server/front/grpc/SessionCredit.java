@@ -1,5 +1,7 @@
 package io.tidemark.server.front.grpc;
 
+import io.tidemark.replica.flow.Gate;
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.server.front.admission.IdentityBudget;
 
 /**
@@ -15,11 +17,18 @@ final class SessionCredit {
   private static final long QUEUE_BYTES = 256 << 10;
 
   private final IdentityBudget account;
+  private final GateCounts gates;
   private long received;
   private long granted;
   private volatile boolean low;
 
-  SessionCredit(IdentityBudget account) {
+  /** Whether the client has used all its credit, and since when. */
+  private boolean spent;
+
+  private long spentNanos;
+
+  SessionCredit(IdentityBudget account, GateCounts gates) {
+    this.gates = gates;
     this.account = account;
   }
 
@@ -27,6 +36,10 @@ final class SessionCredit {
     received += bytes;
     if (!low && granted - received < QUEUE_BYTES / 2) {
       low = true;
+    }
+    if (!spent && received >= granted) {
+      spent = true;
+      spentNanos = System.nanoTime();
     }
   }
 
@@ -44,6 +57,12 @@ final class SessionCredit {
   long grant() {
     granted = Math.max(Math.max(1, granted), limit());
     low = granted - received < QUEUE_BYTES / 2;
+    if (spent) {
+      long nowNanos = System.nanoTime();
+      gates.addWait(Gate.SESSION_CREDIT, nowNanos - spentNanos);
+      spentNanos = nowNanos;
+      spent = received >= granted;
+    }
     return granted;
   }
 

@@ -50,7 +50,7 @@ final class SessionStream implements StreamObserver<ClientMessage>, DirectStream
     call.disableAutoRequest();
     call.setOnReadyHandler(listener::onSent);
     call.setOnCancelHandler(listener::onCancelled);
-    direct = Boolean.getBoolean("x.nodirect") ? null : DirectStreams.open(connection, this);
+    direct = DirectStreams.open(connection, this);
   }
 
   void readMore() {

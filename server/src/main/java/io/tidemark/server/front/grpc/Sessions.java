@@ -1,20 +1,21 @@
 package io.tidemark.server.front.grpc;
 
-import io.netty.channel.Channel;
-import io.grpc.stub.StreamObserver;
-import io.tidemark.wire.v1.ClientMessage;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.Channel;
 import io.tidemark.api.Principal;
 import io.tidemark.log.Ancestry;
+import io.tidemark.replica.answer.Revocations;
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
-import io.tidemark.server.front.operation.Revocations;
 import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.Leadership;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.ServerMessage;
@@ -101,6 +102,10 @@ public final class Sessions {
   public void pushSignedHeads() {
     long nowNanos = System.nanoTime();
     open.forEach(session -> session.pushSignedHeadIfOwed(nowNanos));
+  }
+
+  GateCounts gates() {
+    return replica.writeFlow().gates();
   }
 
   int load() {

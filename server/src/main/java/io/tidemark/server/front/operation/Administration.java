@@ -5,6 +5,7 @@ import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.NodeId;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.ArchiveService;

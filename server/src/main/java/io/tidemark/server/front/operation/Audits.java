@@ -5,6 +5,8 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.ReplyChannel;

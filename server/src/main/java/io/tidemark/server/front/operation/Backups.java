@@ -4,6 +4,8 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.log.TermHistory;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.store.engine.View;

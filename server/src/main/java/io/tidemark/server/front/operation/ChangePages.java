@@ -6,6 +6,8 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.WriteReplies;
 import io.tidemark.replica.tail.DecodedSpan;
 import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.replica.tail.LoggedRow;

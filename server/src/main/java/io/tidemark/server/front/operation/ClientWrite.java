@@ -4,6 +4,8 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.replica.answer.WriteCall;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.admission.Contention;
@@ -14,66 +16,49 @@ import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
-import io.tidemark.wire.Wire;
-import io.tidemark.wire.v1.Reply;
-import io.tidemark.wire.v1.Status;
-import io.tidemark.wire.v1.TxReply;
-import io.tidemark.wire.v1.WriteReply;
-import io.tidemark.wire.v1.WriteRequest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A client's write. It decides nothing: it turns what the proposer says into one reply, and after a
- * Pending one the final status, on the origin's loop. It holds its bytes of the budget until then.
+ * Carries what the proposer says of a client's write to the origin's loop, where its {@link
+ * WriteCall} tells the client. It counts the write, and holds its bytes of the budget until then.
  */
-final class ClientWrite implements Write {
+final class ClientWrite implements Write, Runnable {
   private final ReplyChannel origin;
-  private final long tag;
-  private final Request request;
-  private final Wait wait;
-
-  /** Whether the client sees to it that its reads include this write. */
-  private final boolean untracked;
-
+  private final WriteCall call;
   private final long bytes;
   private final ReplicaService replica;
   private final RequestCounts tally;
   private final ProcedureMeters meters;
   private final long arrivalNanos = System.nanoTime();
-  private boolean answered;
 
-  /** Throws if the request is malformed. */
+  // The proposer sets these, and then leaves this write itself in the loop's mailbox.
+  private Outcome.@Nullable Applied settled;
+  private TxStatus status = TxStatus.PENDING;
+
   ClientWrite(
       ReplyChannel origin,
-      io.tidemark.wire.v1.Request message,
+      WriteCall call,
       long bytes,
       ReplicaService replica,
       RequestCounts tally,
       ProcedureMeters meters) {
-    WriteRequest write = message.getWrite();
     this.origin = origin;
-    this.tag = message.getTag();
-    this.request =
-        WriteRequests.parse(origin.caller().principal(), write).certified(origin.caller().serial());
-    this.untracked = write.getUntracked();
+    this.call = call;
     this.bytes = bytes;
     this.replica = replica;
     this.tally = tally;
     this.meters = meters;
-    if (write.getWait() == io.tidemark.wire.v1.Wait.WAIT_PENDING) {
-      wait = Wait.PENDING;
-    } else {
-      wait = write.getAheadOfReads() ? Wait.FINAL_AHEAD_OF_READS : Wait.FINAL;
-    }
   }
 
   @Override
   public Request request() {
-    return request;
+    return call.request();
   }
 
   @Override
   public Wait waitsFor() {
-    return wait;
+    return call.waitsFor();
   }
 
   @Override
@@ -108,29 +93,54 @@ final class ClientWrite implements Write {
 
   @Override
   public void pending(Outcome.Applied outcome) {
-    post(
+    handOver(
         outcome,
         () -> {
-          answered = true;
-          if (!untracked) {
-            origin.answeredPending(outcome.id());
-          }
-          reply(outcome, Status.STATUS_PENDING);
+          countAnswered(outcome.result());
+          call.tellPending(outcome);
         });
   }
 
   @Override
-  public void settled(Outcome.Applied outcome, TxStatus status) {
-    post(outcome, () -> finish(outcome, Wire.status(status)));
+  public void settled(Outcome.Applied outcome, TxStatus finalStatus) {
+    settled = outcome;
+    status = finalStatus;
+    handOver(outcome, this);
   }
 
   @Override
   public void refused(TidemarkException reason) {
-    origin.mailbox().leave(() -> finish(replica.replicaStatus().finalForm(reason)));
+    origin
+        .mailbox()
+        .leave(
+            () -> {
+              if (reason.code() != ErrorCode.CONFLICT
+                  || !contention()
+                      .holdsLoser(operation(), later(() -> fail(reason)), this::schedule)) {
+                fail(reason);
+              }
+            });
+  }
+
+  /** Tells the final status, on the loop. */
+  @Override
+  public void run() {
+    Outcome.Applied outcome = Objects.requireNonNull(settled);
+    if (!call.wasToldPending()) {
+      countAnswered(outcome.result());
+    }
+    if (status == TxStatus.COMMITTED) {
+      countCommitted(outcome.result());
+    }
+    if (call.wasToldPending()
+        || !(operation() instanceof Operation.Commit)
+        || !contention().holdsWinner(operation(), later(() -> finish(outcome)))) {
+      finish(outcome);
+    }
   }
 
   /** A large result counts as an untaken reply already while it waits for the loop. */
-  private void post(Outcome.Applied outcome, Runnable answer) {
+  private void handOver(Outcome.Applied outcome, Runnable answer) {
     int resultBytes = outcome.result().body().length();
     if (resultBytes < CallContext.UNIT_BYTES) {
       origin.mailbox().leave(answer);
@@ -139,61 +149,45 @@ final class ClientWrite implements Write {
     }
   }
 
-  private void finish(Outcome.Applied outcome, Status status) {
-    if (status == Status.STATUS_COMMITTED) {
-      countCommitted(outcome.result());
+  private void finish(Outcome.Applied outcome) {
+    release();
+    call.tellSettled(outcome, status);
+  }
+
+  private void fail(TidemarkException error) {
+    release();
+    if (error.code() != ErrorCode.UNKNOWN) {
+      tally.identities().refused(request().caller());
     }
-    if (answered) {
-      release();
-      origin.settled(
-          TxReply.newBuilder().setTxid(Wire.version(outcome.id())).setStatus(status).build());
-      return;
+    if (!call.wasToldPending()) {
+      tally.countFailure(origin, error);
+      if (operation() instanceof Operation.Call called) {
+        meters.refused(called.procedure(), error.code());
+      }
     }
-    Runnable answer = () -> reply(outcome, status);
-    if (!contention().holdsWinner(request.operation(), later(answer))) {
-      release();
-      answer.run();
+    call.tellFailed(error);
+  }
+
+  private void countAnswered(Result result) {
+    String procedure = procedureThatGave(result);
+    if (procedure != null) {
+      meters.answered(procedure, result instanceof Result.Declined);
     }
   }
 
   private void countCommitted(Result result) {
     long waitNanos = System.nanoTime() - arrivalNanos;
-    tally.identities().committed(request.caller(), result instanceof Result.Declined, waitNanos);
+    tally.identities().committed(request().caller(), result instanceof Result.Declined, waitNanos);
     meters.committed(
-        request.operation() instanceof Operation.Call call && !result.equals(Result.CANCELLED)
-            ? call.procedure()
-            : ProcedureMeters.NO_PROCEDURE,
+        Objects.requireNonNullElse(procedureThatGave(result), ProcedureMeters.NO_PROCEDURE),
         waitNanos);
   }
 
-  private void finish(TidemarkException error) {
-    if (error.code() != ErrorCode.UNKNOWN) {
-      tally.identities().refused(request.caller());
-    }
-    if (!answered && request.operation() instanceof Operation.Call call) {
-      meters.refused(call.procedure(), error.code());
-    }
-    Runnable answer =
-        answered ? () -> origin.cannotSettle(error) : () -> tally.fail(origin, tag, error);
-    if (error.code() != ErrorCode.CONFLICT
-        || !contention().holdsLoser(request.operation(), later(answer), this::schedule)) {
-      release();
-      answer.run();
-    }
-  }
-
-  private void reply(Outcome.Applied outcome, Status status) {
-    // A cancelled request ID answers for any name, even one that no procedure has.
-    if (request.operation() instanceof Operation.Call call
-        && !outcome.result().equals(Result.CANCELLED)) {
-      meters.answered(call.procedure(), outcome.result() instanceof Result.Declined);
-    }
-    WriteReply.Builder reply =
-        status == Status.STATUS_INVALID
-            ? WriteReply.newBuilder().setTxid(Wire.version(outcome.id()))
-            : WriteReplies.describe(outcome);
-    reply.setStatus(status).setDuplicate(outcome.duplicate());
-    origin.reply(Reply.newBuilder().setTag(tag).setWrite(reply).build());
+  /** A cancelled request ID answers for any name, even one that no procedure has. */
+  private @Nullable String procedureThatGave(Result result) {
+    return operation() instanceof Operation.Call called && !result.equals(Result.CANCELLED)
+        ? called.procedure()
+        : null;
   }
 
   private void schedule(Runnable task, long delayNanos) {
@@ -202,14 +196,15 @@ final class ClientWrite implements Write {
 
   /** For a reply that is held back, and let go on any thread. */
   private Runnable later(Runnable answer) {
-    return () ->
-        origin
-            .mailbox()
-            .post(
-                () -> {
-                  release();
-                  answer.run();
-                });
+    long heldNanos = System.nanoTime();
+    return () -> {
+      replica.writeFlow().gates().addWait(Gate.CONFLICTS, System.nanoTime() - heldNanos);
+      origin.mailbox().post(answer);
+    };
+  }
+
+  private Operation operation() {
+    return request().operation();
   }
 
   private Contention contention() {

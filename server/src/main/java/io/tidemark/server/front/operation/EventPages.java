@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.EventType;
+import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.tail.DecodedSpan;
 import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.replica.tail.LoggedEvent;

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.tail.CommittedTail;
 import io.tidemark.replica.tail.DecodedSpan;
 import io.tidemark.replica.tail.FeedPosition;

@@ -1,6 +1,7 @@
 package io.tidemark.server.front.operation;
 
 import com.google.protobuf.Message;
+import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.tail.DecodedSpan;
 import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.replica.tail.Selection;

@@ -7,6 +7,7 @@ import io.tidemark.api.Order;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.store.IndexEntry;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;

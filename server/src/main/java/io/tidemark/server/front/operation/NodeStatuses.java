@@ -9,6 +9,7 @@ import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.start.Readiness;

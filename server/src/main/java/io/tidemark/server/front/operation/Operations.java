@@ -5,6 +5,9 @@ import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.ReadVersions;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.server.archive.Reading;
 import io.tidemark.server.config.NodeConfig;
@@ -26,6 +29,7 @@ import io.tidemark.wire.v1.EventPage;
 import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
+import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import java.util.Set;
@@ -72,7 +76,7 @@ public final class Operations {
     this.feedTicker = feedTicker;
     this.nodeStatuses = nodeStatuses;
     this.tally = tally;
-    this.versions = new ReadVersions(sources.replica(), sources.store());
+    this.versions = new ReadVersions(sources.replica(), sources.store(), Tasks::within);
     this.writes = new Writes(sources.replica(), tally, sources.procedureMeters());
     this.reads = new Reads(sources, versions);
     this.timeWaits = new TimeWaits(sources, versions);
@@ -184,6 +188,11 @@ public final class Operations {
   }
 
   private void answer(ReplyChannel origin, Request request, long bytes) {
+    GetReply got = request.hasGet() ? reads.getAtOnce(origin, request.getGet()) : null;
+    if (got != null) {
+      origin.reply(Reply.newBuilder().setTag(request.getTag()).setGet(got).build());
+      return;
+    }
     FairBudget.Share budget = origin.caller().account().readBytes();
     if (!budget.hasRoomFor(bytes)) {
       throw Tasks.overloaded("reads");

@@ -9,12 +9,13 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.TxId;
-import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.replica.answer.MemoryReads;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.ReadVersions;
+import io.tidemark.replica.answer.WriteReplies;
 import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.front.admission.FairPool;
 import io.tidemark.server.front.request.Caller;
@@ -47,6 +48,7 @@ import io.tidemark.wire.v1.WriteReply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gets, scans and index reads. Each is authorised, read, and only then vouched for. */
 final class Reads {
@@ -56,7 +58,6 @@ final class Reads {
   /** A multi-get has no next page, so it gets room for one more value than a page has. */
   private static final int GET_BYTES = Limits.PAGE_BYTES + Limits.VALUE_BYTES;
 
-  private final ReplicaService replica;
   private final Sources sources;
   private final ReadVersions versions;
   private final RecordScans localRecord;
@@ -64,11 +65,46 @@ final class Reads {
   private final ReadAhead readAhead = new ReadAhead();
 
   Reads(Sources sources, ReadVersions versions) {
-    this.replica = sources.replica();
     this.sources = sources;
     this.versions = versions;
     this.localRecord = new RecordScans(sources, false);
     this.wholeRecord = new RecordScans(sources, true);
+  }
+
+  /** Answers on the origin's loop if {@link MemoryReads} can, and otherwise returns null. */
+  @Nullable GetReply getAtOnce(ReplyChannel origin, GetRequest request) {
+    if (!MemoryReads.isWorthTrying(request) || !origin.mailbox().hasTimeForARead()) {
+      return null;
+    }
+    ReadOptions options = request.getOptions();
+    requireRoom(origin);
+    try (Snapshot snapshot = versions.openIfReady(options)) {
+      if (snapshot == null) {
+        return null;
+      }
+      var rows = MemoryReads.rows(snapshot, request.getKeysList(), origin.caller(), sources);
+      if (rows == null) {
+        return null;
+      }
+      origin.requireOwnWrites(snapshot.version(), options);
+      GetReply.Builder reply = GetReply.newBuilder();
+      for (Row row : rows) {
+        reply.addValues(valueOf(row));
+      }
+      return reply.setPoint(vouch(snapshot)).build();
+    } catch (TidemarkException e) {
+      throw versions.explain(e);
+    }
+  }
+
+  private static Value valueOf(@Nullable Row row) {
+    return row == null
+        ? Value.getDefaultInstance()
+        : Value.newBuilder()
+            .setFound(true)
+            .setValue(Wire.bytes(row.value()))
+            .setVersion(Wire.version(row.version()))
+            .build();
   }
 
   CompletableFuture<GetReply> get(ReplyChannel origin, GetRequest request) {
@@ -95,13 +131,9 @@ final class Reads {
             Bytes key = Wire.bytes(name.getKey());
             access.requireKey(table, key);
             Row row = mayWait ? recordScans.row(snapshot, table, key) : snapshot.row(table, key);
-            Value.Builder value = reply.addValuesBuilder();
-            if (row != null) {
-              bytes += row.value().length();
-              Limits.require("the size of the values in a get", bytes, GET_BYTES);
-              value.setFound(true).setValue(Wire.bytes(row.value()));
-              value.setVersion(Wire.version(row.version()));
-            }
+            bytes += row == null ? 0 : row.value().length();
+            Limits.require("the size of the values in a get", bytes, GET_BYTES);
+            reply.addValues(valueOf(row));
           }
           return reply.setPoint(vouch(snapshot)).build();
         });
@@ -290,20 +322,9 @@ final class Reads {
             origin.requireOwnWrites(snapshot.version(), options);
             return body.apply(access, snapshot);
           } catch (TidemarkException e) {
-            throw vouched(e);
+            throw versions.explain(e);
           }
         });
-  }
-
-  /** The store's rollback is local: what it undid may yet commit, so it is not called Invalid. */
-  private TidemarkException vouched(TidemarkException error) {
-    if (error.code() != ErrorCode.ROLLED_BACK) {
-      return replica.replicaStatus().finalForm(error);
-    }
-    TxId version = error.version().orElse(TxId.ZERO);
-    return replica.replicaStatus().finalStatus(version) == TxStatus.INVALID
-        ? error
-        : TidemarkException.unavailable("the leader changed during this read; try again");
   }
 
   private static FairPool.Lane lane(Caller caller, int rows) {
@@ -316,9 +337,6 @@ final class Reads {
   }
 
   private ReadPoint vouch(Snapshot snapshot) {
-    return ReadPoint.newBuilder()
-        .setAsOf(Wire.version(snapshot.version()))
-        .setCommitted(replica.vouch(snapshot.version()))
-        .build();
+    return versions.vouch(snapshot.version());
   }
 }

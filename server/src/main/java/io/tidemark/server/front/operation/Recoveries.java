@@ -12,6 +12,9 @@ import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.replica.answer.LossNotes;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.ClientErrors;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -151,7 +155,7 @@ final class Recoveries {
               var keys = new HashSet<>(survivors.revoked(known.keys()));
               boolean closes = planned.mayLoseCommits() && survivors.allTakeLossNotes();
               if (closes) {
-                keys.add(LossNotes.newLoss());
+                keys.add(LossNotes.newLoss(UUID.randomUUID()));
               }
               String remarks = known.remark() + (closes ? CONFIRM_NEXT : "");
               var order = request.toBuilder().setChecked(true).addAllRevoked(keys).build();

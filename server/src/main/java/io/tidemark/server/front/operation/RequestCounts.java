@@ -62,12 +62,17 @@ public final class RequestCounts {
 
   /** Answers with a failure. Only the origin's loop may call this. */
   void fail(ReplyChannel origin, long tag, TidemarkException error) {
+    countFailure(origin, error);
+    origin.reply(ClientErrors.reply(tag, error));
+  }
+
+  /** Call it just before the failure is told, on the origin's loop. */
+  void countFailure(ReplyChannel origin, TidemarkException error) {
     Objects.requireNonNull(failures.get(error.code())).increment();
     if (error.code() == ErrorCode.OVERLOADED) {
       // Even a refusal costs the loop something. Not reading the next request costs nothing.
       origin.slowDown(origin.caller().account().refusals().delayNanos(System.nanoTime()));
     }
-    origin.reply(ClientErrors.reply(tag, error));
   }
 
   IdentityCounts identities() {

@@ -2,6 +2,7 @@ package io.tidemark.server.front.operation;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.tidemark.server.front.operation;
 
 import io.tidemark.log.LogReader;
+import io.tidemark.replica.answer.ReadSources;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.archive.ArchiveService;
@@ -30,7 +32,8 @@ public record Sources(
     LogReader log,
     Revocations revocations,
     MajorityClock clock,
-    ArchiveService archive) {
+    ArchiveService archive)
+    implements ReadSources {
   Sources with(Preparer other) {
     return new Sources(
         replica,

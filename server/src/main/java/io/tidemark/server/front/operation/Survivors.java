@@ -3,6 +3,8 @@ package io.tidemark.server.front.operation;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.answer.LossNotes;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.wire.v1.Survivor;
 import java.time.Duration;
 import java.time.Instant;

@@ -6,6 +6,8 @@ import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.Snapshot;

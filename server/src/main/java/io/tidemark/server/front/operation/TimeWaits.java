@@ -3,6 +3,7 @@ package io.tidemark.server.front.operation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.replica.time.Ticks;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.store.txn.time.Reach;

@@ -1,5 +1,7 @@
 package io.tidemark.server.front.operation;
 
+import io.tidemark.replica.answer.WriteCall;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.metrics.ProcedureMeters;
@@ -19,11 +21,13 @@ final class Writes {
 
   /** Throws if the write is refused at once, and otherwise answers it later. */
   void admit(ReplyChannel origin, Request request, long bytes) {
-    var write = new ClientWrite(origin, request, bytes, replica, tally, meters);
+    var call = new WriteCall(origin.caller(), request.getTag(), request.getWrite(), origin);
     replica.requireKeepingUp();
     if (!origin.caller().account().writeBytes().tryTake(bytes)) {
+      replica.writeFlow().gates().addRefusal(Gate.MEMORY);
       throw Tasks.overloaded("writes");
     }
+    var write = new ClientWrite(origin, call, bytes, replica, tally, meters);
     tally.countAdmitted();
     origin.mailbox().submitSoon(write, replica);
   }

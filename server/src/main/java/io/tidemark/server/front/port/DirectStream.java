@@ -62,7 +62,8 @@ public final class DirectStream {
   /** Messages of which Armeria has been given at least a byte, and that it has not delivered. */
   private int undelivered;
 
-  // How far the last of those has come: the bytes seen of its prefix, and those that its body lacks.
+  // How far the last of those has come: the bytes seen of its prefix, and those that its body
+  // lacks.
   private int prefixBytes;
   private long bodyBytes;
 
@@ -119,7 +120,8 @@ public final class DirectStream {
       throw new IllegalStateException("a message that fits its frame and window was refused", e);
     }
     int size = Http2CodecUtil.FRAME_HEADER_LENGTH + length;
-    lastWrite = codec.writeAndFlush(codec.alloc().ioBuffer(size).writeBytes(frame.array(), 0, size));
+    lastWrite =
+        codec.writeAndFlush(codec.alloc().ioBuffer(size).writeBytes(frame.array(), 0, size));
     return true;
   }
 

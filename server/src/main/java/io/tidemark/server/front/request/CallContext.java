@@ -3,6 +3,7 @@ package io.tidemark.server.front.request;
 import com.google.protobuf.Message;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import java.time.Duration;

@@ -14,6 +14,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.identity.Identity;

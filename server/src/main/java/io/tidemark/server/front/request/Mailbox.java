@@ -22,6 +22,8 @@ public final class Mailbox {
   /** Keeps a flood of answers from starving the loop's reads. */
   private static final int TASKS_PER_TURN = 4096;
 
+  private static final int READS_PER_TURN = 64;
+
   private final EventExecutor loop;
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(TASKS_PER_TURN);
   private final Queue<Runnable> flushes = new ArrayDeque<>();
@@ -30,6 +32,7 @@ public final class Mailbox {
   private final Runnable wakeUp = this::schedule;
   private final List<Write> arrived = new ArrayList<>();
   private boolean draining;
+  private int readsThisTurn;
 
   public Mailbox(EventExecutor loop) {
     this.loop = loop;
@@ -71,6 +74,15 @@ public final class Mailbox {
     arrived.add(write);
   }
 
+  /**
+   * Whether the loop may answer one more read itself in this turn. A flood of reads goes to the
+   * readers, where identities take turns. Only the loop may call this.
+   */
+  public boolean hasTimeForARead() {
+    schedule();
+    return ++readsThisTurn <= READS_PER_TURN;
+  }
+
   /** Runs the task on the loop after a delay. Any thread may call this. */
   public Future<?> postLater(Runnable task, long delayNanos) {
     return loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
@@ -92,6 +104,7 @@ public final class Mailbox {
 
   private void drain() {
     scheduled.set(false);
+    readsThisTurn = 0;
     draining = true;
     try {
       Runnable next;

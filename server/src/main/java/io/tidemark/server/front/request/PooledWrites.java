@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.wire.OwnWrites;
 import java.time.InstantSource;

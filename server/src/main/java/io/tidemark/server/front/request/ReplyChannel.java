@@ -2,15 +2,15 @@ package io.tidemark.server.front.request;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.replica.answer.WriteCall;
 import io.tidemark.wire.v1.ReadOptions;
-import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.TxReply;
 
 /**
  * Where a request came from, and the way back. Unless a method says otherwise, only the event loop
  * behind {@link #mailbox} may call it. Once the client is gone, answers are dropped.
  */
-public abstract class ReplyChannel {
+public abstract class ReplyChannel implements WriteCall.Listener {
   private final Caller caller;
   private final Mailbox mailbox;
 
@@ -29,18 +29,16 @@ public abstract class ReplyChannel {
     return mailbox;
   }
 
-  public abstract void reply(Reply reply);
-
-  /** The client is about to be told that this write is Pending, and does not follow it itself. */
+  @Override
   public void answeredPending(TxId id) {}
 
   /** Throws if a current read may lack one of the client's writes. Any thread may call this. */
   public void requireOwnWrites(TxId version, ReadOptions options) {}
 
-  /** Tells the final status of a write that was answered as Pending, where there is a way to. */
+  @Override
   public void settled(TxReply status) {}
 
-  /** A write that was answered as Pending will get no final status from here. */
+  @Override
   public void cannotSettle(TidemarkException reason) {}
 
   /** Learns the ID of a write that is not answered yet. Any thread may call this. */

@@ -13,6 +13,8 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.app.HotKeysQuery;

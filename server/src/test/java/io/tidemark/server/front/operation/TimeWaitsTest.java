@@ -14,6 +14,8 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
+import io.tidemark.replica.answer.ReadVersions;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.front.admission.ReadingAccount;
@@ -148,7 +150,7 @@ class TimeWaitsTest {
                       .setProcedure("report")
                       .setArguments(Wire.bytes(Bytes.utf8("{}"))))
               .build();
-      var waits = new TimeWaits(sources, new ReadVersions(replica, store));
+      var waits = new TimeWaits(sources, new ReadVersions(replica, store, Tasks::within));
       return waits.query(origin, request).join().getResult().toStringUtf8();
     }
   }

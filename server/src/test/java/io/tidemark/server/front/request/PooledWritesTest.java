@@ -9,6 +9,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
+import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.wire.OwnWrites;
 import io.tidemark.wire.Wire;

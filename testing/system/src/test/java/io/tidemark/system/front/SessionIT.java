@@ -122,6 +122,33 @@ class SessionIT {
     assertThat(news.getLeadership().getTerm()).isGreaterThan(first.getLeadership().getTerm());
   }
 
+  /** A request with no operation is refused at once, so the replies' order is that of arrival. */
+  @Test
+  void smallAndLargeMessagesKeepTheirOrderInBothDirections() throws Exception {
+    var session = rig.grpc(rig.follower(), rig.admin()).session();
+    long sent = 0;
+    long answered = 0;
+    for (int round = 0; round < 300; round++) {
+      for (int count : List.of(1, 20, round % 50 == 0 ? 4000 : 2, 1)) {
+        ClientMessage.Builder message = ClientMessage.newBuilder();
+        while (message.getRequestsCount() < count) {
+          message.addRequests(Request.newBuilder().setTag(++sent));
+        }
+        session.write(message.build());
+      }
+      while (answered < sent) {
+        for (Reply reply : session.read().getRepliesList()) {
+          assertThat(reply.getTag()).isEqualTo(++answered);
+        }
+      }
+    }
+
+    session.halfClose();
+    for (ServerMessage last = session.read(); last != null; last = session.read()) {
+      assertThat(last.getRepliesList()).isEmpty();
+    }
+  }
+
   @Test
   void aSessionIsWelcomedAgainWhenAMemberMoves() throws Exception {
     String node = rig.follower();

@@ -4,6 +4,7 @@ import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.buffer.Layers;
@@ -115,6 +116,18 @@ public final class ReadState implements RecordSource {
     }
     byte[] stored = read(column, key);
     return stored == null ? null : StoredValue.decode(stored);
+  }
+
+  /** See {@link io.tidemark.store.engine.View#cached}. */
+  @Nullable Versioned cached(byte[] key) {
+    Versioned cached =
+        Column.ofKey(key) == Column.SMALL && takes(Shortcut.HOT_CACHE)
+            ? hot.get(key, KeyHash.of(key), position.seqno())
+            : null;
+    if (cached == null) {
+      throw new NotInMemory();
+    }
+    return cached.seqno() == HotCache.ABSENT.seqno() ? null : cached;
   }
 
   @Override

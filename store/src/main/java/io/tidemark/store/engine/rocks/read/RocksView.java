@@ -5,6 +5,7 @@ import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.FilteredRows;
+import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
@@ -54,6 +55,14 @@ public final class RocksView implements View {
     Versioned value = past.get(key);
     requireKept();
     return value;
+  }
+
+  @Override
+  public @Nullable Versioned cached(byte[] key) {
+    if (isPast) {
+      throw new NotInMemory();
+    }
+    return state.cached(key);
   }
 
   @Override

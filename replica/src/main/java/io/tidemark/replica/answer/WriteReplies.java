@@ -1,4 +1,4 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.answer;
 
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
@@ -6,13 +6,13 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.WriteReply;
 
 /** How a transaction's outcome looks on the wire, to its sender and to whoever looks it up. */
-final class WriteReplies {
+public final class WriteReplies {
   private WriteReplies() {}
 
   /**
    * A reply with the ID and the result. The status and {@code duplicate} are the caller's to set.
    */
-  static WriteReply.Builder describe(Outcome.Applied outcome) {
+  public static WriteReply.Builder describe(Outcome.Applied outcome) {
     WriteReply.Builder reply =
         WriteReply.newBuilder()
             .setTxid(Wire.version(outcome.id()))

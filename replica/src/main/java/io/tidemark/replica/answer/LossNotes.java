@@ -1,4 +1,4 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.answer;
 
 import io.tidemark.api.procedure.Table;
 import java.util.List;
@@ -12,25 +12,25 @@ import java.util.UUID;
  * <p>The notes travel with the keys of the {@link Revocations}. So a loss is on every survivor's
  * disk before any can lead, and is committed afterwards. Only their table is another.
  */
-final class LossNotes {
+public final class LossNotes {
   /** Its values are the names of the writers: a node for a loss, and else the administrator. */
-  static final Table TABLE = Table.settings("sys.losses");
+  public static final Table TABLE = Table.settings("sys.losses");
 
   private static final String LOST = "lost/";
   private static final String CONFIRMED = "confirmed/";
 
   private LossNotes() {}
 
-  static String newLoss() {
-    return LOST + UUID.randomUUID();
+  public static String newLoss(UUID unique) {
+    return LOST + unique;
   }
 
-  static boolean isNote(String key) {
+  public static boolean isNote(String key) {
     return key.startsWith(LOST) || key.startsWith(CONFIRMED);
   }
 
   /** The confirmations that the losses among these keys still lack. */
-  static List<String> owedBy(Set<String> keys) {
+  public static List<String> owedBy(Set<String> keys) {
     return keys.stream()
         .filter(key -> key.startsWith(LOST))
         .map(loss -> CONFIRMED + loss.substring(LOST.length()))

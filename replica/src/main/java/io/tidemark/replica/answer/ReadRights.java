@@ -1,4 +1,4 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.answer;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
@@ -11,7 +11,6 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.server.front.request.Caller;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
@@ -28,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * allows that too. Nor is that watermark old, for a member or an auditor. A refusal depends on the
  * key alone, so it tells nothing about the data.
  */
-final class ReadRights implements Reader, AutoCloseable {
+public final class ReadRights implements Reader, AutoCloseable {
   private final Principal caller;
-  private final Sources sources;
+  private final ReadSources sources;
   private final TxId watermark;
 
   /** The data, if it is not committed yet. */
@@ -39,7 +38,7 @@ final class ReadRights implements Reader, AutoCloseable {
   private @Nullable Snapshot committed;
   private @Nullable Catalogs catalog;
 
-  private ReadRights(Caller caller, Sources sources) {
+  private ReadRights(CertifiedCaller caller, ReadSources sources) {
     sources.replica().requireRecentRights(caller.principal().role());
     this.caller = caller.principal();
     this.sources = sources;
@@ -47,7 +46,7 @@ final class ReadRights implements Reader, AutoCloseable {
   }
 
   /** For any data that is committed by now. Throws if the caller is revoked. */
-  static ReadRights toCommitted(Caller caller, Sources sources) {
+  public static ReadRights toCommitted(CertifiedCaller caller, ReadSources sources) {
     var access = new ReadRights(caller, sources);
     try {
       sources.revocations().check(caller, access.watermark, access::committed, access.watermark);
@@ -59,7 +58,7 @@ final class ReadRights implements Reader, AutoCloseable {
   }
 
   /** For the data in a snapshot, which must outlive this. Throws if the caller is revoked. */
-  static ReadRights to(Snapshot data, Caller caller, Sources sources) {
+  public static ReadRights to(Snapshot data, CertifiedCaller caller, ReadSources sources) {
     var access = new ReadRights(caller, sources);
     sources.revocations().check(caller, data.version(), () -> data, access.watermark);
     access.uncommitted = data.version().seqno() > access.watermark.seqno() ? data : null;
@@ -67,7 +66,7 @@ final class ReadRights implements Reader, AutoCloseable {
   }
 
   /** The tables at the watermark. A drop or an activation beyond it may yet be undone. */
-  Catalogs catalog() {
+  public Catalogs catalog() {
     if (catalog == null) {
       catalog = sources.catalog().asOf(watermark, this::committed);
     }
@@ -75,7 +74,7 @@ final class ReadRights implements Reader, AutoCloseable {
   }
 
   /** The table as the data has it stored, with the rule that decides who may read it. */
-  Table table(String name, Snapshot data) {
+  public Table table(String name, Snapshot data) {
     Table table = catalog().table(name, data);
     Catalog pending = pendingCatalog();
     if (pending == null) {
@@ -86,7 +85,7 @@ final class ReadRights implements Reader, AutoCloseable {
   }
 
   /** Likewise for an index. One that is only Pending shows a member nothing. */
-  Index index(String table, String name) {
+  public Index index(String table, String name) {
     Catalog pending = pendingCatalog();
     if (pending == null) {
       return catalog().index(table, name);
@@ -117,26 +116,26 @@ final class ReadRights implements Reader, AutoCloseable {
     };
   }
 
-  boolean allows(ReadRule rule, Bytes key) {
+  public boolean allows(ReadRule rule, Bytes key) {
     return caller.readsEverything() || rule.allows(caller, key, this);
   }
 
-  void requireKey(Table table, Bytes key) {
+  public void requireKey(Table table, Bytes key) {
     require(table.readRule(), key, "key", table.name());
   }
 
-  void requireRange(Table table, KeyRange range) {
+  public void requireRange(Table table, KeyRange range) {
     require(table.readRule(), range.enclosingPrefix(), "every key under", table.name());
   }
 
-  void requireIndexKeys(Index index, KeyRange indexKeys) {
+  public void requireIndexKeys(Index index, KeyRange indexKeys) {
     boolean isOneKey = indexKeys.equals(KeyRange.only(indexKeys.from()));
     String what = isOneKey ? "index key" : "every index key under";
     require(index.readRule(), indexKeys.enclosingPrefix(), what, index.name());
   }
 
   /** Whether the rule allows the key at the watermark, and in the data too if that is newer. */
-  boolean shows(ReadRule rule, Bytes key) {
+  public boolean shows(ReadRule rule, Bytes key) {
     return allows(rule, key) && allowsInData(rule, key);
   }
 
@@ -152,12 +151,12 @@ final class ReadRights implements Reader, AutoCloseable {
     }
   }
 
-  TxId watermark() {
+  public TxId watermark() {
     return watermark;
   }
 
   /** The rights at the watermark, for a query. Throws if its data is newer, and has others. */
-  Reader agreed() {
+  public Reader agreed() {
     return new Rights() {
       @Override
       protected <T> T agreed(Function<Reader, T> lookUp) {
@@ -203,7 +202,7 @@ final class ReadRights implements Reader, AutoCloseable {
    * Opened on demand, because most rules look at the key only. The store's own committed snapshot
    * would not do, as it waits for this node's disk.
    */
-  Snapshot committed() {
+  public Snapshot committed() {
     if (committed == null) {
       committed = sources.store().snapshotAt(watermark);
     }

@@ -1,4 +1,4 @@
-package io.tidemark.server.front.request;
+package io.tidemark.replica.answer;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * never silently steps back. Each was visible here by then, so only a rollback or a restart can
  * hide one.
  */
-final class PendingWrites {
+public final class PendingWrites {
   private final Supplier<ReplicaStatus> replicaStatus;
 
   /**
@@ -37,7 +37,7 @@ final class PendingWrites {
   private final Keeper keeper;
 
   /** Keeps what outlasts a restart. */
-  interface Keeper {
+  public interface Keeper {
     /** Puts a write on disk that no read is told of yet, since its caller has not heard of it. */
     Hold hold(TxId id);
 
@@ -58,9 +58,9 @@ final class PendingWrites {
    *
    * @param saved complete once the reply may leave, and never if the disk is full
    */
-  record Hold(TxId id, CompletableFuture<Void> saved, Runnable end) {}
+  public record Hold(TxId id, CompletableFuture<Void> saved, Runnable end) {}
 
-  PendingWrites(
+  public PendingWrites(
       Supplier<ReplicaStatus> replicaStatus, List<OwnWrites> scopes, TxId recalled, Keeper keeper) {
     this.replicaStatus = replicaStatus;
     this.scopes = scopes;
@@ -69,16 +69,16 @@ final class PendingWrites {
   }
 
   /** The caller is about to be told that this write is Pending. */
-  void add(TxId id) {
+  public void add(TxId id) {
     inEach(keeper.scopesOfWrite(scopes), own -> own.pending(id));
   }
 
-  Hold hold(TxId id) {
+  public Hold hold(TxId id) {
     return keeper.hold(id);
   }
 
   /** Ends a hold, as the caller is about to be told Pending, or something else. */
-  void release(Hold hold, boolean saysPending) {
+  public void release(Hold hold, boolean saysPending) {
     if (saysPending) {
       add(hold.id());
       hold.end().run();
@@ -93,7 +93,7 @@ final class PendingWrites {
    *
    * @param heard whether the caller still listens, so that a notice counts as given
    */
-  void requireIn(TxId version, ReadOptions options, boolean heard) {
+  public void requireIn(TxId version, ReadOptions options, boolean heard) {
     if (options.getView() != View.VIEW_CURRENT || options.hasAt()) {
       return;
     }
@@ -139,7 +139,7 @@ final class PendingWrites {
   }
 
   /** Notes a read that has failed for the ID that it named, which then needs no second notice. */
-  void observe(Reply reply) {
+  public void observe(Reply reply) {
     if (reply.getFailure().getCode().equals(ErrorCode.ROLLED_BACK.name())) {
       told(own -> own.toldInvalid(Wire.txId(reply.getFailure().getVersion())));
     }
@@ -161,7 +161,7 @@ final class PendingWrites {
   }
 
   /** Call it with the lock of {@code own}. */
-  static void settle(OwnWrites own, ReplicaStatus now) {
+  public static void settle(OwnWrites own, ReplicaStatus now) {
     for (TxId id = own.oldestUnsettled(); id != null; id = own.oldestUnsettled()) {
       TxStatus status = now.finalStatus(id);
       TidemarkException never = status == null ? now.unanswerable(id) : null;

@@ -1,4 +1,4 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.answer;
 
 import com.google.common.collect.Sets;
 import io.tidemark.api.Bytes;
@@ -9,7 +9,6 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.server.front.request.Caller;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
@@ -28,12 +27,12 @@ import java.util.function.Supplier;
  * {@link LossNotes} are kept with them. Any thread may ask.
  */
 public final class Revocations {
-  static final String TABLE = "sys.revoked";
+  public static final String TABLE = "sys.revoked";
 
   /** A row's key is a serial number in hexadecimal, or this and a name. */
   public static final String NAME_PREFIX = "name/";
 
-  static final String UNCONFIRMED =
+  public static final String UNCONFIRMED =
       "a recovery may have lost revocations, so only administrators are served until one runs"
           + " 'tidemark cert confirm-revocations'";
 
@@ -78,7 +77,7 @@ public final class Revocations {
   }
 
   /** The keys that an administrator must write before anyone else is served. */
-  List<String> owedConfirmations() {
+  public List<String> owedConfirmations() {
     return owedConfirmations;
   }
 
@@ -95,7 +94,7 @@ public final class Revocations {
    * Throws while some revocations may be unknown here. An administrator is let in, as on a node
    * with an empty disk, because it may take {@code recover} for the node to catch up.
    */
-  void requireCompleteFor(Principal caller) {
+  public void requireCompleteFor(Principal caller) {
     if (caller.role() == Role.ADMIN) {
       return;
     }
@@ -112,17 +111,22 @@ public final class Revocations {
    * Puts in force all that the survivors of a recovery know of, which the table may lack. They are
    * on disk when this returns.
    */
-  synchronized void takeUp(Set<String> keys) {
+  public synchronized void takeUp(Set<String> keys) {
     keeper.accept(Set.copyOf(Sets.union(revoked, keys)));
     add(keys);
     complete = true;
   }
 
   /** The keys that are in force here, and not in the table at the last {@link #refresh}. */
-  synchronized List<String> missing(int limit) {
+  public synchronized List<String> missing(int limit) {
     return revoked.size() == stored.size()
         ? List.of()
         : Sets.difference(revoked, stored).stream().limit(limit).toList();
+  }
+
+  /** {@link #isRevoked} knows of all revocations up to this sequence number, which is Committed. */
+  long throughSeqno() {
+    return throughSeqno;
   }
 
   /** The answer may be a moment old. It never waits. */
@@ -157,7 +161,8 @@ public final class Revocations {
    *
    * @param state that version; asked for only if it is newer than the last refresh
    */
-  void check(Caller caller, TxId version, Supplier<Snapshot> state, TxId watermark) {
+  public void check(
+      CertifiedCaller caller, TxId version, Supplier<Snapshot> state, TxId watermark) {
     long knownSeqno = throughSeqno;
     if (isRevoked(caller.principal(), caller.serial())) {
       throw Rights.revoked(caller.principal());
@@ -186,16 +191,16 @@ public final class Revocations {
   }
 
   /** The keys of the rows that would shut this caller out. */
-  static List<String> keysOf(Caller caller) {
+  public static List<String> keysOf(CertifiedCaller caller) {
     return List.of(caller.serial(), NAME_PREFIX + caller.principal().name());
   }
 
-  static Mutation rowOf(String key, Principal by) {
+  public static Mutation rowOf(String key, Principal by) {
     String table = LossNotes.isNote(key) ? LossNotes.TABLE.name() : TABLE;
     return new Mutation.Put(table, Bytes.utf8(key), Bytes.utf8(by.name()));
   }
 
-  static Mutation ofName(String name, Principal by) {
+  public static Mutation ofName(String name, Principal by) {
     return rowOf(NAME_PREFIX + name, by);
   }
 }

@@ -1,4 +1,4 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.answer;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.Bytes;
