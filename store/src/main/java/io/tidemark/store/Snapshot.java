@@ -14,6 +14,7 @@ import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.FilteredRows;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It holds on to the window's memory and the engine's files as they were, so close it soon; for
  * a long read, open the same version again for each page.
  */
-public final class Snapshot implements Reader, StoredReader, AutoCloseable {
+public final class Snapshot implements Reader, StoredReader, SettingsCache.Source, AutoCloseable {
   private final View base;
   private final long baseSeqno;
   private final WindowView window;
@@ -219,6 +220,28 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
     return found == null ? base.get(key.bytes()) : WindowView.valueOf(found);
   }
 
+  /** Like a {@link #read} of each key, with their waits for memory and for the disk overlapped. */
+  public @Nullable Versioned[] readAll(StoredKey[] keys) {
+    requireReadable();
+    @Nullable Versioned[] values = window.findAll(keys, baseSeqno, version.seqno());
+    int missed = 0;
+    for (Versioned found : values) {
+      missed += found == null ? 1 : 0;
+    }
+    byte[][] below = new byte[missed][];
+    for (int i = 0, next = 0; next < missed; i++) {
+      if (values[i] == null) {
+        below[next++] = keys[i].bytes();
+      }
+    }
+    @Nullable Versioned[] stored = base.getAll(below);
+    for (int i = 0, next = 0; i < values.length; i++) {
+      Versioned found = values[i];
+      values[i] = found == null ? stored[next++] : WindowView.valueOf(found);
+    }
+    return values;
+  }
+
   /** No row that {@link SettingsCache#covers} was written above this sequence number. */
   public long settingsSince() {
     return window.settings().since();
@@ -226,9 +249,27 @@ public final class Snapshot implements Reader, StoredReader, AutoCloseable {
 
   /** Like {@link #read}, from memory, for a key that {@link SettingsCache#covers}. */
   public @Nullable Versioned readSetting(StoredKey key) {
+    return readSetting(key, this);
+  }
+
+  /** The same, with a reader of this snapshot for what is not in memory yet. */
+  public @Nullable Versioned readSetting(StoredKey key, SettingsCache.Source stored) {
     requireReadable();
     SettingsCache settings = window.settings();
-    return version.seqno() >= settings.since() ? settings.get(key, this::read) : read(key);
+    return version.seqno() >= settings.since() ? settings.get(key, stored) : stored.read(key);
+  }
+
+  @Override
+  public boolean isEmpty(Space table) {
+    try (Cursor rows = cursor(Span.of(table))) {
+      return !rows.next();
+    }
+  }
+
+  /** Whether this is a table of settings that is known to have no row. It reads nothing. */
+  public boolean hasNoSettingsIn(Space table) {
+    SettingsCache settings = window.settings();
+    return version.seqno() >= settings.since() && settings.isKnownEmpty(table);
   }
 
   @Override

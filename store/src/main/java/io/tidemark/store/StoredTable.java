@@ -45,6 +45,7 @@ public final class StoredTable {
 
   private final Table table;
   private final Space space;
+  private final boolean isCachedAsSettings;
   private final @Nullable Space frozen;
   private final List<IndexSpace> indexes;
   private final List<Upcoming> upcoming;
@@ -67,6 +68,7 @@ public final class StoredTable {
       @Nullable String whyNoWrites) {
     this.table = table;
     this.space = Space.of(table);
+    this.isCachedAsSettings = table.holdsSettings() || table.name().equals(Table.REVOKED.name());
     this.frozen =
         table.layout() == Table.Layout.RECORD ? new Space(Family.APPEND, table.name()) : null;
     this.indexes = indexes;
@@ -106,6 +108,11 @@ public final class StoredTable {
     Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
     boolean isFrozen = frozen != null && !RecordKey.isStamped(key);
     return new StoredKey(isFrozen ? Objects.requireNonNull(frozen).key(key) : space.key(key));
+  }
+
+  /** Whether this is a table of settings that the snapshot knows to have no row. */
+  public boolean isEmptySettingsIn(Snapshot snapshot) {
+    return isCachedAsSettings && snapshot.hasNoSettingsIn(space);
   }
 
   /** Reads a row with a function that reads stored keys. */

@@ -22,6 +22,15 @@ public interface View extends AutoCloseable {
     throw new NotInMemory();
   }
 
+  /** The value of each key, in their order. An engine may overlap its waits for them. */
+  default @Nullable Versioned[] getAll(byte[][] keys) {
+    var values = new @Nullable Versioned[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      values[i] = get(keys[i]);
+    }
+    return values;
+  }
+
   /** The rows of a range, whose ends are of one family. */
   Cursor scan(ScanRange range);
 

@@ -40,6 +40,7 @@ final class Arena {
   private static final int KEY = 28;
   private static final int DELETED = -1;
   private static final int USED = 32;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** Numbered from one, so that no version has the address {@link #NONE}. */
   private final byte[][] chunks = new byte[MAX_CHUNKS + 1][];
@@ -87,6 +88,15 @@ final class Arena {
 
   long seqno(int address) {
     return (long) LONG.get(chunkOf(address), offsetOf(address) + SEQNO);
+  }
+
+  /**
+   * Loads the two cache lines that a counter's version lies in, and returns a meaningless number.
+   */
+  int touch(int address) {
+    byte[] bytes = chunkOf(address);
+    int at = offsetOf(address);
+    return bytes[at] + bytes[Math.min(at + CACHE_LINE_BYTES, bytes.length - 1)];
   }
 
   /** The address of the version before this one in its chain, or {@link #NONE}. */

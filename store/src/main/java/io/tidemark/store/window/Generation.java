@@ -202,19 +202,20 @@ final class Generation {
     return true;
   }
 
-  /** See {@link Window#prefetch}. Only the writer calls it. */
-  int prefetch(int[] hashes, int count) {
-    int sum = prefetchSlots(hashes, count);
+  /** Starts loading the newest version with each hash, once its slot has been prefetched. */
+  int prefetchVersions(int[] hashes, int count) {
+    int sum = 0;
     for (int i = 0; i < count; i++) {
-      long slot = slots[hashes[i] & (slots.length - 1)];
-      if (slot != 0 && (int) (slot >>> 32) == hashes[i]) {
-        sum += (int) arena.seqno((int) slot);
+      int address = chainOf(hashes[i]);
+      if (address != Arena.NONE) {
+        sum += arena.touch(address);
       }
     }
     return sum;
   }
 
-  private int prefetchSlots(int[] hashes, int count) {
+  /** See {@link Window#prefetch}. */
+  int prefetchSlots(int[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += slots[hashes[i] & (slots.length - 1)] + filter[hashes[i] & (filter.length - 1)];

@@ -4,10 +4,11 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,23 @@ public final class SettingsCache {
   /** Larger values are read from the store each time, which bounds the cache's memory. */
   private static final int CACHED_VALUE_BYTES = 1024;
 
+  /** Once so many keys of a table have been found absent, one scan tells whether all are. */
+  private static final int ABSENT_BEFORE_SCAN = 32;
+
+  /** Reads the store at a version no older than {@link #since}. */
+  public interface Source {
+    @Nullable Versioned read(StoredKey key);
+
+    boolean isEmpty(Space table);
+  }
+
   private final long since;
   private final Map<StoredKey, Optional<Versioned>> cache = new ConcurrentHashMap<>();
+
+  /** Bounded by the tables that applications declare. */
+  private final Map<Space, Long> absentKeys = new ConcurrentHashMap<>();
+
+  private final List<Space> emptyTables = new CopyOnWriteArrayList<>();
 
   SettingsCache(long since) {
     this.since = since;
@@ -45,13 +61,25 @@ public final class SettingsCache {
     return since;
   }
 
-  /** The key's value, which {@code stored} reads at a version no older than {@link #since}. */
-  public @Nullable Versioned get(StoredKey key, Function<StoredKey, @Nullable Versioned> stored) {
+  /** The key's value, from memory if it has been asked for before. */
+  public @Nullable Versioned get(StoredKey key, Source stored) {
     Optional<Versioned> known = cache.get(key);
-    if (known != null) {
-      return known.orElse(null);
+    return known != null ? known.orElse(null) : load(key, stored);
+  }
+
+  /**
+   * Whether the table has been found to have no row. Most look-ups are in lists of exceptions, such
+   * as revoked or frozen banks, and this answers them without making or hashing a key.
+   */
+  public boolean isKnownEmpty(Space table) {
+    return emptyTables.contains(table);
+  }
+
+  private @Nullable Versioned load(StoredKey key, Source stored) {
+    Versioned value = stored.read(key);
+    if (value == null) {
+      noteAbsent(Space.ofKey(key.bytes()), stored);
     }
-    Versioned value = stored.apply(key);
     if (cache.size() >= CACHED_KEYS) {
       cache.clear();
     }
@@ -59,6 +87,12 @@ public final class SettingsCache {
       cache.put(key, Optional.ofNullable(value));
     }
     return value;
+  }
+
+  private void noteAbsent(Space table, Source stored) {
+    if (absentKeys.merge(table, 1L, Long::sum) == ABSENT_BEFORE_SCAN && stored.isEmpty(table)) {
+      emptyTables.add(table);
+    }
   }
 
   private static boolean startsWith(byte[] key, int offset, int length, byte[] prefix) {

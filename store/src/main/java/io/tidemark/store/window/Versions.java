@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * the newest may still be growing.
  */
 final class Versions {
+  /** In older ones, a key is too seldom found for a prefetch to pay. */
+  private static final int PREFETCHED_GENERATIONS = 2;
+
   /** A generation, of which only the writes up to {@code limit} count. */
   private record Slice(Generation generation, long limit) {
     long lastSeqno() {
@@ -117,6 +120,23 @@ final class Versions {
       }
     }
     return false;
+  }
+
+  /** See {@link Window#prefetch}. */
+  int prefetch(int[] hashes, int count, long after) {
+    int needed = Math.min(slices.length, 1);
+    while (needed < Math.min(slices.length, PREFETCHED_GENERATIONS)
+        && slices[needed - 1].generation.firstSeqno() > after) {
+      needed++;
+    }
+    int sum = 0;
+    for (int i = 0; i < needed; i++) {
+      sum += slices[i].generation.prefetchSlots(hashes, count);
+    }
+    for (int i = 0; i < needed; i++) {
+      sum += slices[i].generation.prefetchVersions(hashes, count);
+    }
+    return sum;
   }
 
   byte @Nullable [] anyWritten(Spans spans, long after, long upTo) {

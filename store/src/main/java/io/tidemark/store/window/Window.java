@@ -169,10 +169,11 @@ public final class Window {
   /**
    * Starts loading the memory that finding and writing keys with these hashes will need.
    *
+   * @param after the look-ups will be for writes above this sequence number
    * @return a meaningless number, to be kept so that the compiler keeps the loads
    */
-  public int prefetch(int[] hashes, int count) {
-    return growing == null ? 0 : growing.prefetch(hashes, count);
+  public int prefetch(int[] hashes, int count, long after) {
+    return versions.prefetch(hashes, count, after);
   }
 
   /** Some key in the spans that was written above {@code after}, the open batch included. */

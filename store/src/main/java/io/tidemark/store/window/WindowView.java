@@ -94,6 +94,21 @@ public final class WindowView {
     return versions.find(key, drained, 0, upTo);
   }
 
+  /** Like a {@link #find} of each key, with their waits for memory overlapped. */
+  public @Nullable Versioned[] findAll(StoredKey[] keys, long drained, long upTo) {
+    // The last element takes what the prefetch returns, so that the compiler keeps its loads.
+    int[] hashes = new int[keys.length + 1];
+    for (int i = 0; i < keys.length; i++) {
+      hashes[i] = keys[i].hashCode();
+    }
+    hashes[keys.length] = versions.prefetch(hashes, keys.length, drained);
+    var found = new @Nullable Versioned[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      found[i] = find(keys[i], drained, upTo);
+    }
+    return found;
+  }
+
   /**
    * Gives the key's writes above {@code after} and up to {@code upTo}, newest first, for as long as
    * they are wanted. They include deletes that found nothing to delete.

@@ -8,6 +8,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
+import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
@@ -337,7 +338,11 @@ public final class Preparer {
     RequestRecord record = null;
     try {
       requireWriter(attempt.request);
-      record = RequestRecord.of(attempt.request, attempt.millis);
+      JsonDocument arguments =
+          attempt.request.operation() instanceof Operation.Call call
+              ? context.argumentsOf(call)
+              : null;
+      record = RequestRecord.of(attempt.request, attempt.millis, arguments);
       ending = execute(attempt, record, context, snapshot, reads);
       context.requireInTime(context.finish());
     } catch (Throwable e) { // Whatever user code throws, a stack overflow too, harms only itself.
@@ -370,13 +375,13 @@ public final class Preparer {
       Snapshot snapshot,
       ReadTimer reads) {
     Request request = attempt.request;
-    if (request.requestId() != null) {
-      Outcome earlier =
-          record.answerIn(key -> reads.time(() -> snapshot.read(key)), request.requestId());
+    Bytes requestId = request.requestId();
+    if (requestId != null) {
+      Outcome earlier = reads.time(() -> record.answerIn(snapshot::read, requestId));
       if (earlier != null) {
         return new Ending.Answered(earlier);
       }
-      age.requireNew(attempt, request.requestId(), snapshot);
+      age.requireNew(attempt, requestId, snapshot);
     }
     requireNotRevoked(request, context);
     if (record.isCancellation()) {
@@ -392,6 +397,7 @@ public final class Preparer {
       }
       return new Ending.Ran(result, record);
     } catch (Decline decline) {
+      context.readWriteSet().fetchDeferred(); // An add to what is no counter is still refused.
       context.readWriteSet().dropWrites();
       return new Ending.Ran(new Result.Declined(decline.reason()), record);
     }
@@ -404,9 +410,7 @@ public final class Preparer {
     try {
       switch (operation) {
         case Operation.Call call ->
-            returned =
-                call(
-                    context.catalog().procedure(call.procedure()), call.arguments(), context, kind);
+            returned = call(context.catalog().procedure(call.procedure()), call, context, kind);
         case Operation.Commit commit -> ClientTransactions.run(commit, context, snapshot);
         case Operation.ServerWrite write -> ClientTransactions.mutate(write.mutations(), context);
         case Operation.Inline inline -> inline.body().accept(context);
@@ -419,18 +423,25 @@ public final class Preparer {
       throw e;
     }
     context.requireIntact();
+    context.readWriteSet().fetchDeferred();
     return returned;
   }
 
   private static <A> @Nullable Object call(
-      Procedure<A> procedure, Bytes json, TransactionContext context, RunningCall.Kind kind) {
+      Procedure<A> procedure,
+      Operation.Call call,
+      TransactionContext context,
+      RunningCall.Kind kind) {
+    Bytes json = call.arguments();
     Limits.require("the arguments' size", json.length(), Limits.REQUEST_BYTES);
     if (kind == RunningCall.Kind.QUERY && !procedure.isQuery()) {
       throw TidemarkException.badRequest(
           "procedure " + procedure.name() + " is not a query; call it");
     }
     context.begin(procedure, json, kind);
-    return procedure.body().run(context, Json.readArguments(json, procedure.arguments()));
+    return procedure
+        .body()
+        .run(context, Json.readArguments(context.argumentsOf(call), procedure.arguments()));
   }
 
   private static Result resultOf(@Nullable Object returned, int limit) {
@@ -443,9 +454,10 @@ public final class Preparer {
   }
 
   /** Revocations are settings, so a run that has missed one is made again. */
-  private static void requireNotRevoked(Request request, Reader state) {
+  private static void requireNotRevoked(Request request, TransactionContext state) {
     String name = request.caller().name();
     if (request.isFromClient()
+        && state.mayHaveRevocations()
         && (state.isRevoked(name)
             || state.get(Table.REVOKED, Bytes.utf8(request.serial())) != null)) {
       throw Rights.revoked(request.caller());

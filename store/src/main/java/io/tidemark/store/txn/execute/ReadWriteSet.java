@@ -8,6 +8,7 @@ import io.tidemark.store.IndexSpace;
 import io.tidemark.store.OverlayCursor;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredReader;
+import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.txn.flat.KeyAccess;
@@ -44,6 +45,9 @@ final class ReadWriteSet implements StoredReader {
   /** Up to this many keys are searched in a row, which is quicker than building a map. */
   private static final int FEW_KEYS = 12;
 
+  /** So many deferred look-ups are made at once. */
+  private static final int FETCH_BATCH = 64;
+
   /** The version that a transaction's own writes show: it has no ID yet. Not that of a deletion. */
   private static final long OWN_SEQNO = Long.MAX_VALUE;
 
@@ -57,10 +61,14 @@ final class ReadWriteSet implements StoredReader {
   }
 
   private final Snapshot snapshot;
-  private final ReadTimer reads;
+  private final TimedReads reads;
   private final PredictedWrites predicted;
   private final Runnable onProgress;
   private final List<KeyAccess> accesses = new ArrayList<>(8);
+
+  /** The keys that the run only writes. It need not wait for their values until it ends. */
+  private final List<KeyAccess> deferred = new ArrayList<>();
+
   private final List<Span> ranges = new ArrayList<>();
   private final List<Span> asked = new ArrayList<>();
   private @Nullable Map<StoredKey, KeyAccess> byKey;
@@ -72,6 +80,7 @@ final class ReadWriteSet implements StoredReader {
   private final List<byte[]> scannedValues = new ArrayList<>();
 
   private boolean stopsAtRanges;
+  private boolean hasAccessedSetting;
   private long bytesRead;
   private int keysWritten;
   private long bytesWritten;
@@ -85,7 +94,7 @@ final class ReadWriteSet implements StoredReader {
    */
   ReadWriteSet(Snapshot snapshot, ReadTimer reads, PredictedWrites predicted, Runnable onProgress) {
     this.snapshot = snapshot;
-    this.reads = reads;
+    this.reads = new TimedReads(snapshot, reads);
     this.predicted = predicted;
     this.onProgress = onProgress;
   }
@@ -149,11 +158,16 @@ final class ReadWriteSet implements StoredReader {
     }
   }
 
+  /** Whether it is a table of settings that has no row, in the snapshot or by this run's writes. */
+  boolean seesNoSettingsIn(StoredTable table) {
+    return !hasAccessedSetting && table.isEmptySettingsIn(snapshot);
+  }
+
   /** Reads a value. The run stands as long as the value does, whoever rewrites it meanwhile. */
   byte @Nullable [] value(StoredKey key) {
-    if (SettingsCache.covers(key.bytes(), 0, key.bytes().length) && known(key) == null) {
+    if (isSetting(key) && !(hasAccessedSetting && known(key) != null)) {
       // The sequencer checks all settings at once.
-      Versioned setting = reads.time(() -> snapshot.readSetting(key));
+      Versioned setting = snapshot.readSetting(key, reads);
       return setting == null ? null : setting.value();
     }
     KeyAccess access = access(key);
@@ -214,7 +228,7 @@ final class ReadWriteSet implements StoredReader {
 
   private Cursor rowsBefore(Span span, Order order) {
     predicted.requireKnown(span);
-    return predicted.over(reads.timed(() -> snapshot.cursor(span, order)), span, order);
+    return predicted.over(reads.cursor(span, order), span, order);
   }
 
   /** For a run that is of no use if it reads a range, and so is stopped before it does. */
@@ -268,16 +282,19 @@ final class ReadWriteSet implements StoredReader {
    * @param fetchPrior whether to look up what it replaces, which spares every replica that read
    */
   void set(StoredKey key, byte @Nullable [] value, boolean fetchPrior) {
-    KeyAccess access = access(key);
+    set(access(key), value, fetchPrior);
+  }
+
+  private void set(KeyAccess access, byte @Nullable [] value, boolean fetchPrior) {
     if (access.hasAdd()) {
       // The add is about to be overwritten, so this is the last moment to check its bound.
-      value(key);
+      value(access.key);
       access.requireWithinBounds();
     }
     countWrite(access, value == null ? 0 : value.length);
     access.set(value);
     if (fetchPrior) {
-      fetch(access);
+      fetchLater(access);
     }
   }
 
@@ -286,20 +303,38 @@ final class ReadWriteSet implements StoredReader {
    */
   @CanIgnoreReturnValue
   KeyAccess insertDerived(StoredKey key, byte[] value) {
-    // If a run ahead of this one removes the key, the snapshot may still have it.
-    if (predicted.find(key) == null) {
-      access(key).isFetched = true;
+    KeyAccess access = access(key);
+    // If this run or one ahead of it has removed the key, the snapshot may still have it.
+    if (!access.isFetchDeferred && predicted.find(key) == null) {
+      access.isFetched = true;
     }
-    set(key, value, true);
-    return access(key);
+    set(access, value, true);
+    return access;
   }
 
   /** The key's access, ready for an add. */
   KeyAccess counter(StoredKey key) {
     KeyAccess access = access(key);
     countWrite(access, Long.BYTES);
-    fetch(access);
+    fetchLater(access);
     return access;
+  }
+
+  /** Looks up the keys that the run has only written, many at once so that their waits overlap. */
+  void fetchDeferred() {
+    deferred.removeIf(access -> access.isFetched);
+    for (int from = 0; from < deferred.size(); from += FETCH_BATCH) {
+      var keys = new StoredKey[Math.min(FETCH_BATCH, deferred.size() - from)];
+      for (int i = 0; i < keys.length; i++) {
+        keys[i] = deferred.get(from + i).key;
+      }
+      @Nullable Versioned[] values = reads.readAll(keys);
+      for (int i = 0; i < keys.length; i++) {
+        onProgress.run();
+        noteFetched(deferred.get(from + i), values[i]);
+      }
+    }
+    deferred.clear();
   }
 
   private void countWrite(KeyAccess access, int valueBytes) {
@@ -336,19 +371,37 @@ final class ReadWriteSet implements StoredReader {
     }
   }
 
+  private void fetchLater(KeyAccess access) {
+    if (predicted.find(access.key) != null) {
+      fetch(access);
+    } else if (!access.isFetched && !access.isFetchDeferred) {
+      access.isFetchDeferred = true;
+      deferred.add(access);
+    }
+  }
+
   private void fetch(KeyAccess access) {
     if (!access.isFetched) {
       PredictedWrites.Prediction ahead = predicted.find(access.key);
-      if (ahead != null && ahead.isFetched()) {
-        access.fetched = ahead.fetched();
-      } else {
-        access.fetched = reads.time(() -> snapshot.read(access.key));
-      }
-      access.isFetched = true;
-      byte[] stored = access.fetched == null ? null : access.fetched.value();
-      access.seen = ahead == null ? stored : ahead.value();
-      countBytesRead(length(stored));
+      noteFetched(
+          access, ahead != null && ahead.isFetched() ? ahead.fetched() : reads.read(access.key));
     }
+  }
+
+  private void noteFetched(KeyAccess access, @Nullable Versioned fetched) {
+    PredictedWrites.Prediction ahead = predicted.find(access.key);
+    byte[] stored = fetched == null ? null : fetched.value();
+    access.isFetched = true;
+    access.fetched = fetched;
+    access.seen = ahead == null ? stored : ahead.value();
+    countBytesRead(length(stored));
+    if (access.hasAdd()) {
+      access.requireCounter();
+    }
+  }
+
+  private static boolean isSetting(StoredKey key) {
+    return SettingsCache.covers(key.bytes(), 0, key.bytes().length);
   }
 
   private static Versioned ownVersion(KeyAccess access) {
@@ -367,6 +420,7 @@ final class ReadWriteSet implements StoredReader {
     }
     KeyAccess access = new KeyAccess(key);
     accesses.add(access);
+    hasAccessedSetting |= isSetting(key);
     if (byKey != null) {
       byKey.put(key, access);
     } else if (accesses.size() > FEW_KEYS) {

@@ -44,8 +44,8 @@ record RequestAge(Duration retention, UnfinishedUpgrade upgrade) {
       requireKept(dateMillis, nowMillis, snapshot, code);
     } else {
       requireNotForgotten(request.caller(), snapshot, code);
-      Duration ahead = Duration.ofMillis(firstMillis - nowMillis - CLOCK_SKEW_MILLIS);
-      if (ahead.compareTo(attempt.clockDoubt) > 0) {
+      long aheadMillis = firstMillis - nowMillis - CLOCK_SKEW_MILLIS;
+      if (aheadMillis > 0 && Duration.ofMillis(aheadMillis).compareTo(attempt.clockDoubt) > 0) {
         throw TidemarkException.badRequest(
             "the first attempt is dated in the future; check the client's clock");
       }

@@ -10,6 +10,7 @@ import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.LedgerTime;
@@ -63,6 +64,7 @@ final class TransactionContext implements StoredTransaction {
   private static final int STEPS_PER_CLOCK_READ = 16;
   private static final Logger APPLICATION_LOG = LoggerFactory.getLogger("application");
   private static final RateLimiter LOG_RATE = RateLimiter.create(100);
+  private static final StoredTable REVOKED = new StoredTable(Table.REVOKED);
   private static final StoredKey GENERATION =
       new StoredTable(RememberedKeys.GENERATION).key(RememberedKeys.KEY);
 
@@ -81,6 +83,7 @@ final class TransactionContext implements StoredTransaction {
   private @Nullable Reader rights;
   private @Nullable Reach reach;
   private @Nullable Catalog catalog;
+  private @Nullable JsonDocument scannedArguments;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
   private boolean insideOperation;
@@ -151,6 +154,14 @@ final class TransactionContext implements StoredTransaction {
 
   ReadWriteSet readWriteSet() {
     return readWriteSet;
+  }
+
+  /** The arguments of the request's own call, scanned once for both its fingerprint and binding. */
+  JsonDocument argumentsOf(Operation.Call call) {
+    if (scannedArguments == null) {
+      scannedArguments = JsonDocument.scan(call.arguments().array());
+    }
+    return scannedArguments;
   }
 
   /** Found at first use, since that may read the disk and fail. */
@@ -256,12 +267,25 @@ final class TransactionContext implements StoredTransaction {
     try {
       StoredTable stored = enter(table);
       Retirement.requireKept(readWriteSet, table, key);
-      byte[] value = stored.read(readWriteSet::value, key);
+      Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
+      byte[] value =
+          readWriteSet.seesNoSettingsIn(stored) ? null : stored.read(readWriteSet::value, key);
       insideOperation = false;
       return value == null ? null : Bytes.wrap(value);
     } catch (RuntimeException e) {
       throw failed(e);
     }
+  }
+
+  @Override
+  public boolean isRevoked(String name) {
+    return mayHaveRevocations() && StoredTransaction.super.isRevoked(name);
+  }
+
+  /** False if it is known, without a read, that nobody has been revoked. */
+  boolean mayHaveRevocations() {
+    requireUsable();
+    return !readWriteSet.seesNoSettingsIn(REVOKED);
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.tidemark.api.Limits;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -103,11 +102,10 @@ final class Delta {
   /** The longest match through the middle of this part that one pass finds. */
   private Match find(int from, int to) {
     int middle = (from + to) / 2;
-    long probe = ByteBuffer.wrap(target).getLong(middle);
-    ByteBuffer words = ByteBuffer.wrap(source);
+    long probe = (long) ByteWriter.LONG.get(target, middle);
     Match best = new Match(0, 0, 0);
     for (int at = 0; at <= source.length - Long.BYTES && best.length() <= (to - from) / 2; at++) {
-      if (words.getLong(at) == probe) {
+      if ((long) ByteWriter.LONG.get(source, at) == probe) {
         int mismatch = Arrays.mismatch(target, middle, to, source, at, source.length);
         int after = mismatch < 0 ? to - middle : mismatch;
         int before = 0;

@@ -36,6 +36,9 @@ public final class KeyAccess {
   /** Whether {@link #fetched} has been looked up. A blind write may skip that. */
   public boolean isFetched;
 
+  /** Whether it is to be looked up when the run ends, unless that has been done by then. */
+  public boolean isFetchDeferred;
+
   /** The key in the run's snapshot. */
   public @Nullable Versioned fetched;
 
@@ -118,8 +121,13 @@ public final class KeyAccess {
     otherBounds = null;
   }
 
+  /** Refuses an add to any other value now, as the sequencer would later. */
+  public void requireCounter() {
+    Counters.numberIn(isSet ? value : seen, key.bytes());
+  }
+
   public void add(long amount, Bound limit) {
-    Counters.numberIn(isSet ? value : seen, key.bytes()); // Refuses now what the sequencer would.
+    requireCounter();
     delta = Counters.sum(delta, amount);
     if (bound == null) {
       bound = limit;

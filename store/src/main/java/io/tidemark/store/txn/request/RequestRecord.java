@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.json.JsonDocument;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
@@ -45,6 +46,11 @@ public final class RequestRecord {
 
   /** The record of a request that runs at this time. */
   public static RequestRecord of(Request request, long millis) {
+    return of(request, millis, null);
+  }
+
+  /** The same, with the arguments if the request is a call and they have been scanned. */
+  public static RequestRecord of(Request request, long millis, @Nullable JsonDocument arguments) {
     Bytes id = request.requestId();
     Operation operation = request.operation();
     String procedure = operation instanceof Operation.Call call ? call.procedure() : "";
@@ -56,7 +62,9 @@ public final class RequestRecord {
           new Envelope(millis, request.caller(), procedure, Bytes.EMPTY, 0), request);
     }
     long fingerprint =
-        operation instanceof Operation.Cancel ? CANCELLATION : Fingerprints.of(request);
+        operation instanceof Operation.Cancel
+            ? CANCELLATION
+            : arguments == null ? Fingerprints.of(request) : Fingerprints.of(request, arguments);
     return new RequestRecord(
         new Envelope(millis, request.caller(), procedure, pack(id), fingerprint), request);
   }

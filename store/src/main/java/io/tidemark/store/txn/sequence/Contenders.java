@@ -22,6 +22,7 @@ final class Contenders<T> {
   private final int[] hashes = new int[MOST_KEYS];
   private int count;
   private int keys;
+  private long oldestSeqno = Long.MAX_VALUE;
 
   /** How many have been handed out since the last {@link #clear}. */
   private int used;
@@ -48,6 +49,7 @@ final class Contenders<T> {
 
   void keep() {
     FlatRun run = all.get(count++).run;
+    oldestSeqno = Math.min(oldestSeqno, run.seqno());
     if (!run.requestKey().isAbsent()) {
       hashes[keys++] = run.requestHash();
     }
@@ -60,7 +62,8 @@ final class Contenders<T> {
 
   /** Prefetches for the group, gives each of its runs its turn, and starts an empty group. */
   void drain(Consumer<Contender<T>> turn) {
-    sink += window.prefetch(hashes, keys);
+    sink += window.prefetch(hashes, keys, oldestSeqno);
+    oldestSeqno = Long.MAX_VALUE;
     int opened = count;
     count = 0;
     keys = 0;

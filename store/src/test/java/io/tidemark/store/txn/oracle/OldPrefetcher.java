@@ -48,7 +48,7 @@ final class OldPrefetcher {
         sum += access.hasAdd() ? 1 : 0;
       }
     }
-    sink += sum + window.prefetch(hashes, keys);
+    sink += sum + window.prefetch(hashes, keys, Long.MAX_VALUE);
   }
 
   private int note(StoredKey key) {

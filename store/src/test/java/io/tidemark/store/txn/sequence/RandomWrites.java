@@ -121,6 +121,9 @@ final class RandomWrites {
       tx.put(SETTINGS, key(random), Bytes.ofLong(random.nextInt(3)));
     }
     Object seen = random.nextBoolean() ? tx.now() : tx.get(SETTINGS, key(random));
+    for (int i = random.nextInt(20); i > 0; i--) {
+      var _ = tx.get(SETTINGS, Bytes.ofLong(random.nextLong()));
+    }
     return String.valueOf(seen).hashCode();
   }
 

@@ -9,12 +9,15 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Space;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.window.WindowLimits;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +72,32 @@ class SettingsTest {
     leader.execute(new Operation.ServerWrite(List.of(row)));
     assertThat(finish(early)).isEqualTo("true");
     assertThat(result(leader.execute(call("revoked", "south")))).isEqualTo("false");
+  }
+
+  @Test
+  void aTableThatWasFoundEmptyShowsItsFirstRowToTheWriterToLaterRunsAndToThoseUnderWay() {
+    for (int i = 0; i < 100; i++) {
+      assertThat(result(leader.execute(call("revoked", "bank-" + i)))).isEqualTo("false");
+    }
+    try (Snapshot snapshot = leader.store.snapshot()) {
+      assertThat(snapshot.hasNoSettingsIn(Space.of(Table.REVOKED))).isTrue();
+    }
+    var early = leader.prepare(call("revoked", "north"));
+    List<Boolean> seenByWriter = new ArrayList<>();
+
+    leader.execute(
+        new Operation.Inline(
+            tx -> {
+              tx.put(Table.REVOKED, Bytes.utf8("name/north"), Bytes.EMPTY);
+              seenByWriter.add(tx.isRevoked("north"));
+            }));
+
+    assertThat(seenByWriter).containsExactly(true);
+    assertThat(finish(early)).isEqualTo("true");
+    for (int i = 0; i < 100; i++) {
+      assertThat(result(leader.execute(call("revoked", "bank-" + i)))).isEqualTo("false");
+    }
+    assertThat(result(leader.execute(call("revoked", "north")))).isEqualTo("true");
   }
 
   @Test
