@@ -44,7 +44,25 @@ public final class ByteReader {
     return position < end && array[position] >= 0 ? array[position++] : getLongerNumber();
   }
 
+  /** Reads a number of up to eight bytes at once, as a loop would mispredict its length. */
   private long getLongerNumber() {
+    if (end - position < Long.BYTES) {
+      return getNumberByBytes();
+    }
+    long word = Long.reverseBytes((long) ByteWriter.LONG.get(array, position));
+    long lastBytes = ~word & 0x80808080_80808080L;
+    if (lastBytes == 0) {
+      return getNumberByBytes();
+    }
+    position += Long.numberOfTrailingZeros(lastBytes) / Byte.SIZE + 1;
+    long bits = word & (lastBytes ^ (lastBytes - 1));
+    // Closes the gaps between the groups of 7 bits, then between those of 14, and of 28.
+    bits = (bits & 0x007F007F_007F007FL) | (bits & 0x7F007F00_7F007F00L) >>> 1;
+    bits = (bits & 0x00003FFF_00003FFFL) | (bits & 0x3FFF0000_3FFF0000L) >>> 2;
+    return (bits & 0x0FFFFFFFL) | (bits & 0x0FFFFFFF_00000000L) >>> 4;
+  }
+
+  private long getNumberByBytes() {
     long value = 0;
     int at = position;
     for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {

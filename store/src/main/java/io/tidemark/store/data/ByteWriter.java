@@ -1,5 +1,6 @@
 package io.tidemark.store.data;
 
+import io.tidemark.api.Check;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -92,20 +93,22 @@ public final class ByteWriter {
   }
 
   /**
-   * Leaves room for the length of what is appended next, which must stay below 2 MiB.
+   * Leaves room for the length of what is appended next, which must stay below 256 MiB.
    *
    * @return the position to give to {@link #endSized}
    */
   public int beginSized() {
-    return putByte(0).putByte(0).putByte(0).size;
+    return putByte(0).putByte(0).putByte(0).putByte(0).size;
   }
 
-  /** Fills in the length, as a number that is padded to three bytes. */
+  /** Fills in the length, as a number that is padded to four bytes. */
   public void endSized(int start) {
     int length = size - start;
-    array[start - 3] = (byte) (length | 0x80);
-    array[start - 2] = (byte) (length >>> 7 | 0x80);
-    array[start - 1] = (byte) (length >>> 14);
+    Check.that(length < 1 << 28, "a sized part fits its length", start, size);
+    array[start - 4] = (byte) (length | 0x80);
+    array[start - 3] = (byte) (length >>> 7 | 0x80);
+    array[start - 2] = (byte) (length >>> 14 | 0x80);
+    array[start - 1] = (byte) (length >>> 21);
   }
 
   /** The backing array, valid up to {@link #size} and until the next append. */

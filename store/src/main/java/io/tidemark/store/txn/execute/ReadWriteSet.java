@@ -372,7 +372,8 @@ final class ReadWriteSet implements StoredReader {
   }
 
   private void fetchLater(KeyAccess access) {
-    if (predicted.find(access.key) != null) {
+    if (!predicted
+        .isEmpty()) { // A rerun's keys have just been read, so there is no wait to overlap.
       fetch(access);
     } else if (!access.isFetched && !access.isFetchDeferred) {
       access.isFetchDeferred = true;

@@ -31,29 +31,12 @@ public final class BoundCodec {
 
   public static Bound get(ByteReader in) {
     var _ = in.getLength();
-    long min = getMin(in);
-    long max = getMax(in);
+    long min = in.getNumber() + Long.MIN_VALUE;
+    long max = Long.MAX_VALUE - in.getNumber();
     Decline outside = declineFor(reason(in));
     String absent = reason(in);
     return new Bound(
         min, max, outside, absent.isEmpty() ? null : declineFor(absent), in.getByte() != 0);
-  }
-
-  /** Reads a bound without its reasons, and narrows what the key's counter may come to. */
-  static void narrow(FlatKey key, ByteReader in) {
-    var _ = in.getLength();
-    long min = getMin(in);
-    long max = getMax(in);
-    var _ = in.skip(in.getLength());
-    key.narrow(min, max, in.getLength() > 0);
-  }
-
-  private static long getMin(ByteReader in) {
-    return in.getNumber() + Long.MIN_VALUE;
-  }
-
-  private static long getMax(ByteReader in) {
-    return Long.MAX_VALUE - in.getNumber();
   }
 
   private static String reason(ByteReader in) {

@@ -25,6 +25,8 @@ final class Delta {
   /** Bounds the passes over the source at fifteen. */
   private static final int DEEPEST = 4;
 
+  private static final long EACH_BYTE = 0x01010101_01010101L;
+
   private final byte[] target;
   private final byte[] source;
   private final ByteWriter out;
@@ -102,23 +104,64 @@ final class Delta {
   /** The longest match through the middle of this part that one pass finds. */
   private Match find(int from, int to) {
     int middle = (from + to) / 2;
-    long probe = (long) ByteWriter.LONG.get(target, middle);
+    long probe = wordAt(target, middle);
     Match best = new Match(0, 0, 0);
-    for (int at = 0; at <= source.length - Long.BYTES && best.length() <= (to - from) / 2; at++) {
-      if ((long) ByteWriter.LONG.get(source, at) == probe) {
-        int mismatch = Arrays.mismatch(target, middle, to, source, at, source.length);
-        int after = mismatch < 0 ? to - middle : mismatch;
-        int before = 0;
-        while (before < Math.min(middle - from, at)
-            && target[middle - before - 1] == source[at - before - 1]) {
-          before++;
-        }
-        if (before + after > best.length()) {
-          best = new Match(middle - before, middle + after, at - before);
-        }
-        at += after - Long.BYTES; // So that bytes which repeat take one pass too.
+    int at = indexOf(probe, 0);
+    while (at >= 0) {
+      int mismatch = Arrays.mismatch(target, middle, to, source, at, source.length);
+      int after = mismatch < 0 ? to - middle : mismatch;
+      int before = sharedBefore(middle, at, Math.min(middle - from, at));
+      if (before + after > best.length()) {
+        best = new Match(middle - before, middle + after, at - before);
       }
+      // It goes on after the match, so that bytes which repeat take one pass too.
+      at = best.length() > (to - from) / 2 ? -1 : indexOf(probe, at + after - Long.BYTES + 1);
     }
     return best;
+  }
+
+  /** Where these eight bytes next lie in the source, or -1. It tries eight places at a time. */
+  private int indexOf(long probe, int from) {
+    long first = (probe >>> 56) * EACH_BYTE;
+    long last = (probe & 0xFF) * EACH_BYTE;
+    int at = from;
+    for (; at + 2 * Long.BYTES <= source.length; at += Long.BYTES) {
+      // A byte of this is zero where both ends of the probe match.
+      long ends = (wordAt(source, at) ^ first) | (wordAt(source, at + Long.BYTES - 1) ^ last);
+      if (((ends - EACH_BYTE) & ~ends & EACH_BYTE << 7) != 0) {
+        int found = indexOf(probe, at, at + Long.BYTES);
+        if (found >= 0) {
+          return found;
+        }
+      }
+    }
+    return indexOf(probe, at, source.length - Long.BYTES + 1);
+  }
+
+  private int indexOf(long probe, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (wordAt(source, at) == probe) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  /** How many bytes the target and the source share just before these places. */
+  private int sharedBefore(int targetAt, int sourceAt, int most) {
+    int shared = 0;
+    while (shared + Long.BYTES <= most
+        && wordAt(target, targetAt - shared - Long.BYTES)
+            == wordAt(source, sourceAt - shared - Long.BYTES)) {
+      shared += Long.BYTES;
+    }
+    while (shared < most && target[targetAt - shared - 1] == source[sourceAt - shared - 1]) {
+      shared++;
+    }
+    return shared;
+  }
+
+  private static long wordAt(byte[] bytes, int at) {
+    return (long) ByteWriter.LONG.get(bytes, at);
   }
 }

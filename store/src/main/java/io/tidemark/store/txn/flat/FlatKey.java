@@ -34,8 +34,9 @@ public final class FlatKey {
 
   private long delta;
 
-  /** Where in the array the list of the adds' bounds starts. */
+  // Where in the run's array the list of the adds' bounds lies.
   private int boundsAt;
+  private int boundsLength;
 
   // What all of those bounds together allow.
   private long min;
@@ -156,19 +157,20 @@ public final class FlatKey {
   /** The bounds of the adds with their reasons, in the order in which they are checked. */
   List<Bound> bounds(ByteSlice run) {
     List<Bound> bounds = new ArrayList<>();
-    ByteReader in = new ByteReader().reset(run.array(), boundsAt, run.end() - boundsAt);
-    for (var bound = new ByteReader(); nextBound(in, run, bound); ) {
+    ByteReader list = new ByteReader().reset(run.array(), boundsAt, boundsLength);
+    while (list.remaining() > 0) {
+      int offset = list.getInt(run.length());
+      ByteReader bound =
+          offset == RunFormat.NEW_BOUND
+              ? list
+              : new ByteReader().reset(run.array(), run.offset() + offset, run.length() - offset);
       bounds.add(BoundCodec.get(bound));
     }
     return bounds;
   }
 
-  /**
-   * Reads the run's next key.
-   *
-   * @param bound a reader to use as it likes
-   */
-  void read(ByteReader in, ByteSlice run, ByteSlice arguments, ByteReader bound) {
+  /** Reads the run's next key. */
+  void read(ByteReader in, ByteSlice arguments) {
     flags = (int) in.getNumber();
     in.getSized(key);
     isAppended = Stamp.isUnsequenced(key);
@@ -197,14 +199,8 @@ public final class FlatKey {
       seen.set(prior);
     }
     if (hasAdd()) {
-      readAdds(in, run, bound);
+      readAdds(in);
     }
-  }
-
-  void narrow(long boundMin, long boundMax, boolean boundMustExist) {
-    min = Math.max(min, boundMin);
-    max = Math.min(max, boundMax);
-    mustExist |= boundMustExist;
   }
 
   /** Lets go of the run's bytes and the window's. */
@@ -215,30 +211,14 @@ public final class FlatKey {
     seen.setAbsent();
   }
 
-  private void readAdds(ByteReader in, ByteSlice run, ByteReader bound) {
+  private void readAdds(ByteReader in) {
     delta = in.getSigned();
-    boundsAt = in.position();
-    min = Long.MIN_VALUE;
-    max = Long.MAX_VALUE;
-    mustExist = false;
-    while (nextBound(in, run, bound)) {
-      BoundCodec.narrow(this, bound);
-    }
-  }
-
-  /** Points {@code bound} at the bytes of the next bound in the list, if there is one. */
-  private static boolean nextBound(ByteReader list, ByteSlice run, ByteReader bound) {
-    int offset = list.getInt(run.length());
-    if (offset == RunFormat.NO_MORE_BOUNDS) {
-      return false;
-    }
-    int at = run.offset() + offset;
-    if (offset == RunFormat.NEW_BOUND) {
-      at = list.position();
-      var _ = list.skip(list.getLength());
-    }
-    bound.reset(run.array(), at, run.end() - at);
-    return true;
+    int limits = in.getByte();
+    mustExist = (limits & RunFormat.MUST_EXIST) != 0;
+    min = (limits & RunFormat.HAS_MIN) == 0 ? Long.MIN_VALUE : in.getSigned();
+    max = (limits & RunFormat.HAS_MAX) == 0 ? Long.MAX_VALUE : in.getSigned();
+    boundsLength = limits == 0 ? 0 : in.getLength();
+    boundsAt = in.skip(boundsLength);
   }
 
   private boolean has(int anyOf) {

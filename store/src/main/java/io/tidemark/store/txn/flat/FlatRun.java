@@ -25,7 +25,6 @@ public final class FlatRun {
   private static final int KEPT_KEYS = 64;
 
   private final ByteReader in = new ByteReader();
-  private final ByteReader boundReader = new ByteReader();
   private final ByteSlice bytes = new ByteSlice();
   private final EnvelopeSlices envelope = new EnvelopeSlices();
   private final ByteSlice requestKey = new ByteSlice();
@@ -84,7 +83,6 @@ public final class FlatRun {
     restOfCall.setAbsent();
     bytes.setAbsent();
     in.reset(bytes.array(), 0, 0);
-    boundReader.reset(bytes.array(), 0, 0);
   }
 
   public ByteSlice bytes() {
@@ -237,7 +235,7 @@ public final class FlatRun {
     }
     usedKeys = Math.max(usedKeys, count);
     for (int i = 0; i < count; i++) {
-      keys[i].read(in, bytes, arguments, boundReader);
+      keys[i].read(in, arguments);
     }
     keyCount = count;
   }

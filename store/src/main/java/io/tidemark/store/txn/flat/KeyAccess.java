@@ -1,12 +1,12 @@
 package io.tidemark.store.txn.flat;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Limits;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.window.StoredKey;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -83,13 +83,12 @@ public final class KeyAccess {
     return delta;
   }
 
-  Bound firstBound() {
-    return Objects.requireNonNull(bound);
-  }
-
-  /** The other bounds of the adds, in the order in which they are checked. */
-  Set<Bound> otherBounds() {
-    return otherBounds == null ? Collections.emptySet() : otherBounds;
+  /** The bounds of the adds, in the order in which they are checked. */
+  List<Bound> bounds() {
+    Bound first = Objects.requireNonNull(bound);
+    return otherBounds == null
+        ? List.of(first)
+        : Stream.concat(Stream.of(first), otherBounds.stream()).toList();
   }
 
   /**
@@ -136,6 +135,8 @@ public final class KeyAccess {
         otherBounds = new LinkedHashSet<>();
       }
       otherBounds.add(limit);
+      Limits.require(
+          "the number of bounds on one key", 1L + otherBounds.size(), Limits.TRANSACTION_KEYS);
     }
   }
 
@@ -149,7 +150,6 @@ public final class KeyAccess {
 
   /** Throws the decline, if the adds break a bound when they start from what the run has seen. */
   public void requireWithinBounds() {
-    List<Bound> bounds = Stream.concat(Stream.of(firstBound()), otherBounds().stream()).toList();
-    Counters.requireWithin(bounds, key.bytes(), isSet ? value : seen, delta);
+    Counters.requireWithin(bounds(), key.bytes(), isSet ? value : seen, delta);
   }
 }

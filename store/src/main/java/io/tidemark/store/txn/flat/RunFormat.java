@@ -9,7 +9,8 @@ package io.tidemark.store.txn.flat;
  *            [eight bytes of fingerprint, key of the request's row], body, WITH_CALL or 0
  * call     = arguments, sized (request ID, first attempt, serial)
  * key      = flags, stored key, [value], [date's offset], [term, seqno, fetched value],
- *            [predicted value], [signed sum of adds, bound*, NO_MORE_BOUNDS]
+ *            [predicted value], [adds]
+ * adds     = signed sum, limits, [signed min], [signed max], [sized bound*]
  * bound    = NEW_BOUND, a {@link BoundCodec}'s bytes | where in the run those bytes already are
  * </pre>
  *
@@ -47,8 +48,14 @@ final class RunFormat {
 
   static final int PREDICTED_ABSENT = 1 << 9;
 
-  static final int NO_MORE_BOUNDS = 0;
-  static final int NEW_BOUND = 1;
+  // The limits of a key's adds, which are all its bounds together. The bounds themselves follow
+  // only
+  // if there are limits, and are read only to give the reason for a decline.
+  static final int HAS_MIN = 1;
+  static final int HAS_MAX = 1 << 1;
+  static final int MUST_EXIST = 1 << 2;
+
+  static final int NEW_BOUND = 0;
 
   private RunFormat() {}
 }

@@ -128,12 +128,35 @@ public final class RunWriter {
       put(Objects.requireNonNull(access.seen));
     }
     if (access.hasAdd()) {
-      out.putSigned(access.delta());
-      putBound(access.firstBound());
-      for (Bound other : access.otherBounds()) {
-        putBound(other);
+      putAdds(access.delta(), access.bounds());
+    }
+  }
+
+  private void putAdds(long delta, List<Bound> all) {
+    long min = Long.MIN_VALUE;
+    long max = Long.MAX_VALUE;
+    int limits = 0;
+    for (int i = 0; i < all.size(); i++) {
+      Bound bound = all.get(i);
+      min = Math.max(min, bound.min());
+      max = Math.min(max, bound.max());
+      limits |= bound.absent() == null ? 0 : RunFormat.MUST_EXIST;
+    }
+    limits |= min == Long.MIN_VALUE ? 0 : RunFormat.HAS_MIN;
+    limits |= max == Long.MAX_VALUE ? 0 : RunFormat.HAS_MAX;
+    out.putSigned(delta).putByte(limits);
+    if (min != Long.MIN_VALUE) {
+      out.putSigned(min);
+    }
+    if (max != Long.MAX_VALUE) {
+      out.putSigned(max);
+    }
+    if (limits != 0) {
+      int list = out.beginSized();
+      for (int i = 0; i < all.size(); i++) {
+        putBound(all.get(i));
       }
-      out.putByte(RunFormat.NO_MORE_BOUNDS);
+      out.endSized(list);
     }
   }
 
@@ -146,9 +169,6 @@ public final class RunWriter {
 
   @SuppressWarnings("ReferenceEquality") // Most bounds are constants, and a miss costs only bytes.
   private void putBound(Bound bound) {
-    if (bound == Bound.NONE) {
-      return;
-    }
     for (int i = 0; i < RECENT_BOUNDS; i++) {
       if (recentBounds[i] == bound) {
         out.putNumber(recentBoundOffsets[i]);

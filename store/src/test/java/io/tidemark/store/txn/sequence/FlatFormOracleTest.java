@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -155,9 +154,19 @@ class FlatFormOracleTest {
               .filter(request -> WriteCodec.isWorthRunning(request.operation()))
               .limit(1 + random.nextInt(random.nextInt(8) == 0 ? 40 : 3))
               .toList();
-      Predicate<Request> isRun = write -> write.operation() instanceof Operation.Shipped;
-      List<Request> runs = requests.stream().map(leader::ship).filter(isRun).toList();
-      List<Request> old = requests.stream().map(oracle::ship).filter(isRun).toList();
+      List<Request> runs = new ArrayList<>();
+      List<Request> old = new ArrayList<>();
+      for (Request request : requests) {
+        Request run = leader.ship(request);
+        Request oldRun = oracle.ship(request);
+        if (shippedBytes(run) > 0 && shippedBytes(oldRun) > 0) {
+          runs.add(run);
+          old.add(oldRun);
+        } else if (!run.equals(oldRun)) {
+          // The encodings differ, so near the limit of 32 KiB only one of them may fit.
+          assertThat(shippedBytes(run) + shippedBytes(oldRun)).isGreaterThan(30_000);
+        }
+      }
       underWay.add(
           () -> {
             replies.addAll(leader.receive(runs));
@@ -203,7 +212,12 @@ class FlatFormOracleTest {
       }
       twins.finish();
 
-      assertThat(describe(twins.replies)).as("seed %d", seed).isEqualTo(describe(twins.expected));
+      assertThat(twins.replies).hasSameSizeAs(twins.expected);
+      for (int i = 0; i < twins.replies.size(); i++) {
+        assertThat(describe(twins.replies.get(i)))
+            .as("seed %d, write %d", seed, i)
+            .isEqualTo(describe(twins.expected.get(i)));
+      }
       assertThat(bytesOf(twins.leader.log))
           .as("seed %d", seed)
           .isEqualTo(bytesOf(twins.oracle.log));
@@ -226,8 +240,14 @@ class FlatFormOracleTest {
             "UNAVAILABLE");
   }
 
-  private static List<String> describe(List<Reply> replies) {
-    return replies.stream().map(reply -> kindOf(reply.outcome) + reply.outcome).toList();
+  /** Of two adds to values that are no counters, either may be the one that the refusal names. */
+  private static String describe(Reply reply) {
+    return (kindOf(reply.outcome) + reply.outcome)
+        .replaceFirst("cannot add to key \\S+", "cannot add");
+  }
+
+  private static int shippedBytes(Request write) {
+    return write.operation() instanceof Operation.Shipped(Bytes run) ? run.length() : 0;
   }
 
   private static List<Bytes> bytesOf(List<TxBatch> log) {

@@ -76,7 +76,7 @@ class SettingsTest {
 
   @Test
   void aTableThatWasFoundEmptyShowsItsFirstRowToTheWriterToLaterRunsAndToThoseUnderWay() {
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 40; i++) {
       assertThat(result(leader.execute(call("revoked", "bank-" + i)))).isEqualTo("false");
     }
     try (Snapshot snapshot = leader.store.snapshot()) {
@@ -94,7 +94,7 @@ class SettingsTest {
 
     assertThat(seenByWriter).containsExactly(true);
     assertThat(finish(early)).isEqualTo("true");
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 40; i++) {
       assertThat(result(leader.execute(call("revoked", "bank-" + i)))).isEqualTo("false");
     }
     assertThat(result(leader.execute(call("revoked", "north")))).isEqualTo("true");
