@@ -1,5 +1,10 @@
 package io.tidemark.server.heads;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -13,18 +18,29 @@ import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /**
- * Decides whether a node of this cluster signed a head. Any thread may call it, but it checks three
- * signatures, so keep it off event loops and the core thread.
+ * Decides whether a node of this cluster signed a head. Any thread may call it, but it may check
+ * three signatures, so keep it off event loops and the core thread.
  *
  * <p>A certificate's dates play no part: a commit stays Committed after its signer's certificate
  * has expired, and a cluster that was set back may have an old clock too.
  */
 public final class HeadVerifier {
+  private static final int REMEMBERED_CHECKS = 256;
+
+  /**
+   * The checks that have passed, each named by all that it depends on. When a leader is lost, every
+   * client shows one of the same few heads, just when the node needs its cores for the election.
+   */
+  private final Cache<List<?>, Boolean> passed =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED_CHECKS).recordStats().build();
+
   private final String cluster;
   private final Supplier<List<X509Certificate>> authorities;
   private final Predicate<Identity> isRevoked;
@@ -69,18 +85,45 @@ public final class HeadVerifier {
   private Identity signerOf(HeadNote note) throws GeneralSecurityException {
     String node = note.signer();
     Endorsement key = keyIn(note);
-    require(
-        authorities.get().stream().anyMatch(ca -> Trust.signed(key.certificate(), ca)),
+    Bytes keyLine = note.value(HeadNote.ENDORSEMENT_PREFIX + node);
+    List<X509Certificate> trusted = authorities.get();
+    requireOnce(
+        List.of(keyLine, trusted),
+        () -> trusted.stream().anyMatch(ca -> Trust.signed(key.certificate(), ca)),
         "the cluster's authority did not issue its certificate");
     Identity signer = Identity.of(key.certificate());
     require(
         signer.cluster().equals(cluster)
             && signer.principal().equals(new Principal(node, Role.NODE)),
         "its certificate is not that node's");
-    require(key.isGenuine(), "its certificate does not endorse its key");
+    requireOnce(List.of(keyLine, node), key::isGenuine, "its certificate does not endorse its key");
     Bytes signature = note.value(HeadNote.SIGNER_PREFIX + node);
-    require(signs(key, signature, note.text().array()), "its key did not sign its text");
+    requireOnce(
+        List.of(keyLine, signature, note.text()),
+        () -> signs(key, signature, note.text().array()),
+        "its key did not sign its text");
     return signer;
+  }
+
+  /** How many signatures have been checked, and not only remembered. */
+  long signaturesChecked() {
+    return passed.stats().loadCount();
+  }
+
+  /** Threads that need the same check at once wait for one of them to make it. */
+  private void requireOnce(List<?> inputs, Callable<Boolean> check, String otherwise)
+      throws GeneralSecurityException {
+    try {
+      passed.get(
+          inputs,
+          () -> {
+            require(check.call(), otherwise);
+            return true;
+          });
+    } catch (ExecutionException e) {
+      Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), GeneralSecurityException.class);
+      throw new IllegalStateException(e);
+    }
   }
 
   private static boolean signs(Endorsement key, Bytes line, byte[] text) {

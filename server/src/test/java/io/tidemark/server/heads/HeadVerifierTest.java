@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HeadVerifierTest {
@@ -46,6 +47,30 @@ class HeadVerifierTest {
     SignedHead signed = sign(node);
     assertThat(verifier.verify(signed.note())).contains(signed);
     assertThat(SignedHead.parse(signed.note())).isEqualTo(signed);
+  }
+
+  @Test
+  void aCrowdThatShowsOneHeadCostsOneCheckOfEachOfItsThreeSignatures() {
+    SignedHead signed = sign(node);
+
+    IntStream.range(0, 200)
+        .parallel()
+        .forEach(_ -> assertThat(verifier.verify(signed.note())).contains(signed));
+
+    assertThat(verifier.signaturesChecked()).isEqualTo(3);
+  }
+
+  @Test
+  void aHeadThatHasPassedVouchesNeitherForAChangedOneNorOnceItsAuthorityIsDropped() {
+    var trusted = new AtomicReference<>(List.of(authority.certificate()));
+    var rotating = new HeadVerifier("c1", trusted::get, _ -> false);
+    Bytes note = sign(node).note();
+    assertThat(rotating.verify(note)).isPresent();
+
+    Bytes raised = Bytes.utf8(note.asUtf8().replace("committed 9.24", "committed 9.25"));
+    assertThatThrownBy(() -> rotating.verify(raised)).cause().hasMessageContaining("did not sign");
+    trusted.set(List.of(CertificateAuthority.create("c1").certificate()));
+    assertThatThrownBy(() -> rotating.verify(note)).cause().hasMessageContaining("did not issue");
   }
 
   @Test
