@@ -61,9 +61,16 @@ public final class ByteWriter {
 
   public ByteWriter put(byte[] source, int offset, int length) {
     reserve(length);
-    System.arraycopy(source, offset, array, size, length);
+    Words.append(source, offset, array, size, length);
     size += length;
     return this;
+  }
+
+  /** Leaves room for bytes that the caller fills in, and returns where they start. */
+  public int skip(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
   }
 
   /** The length, then the bytes. */

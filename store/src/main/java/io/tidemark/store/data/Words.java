@@ -10,6 +10,8 @@ public final class Words {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x01010101_01010101L;
 
+  private static final int SHORT_BYTES = 4 * Long.BYTES;
+
   private Words() {}
 
   /** The first eight of at least one byte, the first least significant, and zeros if they end. */
@@ -24,6 +26,28 @@ public final class Words {
       }
     }
     return word & mask(length);
+  }
+
+  /**
+   * Copies to the end of what an array holds, and may overwrite up to 32 bytes after the copy. For
+   * keys and other short stretches that is a few instructions, with no branch on their length.
+   */
+  public static void append(byte[] source, int from, byte[] target, int to, int length) {
+    if (length >= 0
+        && length <= SHORT_BYTES
+        && from <= source.length - SHORT_BYTES
+        && to <= target.length - SHORT_BYTES) {
+      long first = (long) WORD.get(source, from);
+      long second = (long) WORD.get(source, from + Long.BYTES);
+      long third = (long) WORD.get(source, from + 2 * Long.BYTES);
+      long fourth = (long) WORD.get(source, from + 3 * Long.BYTES);
+      WORD.set(target, to, first);
+      WORD.set(target, to + Long.BYTES, second);
+      WORD.set(target, to + 2 * Long.BYTES, third);
+      WORD.set(target, to + 3 * Long.BYTES, fourth);
+    } else {
+      System.arraycopy(source, from, target, to, length);
+    }
   }
 
   /** The bits that {@link #head} keeps. */

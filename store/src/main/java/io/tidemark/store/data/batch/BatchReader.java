@@ -13,6 +13,7 @@ import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.Words;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -305,13 +306,16 @@ public final class BatchReader {
     return isCounter() ? Long.BYTES : priorHead + priorMiddleLength + priorTail;
   }
 
-  public void appendPriorValue(ByteWriter out) {
+  public void copyPriorValue(byte[] target, int offset) {
     if (isCounter()) {
-      out.putLong(priorCounter);
+      ByteWriter.LONG.set(target, offset, priorCounter);
     } else {
-      out.put(in.array(), valueOffset, priorHead);
-      out.put(in.array(), priorMiddleOffset, priorMiddleLength);
-      out.put(in.array(), valueOffset + valueLength - priorTail, priorTail);
+      byte[] payload = in.array();
+      int tailOffset = offset + priorHead + priorMiddleLength;
+      System.arraycopy(payload, valueOffset, target, offset, priorHead);
+      System.arraycopy(payload, priorMiddleOffset, target, offset + priorHead, priorMiddleLength);
+      System.arraycopy(
+          payload, valueOffset + valueLength - priorTail, target, tailOffset, priorTail);
     }
   }
 
@@ -423,7 +427,7 @@ public final class BatchReader {
     if (keyLength + length + Stamp.BYTES > key.length) {
       key = Arrays.copyOf(key, keyLength + length + Stamp.BYTES);
     }
-    System.arraycopy(source, offset, key, keyLength, length);
+    Words.append(source, offset, key, keyLength, length);
     keyLength += length;
   }
 

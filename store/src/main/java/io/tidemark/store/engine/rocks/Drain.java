@@ -1,20 +1,30 @@
 package io.tidemark.store.engine.rocks;
 
+import com.google.common.collect.Lists;
+import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.rocks.buffer.Coalescer;
-import io.tidemark.store.engine.rocks.buffer.KeyChange;
 import io.tidemark.store.engine.rocks.buffer.Layer;
+import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
-import io.tidemark.store.engine.rocks.undo.UndoRecorder;
+import io.tidemark.store.engine.rocks.undo.UndoSpill;
 import io.tidemark.store.engine.rocks.upkeep.DeadBytes;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Turns batches into sorted rows and undo records, and writes them through the caches. */
+/**
+ * Turns batches into the rows of a layer, and writes them through the caches. For each piece, call
+ * {@link #take} and {@link #readPriors}, then {@link #spill} if that said no, and last {@link
+ * #store}. Only the last changes what readers see.
+ */
 final class Drain implements AutoCloseable {
   private final Priors priors = new Priors();
   private final Coalescer coalescer = new Coalescer();
@@ -54,12 +64,74 @@ final class Drain implements AutoCloseable {
     return piece.subList(0, coalescer.fill(piece, mostBytes));
   }
 
-  /** Gathers the batches just taken, which follow {@code before} and end at {@code last}. */
-  void gather(TxId last, ReadState before, Layer.Builder layer, UndoRecorder undo) {
+  /**
+   * Looks up the values that the piece replaces in {@code before}, and says whether all that it
+   * replaces fits in so much memory. If not, it stops early.
+   */
+  boolean readPriors(ReadState before, long mostBytes) {
+    long bytesLeft = mostBytes;
+    for (TableWrites table : tablesWithHistory()) {
+      List<Integer> keys = table.keysWithUnknownPriors();
+      for (int done = 0; done < keys.size() && table.replacedBytes() <= bytesLeft; ) {
+        for (Versioned prior : readSome(table, keys.subList(done, keys.size()), before)) {
+          table.setPrior(keys.get(done++), prior);
+        }
+      }
+      bytesLeft -= table.replacedBytes();
+    }
+    return bytesLeft >= 0;
+  }
+
+  /** Writes the piece's history to files, and holds only a few megabytes more of it at a time. */
+  void spill(ReadState before, UndoSpill undo) {
+    for (TableWrites table : tablesWithHistory()) {
+      List<Integer> keys = table.keysInOrder();
+      List<Integer> unknown = keys.stream().filter(table::isPriorUnknown).toList();
+      Iterator<@Nullable Versioned> read = Collections.emptyIterator();
+      int done = 0;
+      for (int key : keys) {
+        if (!table.isPriorUnknown(key)) {
+          undo.add(table, key);
+          continue;
+        }
+        if (!read.hasNext()) {
+          read = readSome(table, unknown.subList(done, unknown.size()), before).iterator();
+        }
+        table.lendPrior(key, read.next(), () -> undo.add(table, key));
+        done++;
+      }
+    }
+  }
+
+  /** Adds the piece, which ends at {@code last}, to a layer and to the caches. */
+  void store(TxId last, Layer.Builder layer, Layer.HistoryWriter history) {
+    for (TableWrites table : tablesWithHistory()) {
+      deadBytes.count(table.column(), table.replacedLargeBytes());
+    }
+    deadBytes.put(layer);
     // Early entries harm nobody: they are committed, and no view uses one newer than itself.
     hot.advance(last.seqno());
-    coalescer.forEachGroup(group -> gather(group, before, layer, undo));
-    deadBytes.put(layer);
+    for (TableWrites table : coalescer.tables()) {
+      layer.add(table, table.column().isWrittenOnce() ? Layer.HistoryWriter.NONE : history);
+      frontiers.raise(table, layer);
+      if (table.column() == Column.SMALL) {
+        hot.putAll(table);
+      }
+    }
+  }
+
+  /** Adds rows to a layer as they are, with no history, and past the hot cache. */
+  void load(List<Row> rows, Layer.Builder layer) {
+    coalescer.fill(rows);
+    for (TableWrites table : coalescer.tables()) {
+      layer.add(table, Layer.HistoryWriter.NONE);
+      frontiers.raise(table, layer);
+    }
+  }
+
+  /** Lets go of the piece, once its layer is built. */
+  void release() {
+    coalescer.clear();
   }
 
   @Override
@@ -67,28 +139,12 @@ final class Drain implements AutoCloseable {
     priors.close();
   }
 
-  private void gather(
-      List<KeyChange> group, ReadState before, Layer.Builder layer, UndoRecorder undo) {
-    Column column = Column.ofKey(group.getFirst().key);
-    if (column == Column.SMALL) {
-      hot.prefetch(group);
-    }
-    if (!column.isWrittenOnce()) {
-      priors.forEach(
-          group,
-          before::get,
-          change -> {
-            undo.add(change);
-            deadBytes.count(column, change);
-          });
-    }
-    for (KeyChange change : group) {
-      layer.put(column, change);
-    }
-    if (column == Column.SMALL) {
-      hot.putAll(group);
-    } else if (Frontiers.covers(column)) {
-      frontiers.raise(group, layer);
-    }
+  private List<TableWrites> tablesWithHistory() {
+    return coalescer.tables().stream().filter(table -> !table.column().isWrittenOnce()).toList();
+  }
+
+  private List<@Nullable Versioned> readSome(
+      TableWrites table, List<Integer> keys, ReadState before) {
+    return priors.readSome(Lists.transform(keys, table::copyKey), before::get);
   }
 }

@@ -5,16 +5,14 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.TxBatch;
-import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.EngineStats;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.View;
-import io.tidemark.store.engine.rocks.buffer.KeyChange;
-import io.tidemark.store.engine.rocks.buffer.KeyState;
 import io.tidemark.store.engine.rocks.buffer.Layer;
+import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
 import io.tidemark.store.engine.rocks.db.Column;
@@ -33,15 +31,15 @@ import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.requests.UndatedFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
-import io.tidemark.store.engine.rocks.undo.UndoRecorder;
+import io.tidemark.store.engine.rocks.undo.RowHistory;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
+import io.tidemark.store.engine.rocks.undo.UndoSpill;
 import io.tidemark.store.engine.rocks.upkeep.DeadBytes;
 import io.tidemark.store.engine.rocks.upkeep.DiskUse;
 import io.tidemark.store.engine.rocks.upkeep.Scrubber;
 import io.tidemark.store.engine.rocks.upkeep.Upkeep;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -183,16 +181,9 @@ final class OpenState implements AutoCloseable {
   void load(List<Row> rows) {
     upkeep.awaitRoom();
     Layer.Builder layer = new Layer.Builder(flusher.withRoom());
-    List<KeyChange> changes = new ArrayList<>();
-    for (Row row : rows.stream().sorted(Comparator.comparing(Row::key)).toList()) {
-      byte[] key = row.key().array();
-      TxId version = row.version();
-      var value = KeyState.of(new Versioned(version.term(), version.seqno(), row.value().array()));
-      changes.add(new KeyChange(key, value));
-      layer.put(Column.ofKey(key), changes.getLast());
-    }
-    frontiers.raise(changes, layer);
-    states.reclaimed(layer.build(clock.millis()), 0);
+    drain.load(rows, layer);
+    states.reclaimed(layer.build(position().seqno(), clock.millis()), 0);
+    drain.release();
   }
 
   /** Gives up the history that is past its limits, and what the horizon has let go. */
@@ -207,7 +198,7 @@ final class OpenState implements AutoCloseable {
       expiry.deleteBefore(
           Math.min(flusher.flushedOldest().seqno(), states.oldestHeldSeqno()), writes);
       if (!writes.isEmpty()) {
-        states.reclaimed(writes.build(now), expired.size());
+        states.reclaimed(writes.build(position().seqno(), now), expired.size());
       }
     } finally {
       state.release();
@@ -217,7 +208,7 @@ final class OpenState implements AutoCloseable {
   void raiseRequestFloor(long millis) {
     Layer.Builder writes = new Layer.Builder(flusher.withRoom());
     expiry.raiseFrozenFloor(millis, writes);
-    states.reclaimed(writes.build(clock.millis()), 0);
+    states.reclaimed(writes.build(position().seqno(), clock.millis()), 0);
   }
 
   void maintain() {
@@ -298,23 +289,46 @@ final class OpenState implements AutoCloseable {
       UndoRun.dropBlocksAfter(position(), database);
       spillFailed = false;
     }
-    Layer.Builder layer = new Layer.Builder(flusher.withRoom());
-    ReadState before = states.retain();
     TxId last = piece.getLast().last();
-    try (UndoRecorder undo = new UndoRecorder(database, last, 2 * pieceBytes, historyBytes)) {
-      drain.gather(last, before, layer, undo);
-      UndoRun run = undo.finish(layer, clock.millis());
+    WriteBuffer buffer = flusher.withRoom();
+    ReadState before = states.retain();
+    try {
+      if (drain.readPriors(before, 2 * pieceBytes)) {
+        Layer.Builder layer = new Layer.Builder(buffer);
+        RowHistory history = new RowHistory();
+        drain.store(last, layer, history);
+        publish(layer, history.finish(last, clock.millis()));
+      } else {
+        applySpilling(last, before);
+      }
+    } finally {
+      before.release();
+      drain.release();
+    }
+  }
+
+  /** Applies a piece whose history is too large for the write buffer. */
+  private void applySpilling(TxId last, ReadState before) {
+    // A flush makes one run of its buffer's young ones, so none of them may precede this run.
+    flusher.hurry();
+    Layer.Builder layer = new Layer.Builder(flusher.withRoom());
+    try (UndoSpill undo = new UndoSpill(database, last, Math.max(historyBytes, 2 * pieceBytes))) {
+      drain.spill(before, undo);
+      UndoRun run = undo.finish(clock.millis());
+      drain.store(last, layer, Layer.HistoryWriter.NONE);
+      run.put(layer);
       if (undo.isPartial()) {
         retention.giveUpBefore(last);
       }
-
-      states.drained(layer.build(clock.millis()), run);
+      publish(layer, run);
     } catch (EngineException e) {
       // The next try may end elsewhere, and a run that ends here later must not meet these blocks.
       spillFailed = true;
       throw e;
-    } finally {
-      before.release();
     }
+  }
+
+  private void publish(Layer.Builder layer, UndoRun run) {
+    states.drained(layer.build(run.last().seqno(), clock.millis()), run);
   }
 }

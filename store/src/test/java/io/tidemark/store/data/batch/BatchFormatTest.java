@@ -94,7 +94,7 @@ class BatchFormatTest {
     List<Bytes> read = new ArrayList<>();
     for (BatchReader reader = new BatchReader().open(writer.seal()); reader.next(); ) {
       ByteWriter prior = new ByteWriter(8);
-      reader.appendPriorValue(prior);
+      appendPrior(reader, prior);
       read.add(Bytes.utf8(reader.envelope().caller().name()));
       read.addAll(List.of(Bytes.wrap(reader.copyKey()), Bytes.wrap(reader.copyValue())));
       read.add(Bytes.wrap(prior.toArray()));
@@ -216,7 +216,7 @@ class BatchFormatTest {
       line += " " + reader.prior();
       if (reader.prior() == BatchReader.Prior.PRESENT) {
         ByteWriter out = new ByteWriter(16);
-        reader.appendPriorValue(out);
+        appendPrior(reader, out);
         String version = reader.priorTerm() + "." + reader.priorSeqno();
         line += " " + new String(out.array(), 0, reader.priorLength(), UTF_8) + "@" + version;
       }
@@ -231,5 +231,10 @@ class BatchFormatTest {
 
   private static byte[] text(String text) {
     return text.getBytes(UTF_8);
+  }
+
+  private static void appendPrior(BatchReader reader, ByteWriter out) {
+    int offset = out.skip(reader.priorLength());
+    reader.copyPriorValue(out.array(), offset);
   }
 }

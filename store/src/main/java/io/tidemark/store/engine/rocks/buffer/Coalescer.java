@@ -1,55 +1,87 @@
 package io.tidemark.store.engine.rocks.buffer;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.BatchReader;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 
-/**
- * Coalesces batches by key and sorts the keys. It hands them on in small groups, so that all who
- * need a change meet it while it is in the processor's cache.
- */
+/** Deals the writes of many batches out by table, and groups each table's by key. It is reused. */
 public final class Coalescer {
   private final BatchReader reader = new BatchReader();
-  private final KeySort sort = new KeySort();
-  private final Map<Bytes, TableWrites> tables = new TreeMap<>();
+  private final Map<Bytes, TableWrites> tables = new HashMap<>();
   private final List<TableWrites> tablesOfBatch = new ArrayList<>();
-  private long bytes;
+  private final List<TableWrites> inOrder = new ArrayList<>();
+  private int[] slots = {};
 
-  /** Copies the first batches, until they take about this much memory, and returns how many. */
+  /** Takes the first batches, until they need about this much memory, and returns how many. */
   public int fill(List<TxBatch> batches, long mostBytes) {
-    tables.values().forEach(TableWrites::clear);
-    bytes = 0;
+    clear();
     int count = 0;
-    while (count < batches.size() && bytes < mostBytes) {
-      add(batches.get(count++));
+    for (long bytes = 0; count < batches.size() && bytes < mostBytes; count++) {
+      bytes += add(batches.get(count));
     }
-    tables.values().removeIf(TableWrites::isEmpty);
+    link();
     return count;
   }
 
-  /** Gives one change for each key written, in key order, and one table's keys in each group. */
-  public void forEachGroup(Consumer<List<KeyChange>> action) {
-    for (TableWrites table : tables.values()) {
-      table.coalesce(sort, action);
-      table.clear();
+  /** Takes rows that keep their versions and replace nothing, as those of a backup do. */
+  public void fill(List<Row> rows) {
+    clear();
+    for (Row row : rows) {
+      byte[] key = row.key().array();
+      TxId version = row.version();
+      tableOf(key).insert(key, new Versioned(version.term(), version.seqno(), row.value().array()));
     }
+    link();
   }
 
-  private void add(TxBatch batch) {
+  /** The tables that were written, in key order. */
+  public List<TableWrites> tables() {
+    return inOrder;
+  }
+
+  /** Lets go of the batches. */
+  public void clear() {
+    tables.values().forEach(TableWrites::clear);
+    inOrder.clear();
+  }
+
+  private long add(TxBatch batch) {
     tablesOfBatch.clear();
+    long bytes = 0;
     for (reader.open(batch); reader.next(); ) {
       if (reader.spaceIndex() == tablesOfBatch.size()) {
-        byte[] key = reader.keyArray();
-        Bytes prefix = Bytes.wrap(key).slice(0, Space.prefixLength(key, 0));
-        tablesOfBatch.add(tables.computeIfAbsent(prefix, _ -> new TableWrites()));
+        tablesOfBatch.add(tableOf(reader.keyArray()));
       }
       bytes += tablesOfBatch.get(reader.spaceIndex()).add(batch.term(), reader);
+    }
+    return bytes;
+  }
+
+  private TableWrites tableOf(byte[] key) {
+    return tables.computeIfAbsent(
+        Bytes.wrap(Arrays.copyOf(key, Space.prefixLength(key, 0))),
+        prefix -> new TableWrites(prefix.array()));
+  }
+
+  private void link() {
+    tables.values().removeIf(TableWrites::isEmpty);
+    inOrder.addAll(tables.values());
+    inOrder.sort(Comparator.comparing(TableWrites::prefix, Arrays::compareUnsigned));
+    for (TableWrites table : inOrder) {
+      if (slots.length < table.slotCount()) {
+        slots = new int[table.slotCount()];
+      }
+      table.link(slots);
     }
   }
 }

@@ -1,36 +1,42 @@
 package io.tidemark.store.engine.rocks.buffer;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Sorts keys that lie in one array, keeping equal ones in their order. It sorts plain numbers, each
- * of which packs only those bits of a key in which the keys differ. Keys are mostly digits and
- * shared text, so one number often holds all that tells them apart. Ties are sorted likewise, by
- * their later bytes, and only when the caller is about to read them.
+ * Sorts the addresses of {@link BufferedRow}s by their keys, keeping equal ones in their order. It
+ * sorts plain numbers, each of which packs only those bits of a key in which the keys differ. Keys
+ * are mostly digits and shared text, so one number often holds all that tells them apart. Ties are
+ * sorted likewise, by their later bytes, and only when the caller is about to read them.
  */
 final class KeySort {
-  /** The array must go on for this long after its last key. */
-  static final int PADDING_BYTES = Long.BYTES;
+  /** How far {@link #advance} goes at least. */
+  static final int STEP_ROWS = 64;
 
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   /** How many words of eight bytes one round looks at. */
   private static final int WORDS = 4;
 
   /** So few keys are sorted by comparing them. */
-  private static final int FEW_KEYS = 12;
+  private static final int FEW_KEYS = 8;
 
-  private long[][] words = new long[WORDS][0];
-  private byte[] array = new byte[0];
-  private long[] keys = new long[0];
-  private long[] packed = new long[0];
-  private int count;
-  private Round first = Round.LAST;
+  private final MemorySegment memory;
+  private final Prefetch prefetcher;
+  private final int[] rows;
+  private final int[] unsorted;
+  private final long[] packed;
+
+  /** For each word of the present round, the bits that it packs. */
+  private final long[] masks = new long[WORDS];
+
+  private final Round first;
+  private int shortest;
+  private int longest;
 
   /**
    * What a round leaves to do.
@@ -43,37 +49,31 @@ final class KeySort {
     static final Round LAST = new Round(0, 0);
   }
 
-  /** Names a key by where it lies. */
-  static long key(int offset, int length) {
-    return (long) offset << Integer.SIZE | length;
+  /** Puts rows whose keys share their first {@code known} bytes nearly in order, in place. */
+  KeySort(MemorySegment memory, int[] rows, int known) {
+    this.memory = memory;
+    this.prefetcher = new Prefetch(memory);
+    this.rows = rows;
+    this.unsorted = new int[rows.length];
+    this.packed = new long[rows.length];
+    this.first = round(0, rows.length, known);
   }
 
-  static int offsetOf(long key) {
-    return (int) (key >>> Integer.SIZE);
-  }
-
-  static int lengthOf(long key) {
-    return (int) key;
-  }
-
-  /**
-   * Puts keys that share their first {@code known} bytes nearly in order. Then call {@link #finish}
-   * until it has reached the end.
-   */
-  void begin(byte[] bytes, long[] unsorted, int keyCount, int known) {
-    array = bytes;
-    keys = unsorted;
-    count = keyCount;
-    if (packed.length < count) {
-      words = new long[WORDS][unsorted.length];
-      packed = new long[unsorted.length];
+  /** Puts all rows in order. */
+  void finish() {
+    for (int sorted = 0; sorted < rows.length; ) {
+      sorted = advance(sorted);
     }
-    first = round(0, count, known);
   }
 
-  /** Goes on from where it last ended up to {@code to} at least, and returns how far. */
-  int finish(int from, int to) {
-    return sortTies(from, Math.min(to, count), count, first);
+  /** Goes on a little from where it last ended, and returns how many rows are in order now. */
+  int advance(int from) {
+    if (first.indexBits == 0) {
+      return rows.length;
+    }
+    int to = Math.min(from + STEP_ROWS, rows.length);
+    prefetcher.touch(rows, from, to, BufferedRow.HEADER_BYTES);
+    return sortTies(from, to, rows.length, first);
   }
 
   @CanIgnoreReturnValue
@@ -98,92 +98,128 @@ final class KeySort {
   /** Sorts keys that share their first {@code known} bytes, as far as one number tells. */
   private Round round(int from, int to, int known) {
     if (to - from <= FEW_KEYS) {
-      insertEach(from, to);
+      insertEach(from, to, known);
       return Round.LAST;
     }
-    int shortest = Integer.MAX_VALUE;
-    int longest = 0;
-    for (int i = from; i < to; i++) {
-      long key = keys[i];
-      shortest = Math.min(shortest, lengthOf(key));
-      longest = Math.max(longest, lengthOf(key));
-      words[0][i] = word(key, known);
-      words[1][i] = word(key, known + Long.BYTES);
-      words[2][i] = word(key, known + 2 * Long.BYTES);
-      words[3][i] = word(key, known + 3 * Long.BYTES);
-      packed[i] = 0;
+    Arrays.fill(masks, 0);
+    shortest = Integer.MAX_VALUE;
+    longest = 0;
+    for (int step = from; step < to; step += STEP_ROWS) {
+      findDifferences(rows[from], step, prefetchStep(step, to), known);
     }
     int indexBits = bitsOf(to - from);
     int shared = known + WORDS * Long.BYTES;
     int freeBits = Long.SIZE - 1 - indexBits;
     for (int word = 0; word < WORDS; word++) {
-      long mask = differences(words[word], from, to);
       // The last differences that do not fit are left to the next round.
-      for (; Long.bitCount(mask) > freeBits; mask &= mask - 1) {
-        int last = Long.numberOfLeadingZeros(Long.lowestOneBit(mask));
+      for (; Long.bitCount(masks[word]) > freeBits; masks[word] &= masks[word] - 1) {
+        int last = Long.numberOfLeadingZeros(Long.lowestOneBit(masks[word]));
         shared = Math.min(shared, known + word * Long.BYTES + last / Byte.SIZE);
       }
-      freeBits -= Long.bitCount(mask);
-      pack(words[word], mask, from, to);
+      freeBits -= Long.bitCount(masks[word]);
     }
     // Of two keys that are equal but for the padding, the shorter comes first.
     boolean isLast = shared >= longest && bitsOf(longest - shortest) <= freeBits;
     int lengthBits = isLast ? bitsOf(longest - shortest) : 0;
-
+    for (int step = from; step < to; step += STEP_ROWS) {
+      pack(step, prefetchStep(step, to), known, lengthBits);
+    }
     for (int i = from; i < to; i++) {
-      long number = packed[i] << lengthBits | (isLast ? lengthOf(keys[i]) - shortest : 0);
-      packed[i] = number << indexBits | (i - from);
+      packed[i] = packed[i] << indexBits | (i - from);
     }
     Arrays.sort(packed, from, to);
-    long[] before = words[0];
-    System.arraycopy(keys, from, before, from, to - from);
-    for (int i = from; i < to; i++) {
-      keys[i] = before[from + (int) (packed[i] & ((1L << indexBits) - 1))];
-    }
+    reorder(from, to, indexBits);
     return isLast ? Round.LAST : new Round(indexBits, shared);
   }
 
-  /** The bits in which any word differs from the first. */
-  private static long differences(long[] column, int from, int to) {
-    long bits = 0;
+  /** Fetches the keys of a step's rows, and returns where the step ends. */
+  private int prefetchStep(int from, int limit) {
+    int to = Math.min(from + STEP_ROWS, limit);
+    prefetcher.touch(rows, from, to, BufferedRow.HEADER_BYTES + WORDS * Long.BYTES);
+    return to;
+  }
+
+  /** Notes the bits in which any key differs from that of one row, and how long the keys are. */
+  private void findDifferences(int model, int from, int to, int known) {
+    long first0 = wordOf(model, known);
+    long first1 = wordOf(model, known + Long.BYTES);
+    long first2 = wordOf(model, known + 2 * Long.BYTES);
+    long first3 = wordOf(model, known + 3 * Long.BYTES);
     for (int i = from; i < to; i++) {
-      bits |= column[i] ^ column[from];
+      int row = rows[i];
+      int length = lengthOf(row);
+      shortest = Math.min(shortest, length);
+      longest = Math.max(longest, length);
+      // Written out, because setting up so short a loop costs more than its body.
+      masks[0] |= word(row, length, known) ^ first0;
+      masks[1] |= word(row, length, known + Long.BYTES) ^ first1;
+      masks[2] |= word(row, length, known + 2 * Long.BYTES) ^ first2;
+      masks[3] |= word(row, length, known + 3 * Long.BYTES) ^ first3;
     }
-    return bits;
   }
 
-  /** Appends those bits of each word to its key's number. */
-  private void pack(long[] column, long mask, int from, int to) {
-    for (int i = from; mask != 0 && i < to; i++) {
-      packed[i] = packed[i] << Long.bitCount(mask) | Long.compress(column[i], mask);
+  /** Makes each key's number: its bits under the masks, and then its length if wanted. */
+  private void pack(int from, int to, int known, int lengthBits) {
+    for (int i = from; i < to; i++) {
+      int row = rows[i];
+      int length = lengthOf(row);
+      long number = append(0, word(row, length, known), masks[0]);
+      number = append(number, word(row, length, known + Long.BYTES), masks[1]);
+      number = append(number, word(row, length, known + 2 * Long.BYTES), masks[2]);
+      number = append(number, word(row, length, known + 3 * Long.BYTES), masks[3]);
+      packed[i] = number << lengthBits | ((length - shortest) & ((1L << lengthBits) - 1));
     }
   }
 
-  private void insertEach(int from, int to) {
+  private static long append(long number, long word, long mask) {
+    return number << Long.bitCount(mask) | Long.compress(word, mask);
+  }
+
+  private void reorder(int from, int to, int indexBits) {
+    System.arraycopy(rows, from, unsorted, from, to - from);
+    for (int i = from; i < to; i++) {
+      rows[i] = unsorted[from + (int) (packed[i] & ((1L << indexBits) - 1))];
+    }
+  }
+
+  private void insertEach(int from, int to, int known) {
     for (int i = from + 1; i < to; i++) {
-      long key = keys[i];
+      int row = rows[i];
       int at = i;
-      for (; at > from && follows(keys[at - 1], key); at--) {
-        keys[at] = keys[at - 1];
+      for (; at > from && follows(rows[at - 1], row, known); at--) {
+        rows[at] = rows[at - 1];
       }
-      keys[at] = key;
+      rows[at] = row;
     }
   }
 
-  private boolean follows(long key, long other) {
-    int from = offsetOf(key);
-    int otherFrom = offsetOf(other);
-    return Arrays.compareUnsigned(
-            array, from, from + lengthOf(key), array, otherFrom, otherFrom + lengthOf(other))
-        > 0;
+  private boolean follows(int row, int other, int known) {
+    int length = lengthOf(row);
+    int otherLength = lengthOf(other);
+    for (int at = known; at < Math.max(length, otherLength); at += Long.BYTES) {
+      int order = Long.compareUnsigned(wordOf(row, at), wordOf(other, at));
+      if (order != 0) {
+        return order > 0;
+      }
+    }
+    return length > otherLength;
+  }
+
+  private int lengthOf(int row) {
+    return BufferedRow.keyLengthAt(memory, row);
+  }
+
+  private long wordOf(int row, int at) {
+    return word(row, lengthOf(row), at);
   }
 
   /** Eight bytes of a key, with zeros for those beyond its end. */
-  private long word(long key, int at) {
-    int start = Math.min(at, lengthOf(key));
-    int halfBits = Math.min(lengthOf(key) - start, Long.BYTES) * Byte.SIZE / 2;
+  private long word(long row, int keyLength, int at) {
+    int start = Math.min(at, keyLength);
+    int halfBits = Math.min(keyLength - start, Long.BYTES) * (Byte.SIZE / 2);
     // In two halves, because a shift by 64 would shift nothing.
-    return (long) WORD.get(array, offsetOf(key) + start) & ~(-1L >>> halfBits >>> halfBits);
+    return memory.get(WORD, row + BufferedRow.HEADER_BYTES + start)
+        & ~(-1L >>> halfBits >>> halfBits);
   }
 
   private static int bitsOf(int number) {

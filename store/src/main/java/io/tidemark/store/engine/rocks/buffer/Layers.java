@@ -1,6 +1,8 @@
 package io.tidemark.store.engine.rocks.buffer;
 
 import com.google.common.collect.ImmutableList;
+import io.tidemark.api.Check;
+import io.tidemark.store.data.Halving;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.Column;
@@ -18,7 +20,7 @@ public final class Layers {
   public static final Layers NONE = new Layers(List.of(), 0);
 
   private final List<Layer> newestFirst;
-  private final Map<Column, SortedRows[]> byColumn = new EnumMap<>(Column.class);
+  private final Map<Column, ColumnRows[]> byColumn = new EnumMap<>(Column.class);
 
   private final long serial;
 
@@ -30,7 +32,7 @@ public final class Layers {
           column,
           newestFirst.stream()
               .flatMap(layer -> Stream.ofNullable(layer.rows().get(column)))
-              .toArray(SortedRows[]::new));
+              .toArray(ColumnRows[]::new));
     }
   }
 
@@ -63,12 +65,12 @@ public final class Layers {
   }
 
   /** The newest put or delete of a key, if there is one. */
-  public @Nullable RowCursor find(Column column, byte[] key) {
+  public @Nullable BufferedRow find(Column column, byte[] key) {
     long hash = KeyHash.of(key);
-    for (SortedRows rows : Objects.requireNonNull(byColumn.get(column))) {
+    for (ColumnRows rows : Objects.requireNonNull(byColumn.get(column))) {
       if (rows.mayHold(hash)) {
-        RowCursor row = new RowCursor(rows, key, false);
-        if (row.isValid() && row.compareKey(key) == 0) {
+        BufferedRow row = rows.find(key, hash);
+        if (row != null) {
           return row;
         }
       }
@@ -76,9 +78,17 @@ public final class Layers {
     return null;
   }
 
-  /** All of a column's puts and deletes. */
-  public RowMerge merge(Column column) {
-    return new RowMerge(rowsOf(column), new byte[0], false);
+  /** The layer of the drain that ended at a sequence number, which must have written a row. */
+  public Layer endingAt(long seqno) {
+    Layer layer = newestFirst.get(Halving.firstMatch(newestFirst, one -> one.lastSeqno() <= seqno));
+    Check.that(layer.lastSeqno() == seqno, "a young run has a layer", layer.lastSeqno(), seqno);
+    return layer;
+  }
+
+  /** All of a column's rows, if every layer lies in this buffer. */
+  public SortedRows sorted(WriteBuffer buffer, Column column) {
+    Check.that(List.of(buffer).containsAll(buffers()), "a flush sees only its own buffer");
+    return new SortedRows(buffer.memory().segment(), rowsOf(column).reversed());
   }
 
   /** Visits a range in order, as it is with these layers on top of what is stored. */
@@ -92,17 +102,14 @@ public final class Layers {
       return;
     }
     Overlay overlay = new Overlay(rowsOf(column), range, visitor);
-    if (column.isStored()) {
-      // Not "overlay or visitor", which Java 25.0.3's optimising compiler gets wrong.
-      stored.scan(column, range, cache, overlay);
-    }
+    stored.scan(column, range, cache, overlay);
     overlay.finish();
   }
 
   /** Visits a range that had no rows at a serial, which is no older than {@link #storedSerial}. */
   public void scanSince(
       long emptySerial, Column column, ScanRange range, RecordSource.Visitor visitor) {
-    List<SortedRows> newer =
+    List<ColumnRows> newer =
         newestFirst.stream()
             .limit(serial - emptySerial)
             .flatMap(layer -> Stream.ofNullable(layer.rows().get(column)))
@@ -110,7 +117,7 @@ public final class Layers {
     new Overlay(newer, range, visitor).finish();
   }
 
-  private List<SortedRows> rowsOf(Column column) {
+  private List<ColumnRows> rowsOf(Column column) {
     return Arrays.asList(Objects.requireNonNull(byColumn.get(column)));
   }
 }

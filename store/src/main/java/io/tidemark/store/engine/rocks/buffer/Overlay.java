@@ -11,10 +11,8 @@ final class Overlay implements RecordSource.Visitor {
   private final RecordSource.Visitor visitor;
   private boolean wanted = true;
 
-  Overlay(List<SortedRows> newestFirst, ScanRange range, RecordSource.Visitor visitor) {
-    List<SortedRows> met =
-        newestFirst.stream().filter(rows -> rows.overlaps(range.from(), range.to())).toList();
-    this.recent = new RowMerge(met, range.start(), range.reverse());
+  Overlay(List<ColumnRows> newestFirst, ScanRange range, RecordSource.Visitor visitor) {
+    this.recent = new RowMerge(newestFirst, range);
     this.range = range;
     this.visitor = visitor;
   }

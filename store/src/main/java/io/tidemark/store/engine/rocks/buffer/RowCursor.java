@@ -1,125 +1,61 @@
 package io.tidemark.store.engine.rocks.buffer;
 
-import com.google.common.primitives.Ints;
-import io.tidemark.store.data.ByteReader;
-import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.data.Halving;
+import io.tidemark.store.engine.ScanRange;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
 import java.util.Iterator;
 
-/** Walks {@link SortedRows}, copying a block at a time. Each row is valid until the next. */
-public final class RowCursor implements Tournament.Source {
-  private final ByteReader in = new ByteReader();
-  private final Iterator<MemorySegment> blocks;
+/**
+ * Walks one layer's rows in the order of a scan, from its start. It goes on to the end of the last
+ * table that the scan's range touches, so the caller must watch for the range's end.
+ */
+public final class RowCursor extends BufferedRow implements Tournament.Source {
+  private final MemorySegment rowMemory;
+  private final Iterator<TableRows> tables;
   private final boolean reverse;
+  private int[] addresses = {};
+  private int index;
 
-  /** In reverse, where the block's rows that are still to come begin. */
-  private int[] rowOffsets = {};
-
-  private int rowsLeft;
-  private int blockBytes;
-  private byte[] block = {};
-  private int keyOffset;
-  private int keyLength;
-  private int valueOffset;
-  private int valueLength;
-  private boolean valid;
-
-  /** Starts on the first row at or after a key, or in reverse on the last row before it. */
-  RowCursor(SortedRows rows, byte[] edge, boolean reverse) {
-    this.reverse = reverse;
-    this.blocks = rows.blocksFrom(edge, reverse).iterator();
-    do {
-      next();
-    } while (valid && (compareKey(edge) < 0) != reverse);
+  RowCursor(ColumnRows rows, ScanRange range) {
+    super(rows.memory());
+    this.rowMemory = rows.memory();
+    this.tables = rows.tablesIn(range).iterator();
+    this.reverse = range.reverse();
+    if (tables.hasNext()) {
+      addresses = tables.next().inKeyOrder(rowMemory);
+      int firstFromStart = Halving.firstMatch(addresses.length, at -> isFrom(at, range.start()));
+      moveTo(reverse ? firstFromStart - 1 : firstFromStart);
+    }
   }
 
   @Override
   public boolean isValid() {
-    return valid;
+    return index >= 0 && index < addresses.length;
   }
 
   @Override
   public void next() {
-    valid = (reverse ? rowsLeft > 0 : in.remaining() > 0) || loadBlock();
-    if (valid) {
-      if (reverse) {
-        int offset = rowOffsets[--rowsLeft];
-        in.reset(block, offset, blockBytes - offset);
-      }
-      readRow();
-    }
-  }
-
-  private void readRow() {
-    keyLength = in.getLength();
-    keyOffset = in.skip(keyLength);
-    valueLength = (int) in.getNumber() + KeyState.DELETED;
-    valueOffset = in.skip(Math.max(valueLength, 0));
-  }
-
-  int compareKey(byte[] key) {
-    return Arrays.compareUnsigned(block, keyOffset, keyOffset + keyLength, key, 0, key.length);
-  }
-
-  public boolean isDelete() {
-    return valueLength == KeyState.DELETED;
-  }
-
-  public byte[] copyKey() {
-    return Arrays.copyOfRange(block, keyOffset, keyOffset + keyLength);
-  }
-
-  public byte[] copyValue() {
-    return Arrays.copyOfRange(block, valueOffset, valueOffset + valueLength);
-  }
-
-  /** Holds the key and the value. */
-  @Override
-  public byte[] array() {
-    return block;
+    moveTo(reverse ? index - 1 : index + 1);
   }
 
   @Override
   public int keyOffset() {
-    return keyOffset;
+    return 0;
   }
 
-  @Override
-  public int keyLength() {
-    return keyLength;
+  private boolean isFrom(int at, byte[] key) {
+    load(addresses[at], false);
+    return compareKey(key) >= 0;
   }
 
-  public int valueOffset() {
-    return valueOffset;
-  }
-
-  public int valueLength() {
-    return valueLength;
-  }
-
-  private boolean loadBlock() {
-    if (!blocks.hasNext()) {
-      return false;
+  private void moveTo(int at) {
+    index = at;
+    if (!isValid() && tables.hasNext()) {
+      addresses = tables.next().inKeyOrder(rowMemory);
+      index = reverse ? addresses.length - 1 : 0;
     }
-    MemorySegment source = blocks.next();
-    int size = (int) source.byteSize();
-    if (block.length < size) {
-      block = new byte[size + size / 8];
+    if (isValid()) {
+      load(addresses[index], false);
     }
-    try {
-      MemorySegment.copy(source, ValueLayout.JAVA_BYTE, 0, block, 0, size);
-    } catch (IllegalStateException arenaClosed) {
-      throw Refusals.closed();
-    }
-    in.reset(block, 0, size);
-    blockBytes = size;
-    while (reverse && in.remaining() > 0) {
-      rowOffsets = Ints.ensureCapacity(rowOffsets, rowsLeft + 1, 128);
-      rowOffsets[rowsLeft++] = size - in.remaining();
-      readRow();
-    }
-    return true;
   }
 }

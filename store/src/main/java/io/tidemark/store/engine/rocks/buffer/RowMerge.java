@@ -1,28 +1,33 @@
 package io.tidemark.store.engine.rocks.buffer;
 
+import io.tidemark.store.engine.ScanRange;
 import java.util.List;
 
-/** Walks several {@link SortedRows} as one, giving only the newest row of each key. */
-public final class RowMerge {
+/** Walks the rows of several layers as one, giving only the newest row of each key. */
+final class RowMerge {
   private final Tournament<RowCursor> cursors;
 
-  /** Starts as each {@link RowCursor} does. */
-  RowMerge(List<SortedRows> newestFirst, byte[] edge, boolean reverse) {
+  /** Starts and ends as each {@link RowCursor} does. */
+  RowMerge(List<ColumnRows> newestFirst, ScanRange range) {
     cursors =
         new Tournament<>(
-            newestFirst.stream().map(rows -> new RowCursor(rows, edge, reverse)).toList(), reverse);
+            newestFirst.stream()
+                .map(rows -> new RowCursor(rows, range))
+                .filter(RowCursor::isValid)
+                .toList(),
+            range.reverse());
   }
 
-  public boolean isValid() {
+  boolean isValid() {
     return cursors.isValid();
   }
 
-  public RowCursor row() {
+  RowCursor row() {
     return cursors.winner();
   }
 
   /** Moves to the next key. */
-  public void next() {
+  void next() {
     do {
       cursors.next();
     } while (cursors.repeatsKey());

@@ -1,106 +1,90 @@
 package io.tidemark.store.engine.rocks.buffer;
 
-import io.tidemark.store.data.ByteWriter;
-import io.tidemark.store.engine.rocks.db.Column;
+import com.google.common.primitives.Ints;
+import io.tidemark.api.Bytes;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Puts and deletes of distinct keys in one column, in key order and never changed. They lie in
- * blocks outside the heap, which {@link RowCursor} reads.
- *
- * <pre>
- * row = sized key, (0 for a delete | the value's length + 1, the value)
- * </pre>
+ * All of one buffer's rows in one column, in key order, for its flush. This is the one time that
+ * most rows are sorted. It takes a table at a time, and 16 bytes of heap for each of its rows.
  */
-final class SortedRows {
-  /** A reader copies one block for each seek, and the heap holds a key for each. */
-  private static final int BLOCK_BYTES = 4096;
-
-  /** Procedures scan small tables, and a busy one has rows in every layer. */
-  private static final int SMALL_BLOCK_BYTES = 1024;
-
-  private final byte[] firstKey;
-  private final byte[][] lastKeys;
-  private final List<MemorySegment> blocks;
-  private final KeyFilter filter;
-
-  private SortedRows(Builder builder, KeyFilter filter) {
-    this.firstKey = builder.firstKey;
-    this.lastKeys = builder.lastKeys.toArray(byte[][]::new);
-    this.blocks = List.copyOf(builder.blocks);
-    this.filter = filter;
+public final class SortedRows {
+  /** Is shown whole rows, each of which is valid until the next. A key's oldest comes first. */
+  @FunctionalInterface
+  public interface Visitor<E extends Exception> {
+    void visit(BufferedRow row, boolean isNewestOfKey) throws E;
   }
 
-  boolean mayHold(long hash) {
-    return filter.mayHold(hash);
-  }
+  private final MemorySegment memory;
+  private final Map<Bytes, List<int[]>> tables = new TreeMap<>();
+  private BufferedRow row;
+  private BufferedRow following;
 
-  boolean overlaps(byte[] from, byte[] to) {
-    return Arrays.compareUnsigned(firstKey, to) < 0
-        && Arrays.compareUnsigned(from, lastKeys[lastKeys.length - 1]) <= 0;
-  }
+  /** The mean size of the rows that were shown last. */
+  private int rowBytes = BufferedRow.HEADER_BYTES;
 
-  /** The blocks that a scan meets from an edge on, in its order. */
-  List<MemorySegment> blocksFrom(byte[] edge, boolean reverse) {
-    int found = Arrays.binarySearch(lastKeys, edge, Arrays::compareUnsigned);
-    int index = found >= 0 ? found : -found - 1;
-    return reverse
-        ? blocks.subList(0, Math.min(index + 1, blocks.size())).reversed()
-        : blocks.subList(index, blocks.size());
-  }
-
-  /** Takes at least one row, in key order. */
-  static final class Builder {
-    private final WriteBuffer memory;
-    private final Column column;
-    private final ByteWriter block = new ByteWriter(2 * BLOCK_BYTES);
-    private final List<byte[]> lastKeys = new ArrayList<>();
-    private final List<MemorySegment> blocks = new ArrayList<>();
-    private long[] hashes = new long[64];
-    private int count;
-    private byte[] firstKey = {};
-    private byte[] lastKey = {};
-
-    public Builder(WriteBuffer memory, Column column) {
-      this.memory = memory;
-      this.column = column;
-    }
-
-    /**
-     * Begins a row, and returns where the caller must append the value.
-     *
-     * @param valueLength or {@link KeyState#DELETED}
-     */
-    ByteWriter add(byte[] key, long hash, int valueLength) {
-      if (block.size() >= (column == Column.SMALL ? SMALL_BLOCK_BYTES : BLOCK_BYTES)) {
-        endBlock();
+  SortedRows(MemorySegment memory, List<ColumnRows> oldestFirst) {
+    this.memory = memory;
+    this.row = new BufferedRow(memory);
+    this.following = new BufferedRow(memory);
+    for (ColumnRows layer : oldestFirst) {
+      for (TableRows table : layer.tables()) {
+        tables
+            .computeIfAbsent(Bytes.wrap(table.prefix()), _ -> new ArrayList<>())
+            .add(table.addresses());
       }
-      if (count == 0) {
-        firstKey = key;
-      } else if (count == hashes.length) {
-        hashes = Arrays.copyOf(hashes, 4 * count);
-      }
-      hashes[count++] = hash;
-      lastKey = key;
-      return block.putSized(key, 0, key.length).putNumber(valueLength - KeyState.DELETED);
     }
+  }
 
-    public SortedRows build() {
-      endBlock();
-      KeyFilter filter = new KeyFilter(count);
-      for (int i = 0; i < count; i++) {
-        filter.add(hashes[i]);
-      }
-      return new SortedRows(this, filter);
-    }
+  public boolean isEmpty() {
+    return tables.isEmpty();
+  }
 
-    private void endBlock() {
-      blocks.add(memory.store(column, block));
-      lastKeys.add(lastKey);
-      block.truncate(0);
+  public <E extends Exception> void forEach(Visitor<E> visitor) throws E {
+    for (Map.Entry<Bytes, List<int[]>> table : tables.entrySet()) {
+      int[] addresses = Ints.concat(table.getValue().toArray(int[][]::new));
+      visitTable(addresses, table.getKey().length(), visitor);
     }
+  }
+
+  private <E extends Exception> void visitTable(
+      int[] addresses, int prefixLength, Visitor<E> visitor) throws E {
+    KeySort sort = new KeySort(memory, addresses, prefixLength);
+    Prefetch prefetch = new Prefetch(memory);
+    int sorted = sort.advance(0);
+    row.load(addresses[0], true);
+    for (int from = 1; from < addresses.length; ) {
+      sorted = from < sorted ? sorted : sort.advance(sorted);
+      int to = Math.min(sorted, from + 2 * KeySort.STEP_ROWS);
+      prefetch.touch(addresses, from, to, rowBytes);
+      visitBefore(addresses, from, to, visitor);
+      from = to;
+    }
+    visitor.visit(row, true);
+  }
+
+  /**
+   * Shows the row before each of these, since only the next row tells whether one is the newest.
+   */
+  private <E extends Exception> void visitBefore(
+      int[] addresses, int from, int to, Visitor<E> visitor) throws E {
+    BufferedRow shown = row;
+    BufferedRow next = following;
+    long bytes = 0;
+    for (int i = from; i < to; i++) {
+      next.load(addresses[i], true);
+      visitor.visit(shown, !next.hasKeyOf(shown));
+      bytes += Math.min(next.sizeBytes(), RowMemory.PADDING_BYTES);
+      BufferedRow spent = shown;
+      shown = next;
+      next = spent;
+    }
+    rowBytes = BufferedRow.HEADER_BYTES + (int) (bytes / (to - from));
+    row = shown;
+    following = next;
   }
 }

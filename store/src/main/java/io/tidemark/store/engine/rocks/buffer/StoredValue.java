@@ -8,18 +8,9 @@ import io.tidemark.store.data.Versioned;
 public final class StoredValue {
   private StoredValue() {}
 
-  public static ByteWriter encode(KeyState write, ByteWriter out) {
-    out.truncate(0);
-    return append(write, out);
-  }
-
-  static int sizeOf(KeyState write) {
-    return ByteWriter.numberBytes(write.term) + ByteWriter.numberBytes(write.seqno) + write.length;
-  }
-
-  static ByteWriter append(KeyState write, ByteWriter out) {
-    out.putNumber(write.term).putNumber(write.seqno);
-    return out.put(write.array, write.offset, write.length);
+  /** Appends one of a table's states that is no delete. */
+  public static void append(TableWrites table, int state, ByteWriter out) {
+    table.appendValue(state, out.putNumber(table.term(state)).putNumber(table.seqno(state)));
   }
 
   public static void append(Versioned value, ByteWriter out) {

@@ -5,9 +5,6 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.RefCount;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -18,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Column#META} that go with them. One thread fills it, and then hands it to the flush.
  */
 public final class WriteBuffer {
-  /** Pieces of one size let the allocator reuse an earlier buffer's memory. */
-  private static final int SLAB_BYTES = 256 << 10;
+  /** What a layer keeps on the heap for each of its tables counts for this much. */
+  private static final int TABLE_BYTES = 1024;
 
   /** Every reader may have to look into each layer, so only this many are let pile up. */
   private static final int MOST_LAYERS = 64;
@@ -30,13 +27,11 @@ public final class WriteBuffer {
   /** What passes through RocksDB's own buffers is in memory three times, so it counts for more. */
   private static final int BATCHED_WEIGHT = 4;
 
-  private final Arena arena = Arena.ofShared();
+  private final RowMemory memory;
   private final RefCount references;
   private final long limitBytes;
   private final Map<Bytes, byte @Nullable []> meta = new TreeMap<>();
-  private MemorySegment slab = MemorySegment.NULL;
-  private int slabUsed;
-  private volatile long bytes;
+  private long tableBytes;
   private long batchedBytes;
   private int layers;
   private boolean written;
@@ -45,7 +40,8 @@ public final class WriteBuffer {
   private long firstNanos;
 
   /** Calls {@code unused} once the last holder has let go. */
-  public WriteBuffer(long limitBytes, Consumer<WriteBuffer> unused) {
+  WriteBuffer(RowMemory memory, long limitBytes, Consumer<WriteBuffer> unused) {
+    this.memory = memory;
     this.limitBytes = limitBytes;
     this.references = new RefCount(() -> unused.accept(this));
   }
@@ -54,13 +50,8 @@ public final class WriteBuffer {
     return references;
   }
 
-  /** Copies a block out of the heap. */
-  MemorySegment store(Column column, ByteWriter block) {
-    int size = block.size();
-    MemorySegment target = size > SLAB_BYTES / 8 ? allocate(size) : slice(size);
-    MemorySegment.copy(block.array(), 0, target, ValueLayout.JAVA_BYTE, 0, size);
-    batchedBytes += column.isIngested() ? 0 : size;
-    return target;
+  RowMemory memory() {
+    return memory;
   }
 
   /** Sets a record, or with null deletes it. */
@@ -79,9 +70,16 @@ public final class WriteBuffer {
         });
   }
 
-  /** Counts a write that has ended. */
-  void noteWrite(boolean madeLayer, long nowMillis) {
-    layers += madeLayer ? 1 : 0;
+  /**
+   * Counts a write that has ended.
+   *
+   * @param tables how many it has rows in. With none it makes no layer
+   * @param batched how many of its bytes will pass through RocksDB's own buffers
+   */
+  void noteWrite(int tables, long batched, long nowMillis) {
+    layers += tables > 0 ? 1 : 0;
+    tableBytes += (long) tables * TABLE_BYTES;
+    batchedBytes += batched;
     if (!written) {
       written = true;
       firstMillis = nowMillis;
@@ -102,7 +100,7 @@ public final class WriteBuffer {
   }
 
   public long bytes() {
-    return bytes;
+    return memory.bytes();
   }
 
   public long nanosSinceFirstWrite() {
@@ -111,27 +109,9 @@ public final class WriteBuffer {
 
   /** How near it is to the nearest of its limits, which is one. */
   public double fullness(long nowMillis) {
-    double space = (double) Math.max(bytes, BATCHED_WEIGHT * batchedBytes) / limitBytes;
+    double space =
+        (double) Math.max(bytes() + tableBytes, BATCHED_WEIGHT * batchedBytes) / limitBytes;
     double time = (double) Math.abs(nowMillis - firstMillis) / LONGEST_MILLIS;
     return written ? Math.max(Math.max(space, time), (double) layers / MOST_LAYERS) : 0;
-  }
-
-  public void free() {
-    arena.close();
-  }
-
-  private MemorySegment slice(int size) {
-    if (slabUsed + size > slab.byteSize()) {
-      slab = allocate(SLAB_BYTES);
-      slabUsed = 0;
-    }
-    slabUsed += size;
-    return slab.asSlice(slabUsed - size, size);
-  }
-
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes.
-  private MemorySegment allocate(int size) {
-    bytes += size;
-    return arena.allocate(size);
   }
 }

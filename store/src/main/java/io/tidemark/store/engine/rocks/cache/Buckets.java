@@ -48,7 +48,7 @@ final class Buckets {
   private static final int LONGEST_ENTRY = 200;
   private static final int MOST_DROPPED_ZEROS = 7;
   private static final int CODE_MASK = (1 << KeyPrefixes.CODE_BITS) - 1;
-  private static final int CACHE_LINE_BYTES = 64;
+
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -185,20 +185,23 @@ final class Buckets {
     return passes;
   }
 
-  /** Reads from the bucket's first two cache lines. The result means nothing. */
-  int touchStart(long bucket) {
-    return unsigned(bucket) + unsigned(bucket + CACHE_LINE_BYTES);
+  /** Reads at each offset, and {@code reach} bytes after it. The result means nothing. */
+  int touch(long[] offsets, int count, int reach) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += unsigned(offsets[i]) + unsigned(offsets[i] + reach);
+    }
+    return sum;
   }
 
-  /** Reads from where the key's entry probably is. It needs no lock. The result means nothing. */
-  int touchEntry(long bucket, long hash) {
+  /** Where the key's entry probably is, or will be. It needs no lock. */
+  long likelyEntry(long bucket, long hash) {
     int count = count(bucket);
     int at = slotAt(count);
     for (int index = 0; index < count && unsigned(bucket + slotAt(index)) != tagOf(hash); index++) {
       at += length(bucket, index);
     }
-    long entry = bucket + Math.min(at, FILTER_AT);
-    return unsigned(entry) + unsigned(entry + CACHE_LINE_BYTES / 2);
+    return bucket + Math.min(at, FILTER_AT);
   }
 
   private boolean hasKey(long entry, byte[] key) {

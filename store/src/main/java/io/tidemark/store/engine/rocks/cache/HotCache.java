@@ -4,15 +4,14 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Refusals;
-import io.tidemark.store.engine.rocks.buffer.KeyChange;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
+import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.Platform;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.StampedLock;
@@ -39,6 +38,8 @@ public final class HotCache implements AutoCloseable {
   public static final Versioned ABSENT = new Versioned(0, 0, new byte[0]);
 
   private static final int STRIPES = 256;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCHED_KEYS = 64;
   private static final int PAGE_BYTES = 4096;
   private static final long MOST_FIRST_BYTES = 256 << 20;
 
@@ -46,6 +47,7 @@ public final class HotCache implements AutoCloseable {
   private static final int ROOMY_BUCKET_BYTES = Buckets.BYTES / 5;
 
   private final ByteWriter value = new ByteWriter(4096);
+  private final long[] prefetched = new long[PREFETCHED_KEYS];
   private final Arena arena = Arena.ofShared();
   private final ExecutorService grower = EngineThreads.named("cache-grow-", 1);
   private final StampedLock[] locks = new StampedLock[STRIPES];
@@ -166,26 +168,12 @@ public final class HotCache implements AutoCloseable {
     }
   }
 
-  /**
-   * Starts fetching the keys' entries from memory. Tight loops overlap the waits, which would
-   * otherwise be most of what a put costs. Only the drain thread calls it.
-   */
-  public void prefetch(List<KeyChange> changes) {
-    int sum = 0;
-    for (KeyChange change : changes) {
-      sum += buckets.touchStart(bucketOf(change.hash));
-    }
-    for (KeyChange change : changes) {
-      sum += buckets.touchEntry(bucketOf(change.hash), change.hash);
-    }
-    prefetchSink += sum;
-  }
-
-  /** Writes through changes that have been prefetched. */
-  public void putAll(List<KeyChange> changes) {
-    for (KeyChange change : changes) {
-      int length = change.last.isDelete() ? 0 : StoredValue.encode(change.last, value).size();
-      put(change.key, change.hash, value.array(), length);
+  /** Writes the last state of each of a table's keys through. Only the drain thread calls it. */
+  public void putAll(TableWrites table) {
+    for (int from = 0; from < table.keyCount(); from += PREFETCHED_KEYS) {
+      int to = Math.min(from + PREFETCHED_KEYS, table.keyCount());
+      prefetch(table, from, to);
+      putEach(table, from, to);
     }
   }
 
@@ -224,6 +212,32 @@ public final class HotCache implements AutoCloseable {
     grower.shutdownNow();
     grower.close();
     arena.close();
+  }
+
+  /**
+   * Loops without branches overlap the waits for memory, which would otherwise be most of what a
+   * put costs.
+   */
+  private void prefetch(TableWrites table, int from, int to) {
+    int count = to - from;
+    for (int i = 0; i < count; i++) {
+      prefetched[i] = bucketOf(table.hash(from + i));
+    }
+    prefetchSink += buckets.touch(prefetched, count, CACHE_LINE_BYTES);
+    for (int i = 0; i < count; i++) {
+      prefetched[i] = buckets.likelyEntry(prefetched[i], table.hash(from + i));
+    }
+    prefetchSink += buckets.touch(prefetched, count, CACHE_LINE_BYTES / 2);
+  }
+
+  private void putEach(TableWrites table, int from, int to) {
+    for (int key = from; key < to; key++) {
+      value.truncate(0);
+      if (!table.isDelete(table.lastState(key))) {
+        StoredValue.append(table, table.lastState(key), value);
+      }
+      put(table.copyKey(key), table.hash(key), value.array(), value.size());
+    }
   }
 
   private @Nullable Versioned lookUp(byte[] key, long hash, long viewSeqno) {

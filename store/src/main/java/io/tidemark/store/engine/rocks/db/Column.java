@@ -5,9 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.store.data.Family;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** The kinds of record. All but one are column families of RocksDB. */
+/** The kinds of record. Each is a column family of RocksDB. */
 public enum Column {
   /** The position, the list of undo runs, the segments and the frontiers. */
   META("default"),
@@ -23,8 +22,6 @@ public enum Column {
   UNDATED("undated"),
   /** Keys that procedures remember for a while. An old generation's files are dropped whole. */
   REMEMBERED("remembered"),
-  /** Undo runs of single writes. They stay in memory until a flush merges them. */
-  YOUNG_UNDO("young-undo"),
   /** Merged undo runs. Keys only ascend, so files are never rewritten and are dropped whole. */
   UNDO("undo");
 
@@ -55,11 +52,7 @@ public enum Column {
   }
 
   public static List<Column> stored() {
-    return Stream.of(values()).filter(Column::isStored).toList();
-  }
-
-  public boolean isStored() {
-    return this != YOUNG_UNDO;
+    return List.of(values());
   }
 
   /** Whether its rows are so many that a flush writes their file itself. */

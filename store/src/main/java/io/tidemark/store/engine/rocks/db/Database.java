@@ -175,8 +175,14 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** Makes one atomic write. One thread at a time may call it. */
+  /** Makes one atomic write. One thread at a time may call this or the next two. */
   public void write(Consumer<AtomicWrites> gather) {
+    gather(gather);
+    writeGathered();
+  }
+
+  /** Gathers a write, which waits until the next one is gathered. */
+  public void gather(Consumer<AtomicWrites> gather) {
     batch.clear();
     gather.accept(
         new AtomicWrites() {
@@ -190,6 +196,10 @@ public final class Database implements AutoCloseable {
             run(_ -> batch.delete(handle(column), key));
           }
         });
+  }
+
+  /** Makes the write that was gathered last. After a failure it can be made again. */
+  public void writeGathered() {
     run(db -> db.write(unlogged, batch));
   }
 

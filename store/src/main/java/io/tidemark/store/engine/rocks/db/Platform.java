@@ -30,6 +30,8 @@ public final class Platform {
   private static final int M_TRIM_THRESHOLD = -1;
   private static final int M_MMAP_THRESHOLD = -3;
 
+  private static final int MADV_HUGEPAGE = 14;
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final long ROOMY_BYTES = 8L << 30;
 
   private static boolean prepared;
@@ -89,6 +91,21 @@ public final class Platform {
     return memory
         .reinterpret(bytes + alignment, arena, all -> call("free", free, all))
         .asSlice(Math.floorMod(-memory.address(), alignment), bytes);
+  }
+
+  /**
+   * The same in huge pages, where the kernel offers them. Their first touch costs a tenth as much
+   * for each byte, and a read from a random place about half.
+   */
+  public static MemorySegment inHugePages(long bytes, Arena arena) {
+    MemorySegment memory = untouched(bytes, HUGE_PAGE_BYTES, arena);
+    if (Libc.has("madvise")) {
+      var advice =
+          FunctionDescriptor.ofVoid(
+              ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
+      call("madvise", advice, memory, bytes, MADV_HUGEPAGE);
+    }
+    return memory;
   }
 
   private static Object call(String function, FunctionDescriptor type, Object... arguments) {

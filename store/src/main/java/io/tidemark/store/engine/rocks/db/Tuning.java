@@ -162,7 +162,7 @@ public final class Tuning implements AutoCloseable {
             .setTtl(0)
             .setPeriodicCompactionSeconds(0);
     return switch (column) {
-      case META, YOUNG_UNDO ->
+      case META ->
           options
               .setCompressionType(CompressionType.NO_COMPRESSION)
               .setLevel0FileNumCompactionTrigger(4)
@@ -170,7 +170,9 @@ public final class Tuning implements AutoCloseable {
       case SMALL -> options.setTableFormatConfig(filteredTable(4096));
       case REQUESTS -> tiered(options, 100).setTableFormatConfig(filteredTable(4096));
       case RECORD -> options.setNumLevels(2).setTableFormatConfig(table(16 << 10));
-      case DATED -> hashes(options).setLevel0FileNumCompactionTrigger(4);
+      // A merge rewrites the newest file below, which new IDs overlap only at its end.
+      case DATED ->
+          hashes(options).setLevel0FileNumCompactionTrigger(4).setTargetFileSizeBase(8 * MIB);
       case UNDATED -> hashes(tiered(options, 1000));
       case REMEMBERED ->
           options

@@ -2,8 +2,7 @@ package io.tidemark.store.engine.rocks.flush;
 
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Horizon;
-import io.tidemark.store.engine.rocks.buffer.RowCursor;
-import io.tidemark.store.engine.rocks.buffer.RowMerge;
+import io.tidemark.store.engine.rocks.buffer.SortedRows;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
@@ -12,14 +11,16 @@ import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.record.RecordSegment;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
+import io.tidemark.store.engine.rocks.record.SegmentTally;
 import io.tidemark.store.engine.rocks.undo.UndoMerge;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one buffer durable. Columns with many rows are merged into {@link StagedFiles}. The rest,
+ * Makes one buffer durable. Columns with many rows are sorted into {@link StagedFiles}. The rest,
  * which are large values, undo blocks and the position, go to RocksDB as one write, whose own flush
  * commits the whole. A step that fails may be run again.
  */
@@ -31,7 +32,8 @@ final class Flush {
   private final ReadState sealed;
   private final StateHeader head;
   private final Pace pace;
-  private final List<UndoRun> merged = new ArrayList<>();
+  private @Nullable UndoRun merged;
+  private @Nullable RecordSegment grownSegment;
   private @Nullable StagedFiles files;
   private boolean written;
   private volatile boolean done;
@@ -62,8 +64,8 @@ final class Flush {
     return head;
   }
 
-  /** The runs that have taken the place of the young ones up to the head. */
-  List<UndoRun> mergedRuns() {
+  /** The run that has taken the place of the young ones up to the head, if there were any. */
+  @Nullable UndoRun mergedRun() {
     return merged;
   }
 
@@ -72,17 +74,19 @@ final class Flush {
   }
 
   void run() {
-    StagedFiles staged = files != null ? files : stage();
-    files = staged;
+    if (files == null) {
+      database.gather(this::stage);
+    }
+    StagedFiles staged = Objects.requireNonNull(files);
     if (!written) {
-      database.write(writes -> gather(staged, writes));
+      database.writeGathered();
       written = true;
     }
     database.flush();
     staged.deleteOthers(database.folder());
     staged.ingest(database);
-    if (staged.segment() != null) {
-      segments.flushed(staged.segment());
+    if (grownSegment != null) {
+      segments.flushed(grownSegment);
     }
   }
 
@@ -98,27 +102,58 @@ final class Flush {
     buffer.references().release();
   }
 
-  private StagedFiles stage() {
-    RecordSegment segment = segments.next(number, Horizon.read(sealed::get).period());
-    return StagedFiles.write(database, number, segment, sealed.layers(), pace);
-  }
-
-  private void gather(StagedFiles staged, AtomicWrites writes) {
-    ByteWriter value = new ByteWriter(4096);
-    for (RowMerge rows = sealed.layers().merge(Column.LARGE); rows.isValid(); rows.next()) {
-      RowCursor row = rows.row();
-      if (row.isDelete()) {
-        writes.delete(Column.LARGE, row.copyKey());
-      } else {
-        value.truncate(0);
-        value.put(row.array(), row.valueOffset(), row.valueLength());
-        writes.put(Column.LARGE, row.copyKey(), value);
-      }
-    }
-    merged.clear();
-    merged.addAll(UndoMerge.mergeYoung(sealed, sealed.runs(), writes));
+  /** Sorts each column once, for its file or for the write, and for the undo run. */
+  private void stage(AtomicWrites writes) {
+    UndoMerge undo = new UndoMerge(sealed.runs(), writes);
+    var segment = new SegmentTally(segments.next(number, Horizon.read(sealed::get).period()));
+    StagedFiles staged =
+        StagedFiles.write(
+            database,
+            number,
+            newFile -> {
+              for (Column column : Column.values()) {
+                stage(column, newFile, writes, undo, segment);
+              }
+            });
+    merged = undo.finish();
+    grownSegment = segment.finish(writes);
     buffer.copyMeta(writes);
     staged.put(writes);
     head.put(writes);
+    files = staged;
+  }
+
+  private void stage(
+      Column column,
+      Function<Column, Path> newFile,
+      AtomicWrites writes,
+      UndoMerge undo,
+      SegmentTally segment) {
+    SortedRows rows = sealed.layers().sorted(buffer, column);
+    if (rows.isEmpty()) {
+      return;
+    }
+    if (column == Column.RECORD) {
+      new TableFile(database, column, segment.prefix(), pace)
+          .write(newFile.apply(column), rows, segment::add);
+    } else if (column.isIngested()) {
+      new TableFile(database, column, new byte[0], pace)
+          .write(newFile.apply(column), rows, undo::add);
+    } else {
+      ByteWriter value = new ByteWriter(4096);
+      rows.forEach(
+          (row, isNewestOfKey) -> {
+            undo.add(row);
+            if (isNewestOfKey && row.isDelete()) {
+              writes.delete(column, row.copyKey());
+            } else if (isNewestOfKey) {
+              value.truncate(0);
+              writes.put(
+                  column,
+                  row.copyKey(),
+                  value.put(row.array(), row.keyLength(), row.valueLength()));
+            }
+          });
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.flush;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.rocks.buffer.BufferPool;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -13,8 +14,6 @@ import io.tidemark.store.engine.rocks.read.ReadStates;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,13 +30,13 @@ public final class Flusher implements AutoCloseable {
   private record Running(Flush flush, Future<?> end) {}
 
   private final ExecutorService thread = EngineThreads.named("flush-", 1);
-  private final Set<WriteBuffer> allocated = ConcurrentHashMap.newKeySet();
+
   private final Database database;
   private final ReadStates states;
   private final RecordSegments segments;
   private final Supplier<StateHeader> written;
   private final InstantSource clock;
-  private final long bufferBytes;
+  private final BufferPool buffers;
 
   private WriteBuffer open;
   private @Nullable Running running;
@@ -72,10 +71,10 @@ public final class Flusher implements AutoCloseable {
     this.segments = segments;
     this.written = written;
     this.clock = clock;
-    this.bufferBytes = bufferBytes;
+    this.buffers = new BufferPool(bufferBytes);
     this.durable = written.get();
     this.reached = ReachFile.settle(database, durable.position());
-    this.open = newBuffer();
+    this.open = buffers.take(this::freeLater);
   }
 
   public TxId flushed() {
@@ -89,15 +88,12 @@ public final class Flusher implements AutoCloseable {
 
   /** The memory of all buffers, including flushed ones that a view still reads. */
   public long bytes() {
-    return allocated.stream().mapToLong(WriteBuffer::bytes).sum();
+    return buffers.residentBytes();
   }
 
   /** About how much disk it would take to make all that was written durable. */
   public long unflushedBytes() {
-    return allocated.stream()
-        .filter(buffer -> !buffer.isFlushed())
-        .mapToLong(WriteBuffer::bytes)
-        .sum();
+    return buffers.unflushedBytes();
   }
 
   /** The buffer to write to. Waits if both are full. */
@@ -168,13 +164,13 @@ public final class Flusher implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
-    allocated.forEach(this::free);
+    buffers.close();
   }
 
   private void seal() {
     finish();
     start(new Flush(database, segments, ++number, open, states.retain(), written.get()));
-    open = newBuffer();
+    open = buffers.take(this::freeLater);
     fullAt = 1;
   }
 
@@ -189,7 +185,7 @@ public final class Flusher implements AutoCloseable {
       flush.run();
       reached = ReachFile.settle(database, flush.head().position());
       unfinished = null;
-      states.flushed(flush.buffer(), flush.head().position(), flush.mergedRuns());
+      states.flushed(flush.buffer(), flush.head().position(), flush.mergedRun());
       durable = flush.head();
       flush.end();
     }
@@ -214,23 +210,12 @@ public final class Flusher implements AutoCloseable {
     }
   }
 
-  private WriteBuffer newBuffer() {
-    WriteBuffer buffer = new WriteBuffer(bufferBytes, this::freeLater);
-    allocated.add(buffer);
-    return buffer;
-  }
-
   /** Freeing waits for every running thread, which the last reader should not have to do. */
   private void freeLater(WriteBuffer buffer) {
     try {
-      thread.execute(() -> free(buffer));
+      thread.execute(() -> buffers.giveBack(buffer));
     } catch (RejectedExecutionException closed) {
       // Closing frees them all.
     }
-  }
-
-  private void free(WriteBuffer buffer) {
-    allocated.remove(buffer);
-    buffer.free();
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
-import io.tidemark.store.engine.rocks.buffer.Layers;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.DataFiles;
@@ -14,16 +13,16 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.files.StateFolder;
-import io.tidemark.store.engine.rocks.record.RecordSegment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The table files of one flush, on their way into RocksDB, which ingests one column at a time.
@@ -31,17 +30,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the files are durable before the record that names them, which is flushed with the
  * position, and they stay until a later flush has replaced that record. So a start after a crash
  * ingests them all again. That does no harm, because RocksDB holds nothing newer.
- *
- * @param segment as it is with this flush's appended rows, if it has any and is still running
  */
-public record StagedFiles(long number, List<Column> columns, @Nullable RecordSegment segment) {
+public record StagedFiles(long number, List<Column> columns) {
   private static final String PREFIX = "staged-";
   private static final Pattern NAME = Pattern.compile(PREFIX + "\\d+-\\w+");
 
   /** Finishes the last flush, and returns its number. */
   public static long recover(Database database) {
     byte[] record = database.live().get(Column.META, MetaKey.STAGED_FILES.key());
-    StagedFiles last = record == null ? new StagedFiles(0, List.of(), null) : decode(record);
+    StagedFiles last = record == null ? new StagedFiles(0, List.of()) : decode(record);
     last.deleteOthers(database.folder());
     // Ingesting gives a file a new checksum, of whatever it holds by now.
     for (Column column : last.columns) {
@@ -51,35 +48,19 @@ public record StagedFiles(long number, List<Column> columns, @Nullable RecordSeg
     return last.number;
   }
 
-  /** Writes and syncs a file for each ingested column that has rows. */
+  /** Has a writer write and sync its files. It asks the function for the path of each column's. */
   static StagedFiles write(
-      Database database, long number, RecordSegment segment, Layers layers, Pace pace) {
+      Database database, long number, Consumer<Function<Column, Path>> writer) {
     List<Column> columns = new ArrayList<>();
-    StagedFiles files = new StagedFiles(number, columns, null);
-    RecordSegment grown = null;
+    StagedFiles files = new StagedFiles(number, columns);
     try {
-      for (Column column : Column.values()) {
-        if (column.isIngested() && layers.merge(column).isValid()) {
-          columns.add(column);
-          Path path = files.path(database.folder(), column);
-          if (column == Column.RECORD) {
-            grown =
-                DataFiles.writeChecked(
-                    path,
-                    () -> TableFile.append(database, segment, path, layers.merge(column), pace));
-          } else {
-            var _ =
-                DataFiles.writeChecked(
-                    path,
-                    () -> {
-                      TableFile.write(database, column, path, layers.merge(column), pace);
-                      return path;
-                    });
-          }
-        }
-      }
+      writer.accept(
+          column -> {
+            columns.add(column);
+            return files.path(database.folder(), column);
+          });
       StateFolder.sync(database.folder());
-      return new StagedFiles(number, columns, grown);
+      return files;
     } catch (IOException e) {
       throw EngineFailures.of(e, database.folder());
     } catch (EngineException e) {
@@ -93,9 +74,6 @@ public record StagedFiles(long number, List<Column> columns, @Nullable RecordSeg
     ByteWriter out = new ByteWriter(16).putNumber(number).putNumber(columns.size());
     columns.forEach(column -> out.putSized(column.storedName(), 0, column.storedName().length));
     writes.put(Column.META, MetaKey.STAGED_FILES.key(), out);
-    if (segment != null) {
-      segment.put(writes);
-    }
   }
 
   /**
@@ -115,7 +93,7 @@ public record StagedFiles(long number, List<Column> columns, @Nullable RecordSeg
       database.ingest(column, link);
     }
     if (!columns.isEmpty()) {
-      database.write(new StagedFiles(number, List.of(), null)::put);
+      database.write(new StagedFiles(number, List.of())::put);
     }
   }
 
@@ -143,7 +121,6 @@ public record StagedFiles(long number, List<Column> columns, @Nullable RecordSeg
     int count = in.getLength();
     return new StagedFiles(
         number,
-        Stream.generate(() -> Column.named(in.getBytes(in.getLength()))).limit(count).toList(),
-        null);
+        Stream.generate(() -> Column.named(in.getBytes(in.getLength()))).limit(count).toList());
   }
 }

@@ -1,16 +1,14 @@
 package io.tidemark.store.engine.rocks.flush;
 
 import com.google.common.primitives.Bytes;
-import io.tidemark.store.data.Stamp;
-import io.tidemark.store.engine.rocks.buffer.RowCursor;
-import io.tidemark.store.engine.rocks.buffer.RowMerge;
+import io.tidemark.store.engine.rocks.buffer.BufferedRow;
+import io.tidemark.store.engine.rocks.buffer.SortedRows;
 import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.record.RecordSegment;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.DirectSlice;
@@ -24,63 +22,58 @@ final class TableFile {
 
   private static final byte[] NO_PREFIX = {};
 
-  private TableFile() {}
+  private final Database database;
+  private final Column column;
+  private final byte[] prefix;
+  private final Pace pace;
+  private boolean isRewritten;
 
-  /** Writes at least one row, and syncs the file. */
-  static void write(Database database, Column column, Path path, RowMerge rows, Pace pace) {
-    write(database, column, path, NO_PREFIX, rows, row -> pace.advance(sizeOf(row)));
+  /** Each key gets the prefix, of up to eight bytes. */
+  TableFile(Database database, Column column, byte[] prefix, Pace pace) {
+    this.database = database;
+    this.column = column;
+    this.prefix = prefix;
+    this.pace = pace;
   }
 
-  /** Likewise writes appended rows into a segment, and returns the segment with them. */
-  static RecordSegment append(
-      Database database, RecordSegment segment, Path path, RowMerge rows, Pace pace) {
-    var stamps = new LongSummaryStatistics();
-    var bytes = new LongSummaryStatistics();
-    write(
-        database,
-        Column.RECORD,
-        path,
-        segment.prefix(),
-        rows,
-        row -> {
-          stamps.accept(Stamp.seqno(row.array(), row.keyOffset() + row.keyLength()));
-          bytes.accept(sizeOf(row));
-          pace.advance(sizeOf(row));
-        });
-    return segment.with(stamps.getMin(), stamps.getMax(), bytes.getSum());
+  /**
+   * Writes each key's newest row, syncs the file and reads it back. The observer is shown every row
+   * once, even if the file has to be written again.
+   */
+  void write(Path path, SortedRows rows, Consumer<BufferedRow> observer) {
+    var _ =
+        DataFiles.writeChecked(
+            path,
+            () -> {
+              database.run(_ -> writeOnce(path, rows, isRewritten ? _ -> {} : observer));
+              isRewritten = true;
+              return path;
+            });
   }
 
-  private static void write(
-      Database database,
-      Column column,
-      Path path,
-      byte[] prefix,
-      RowMerge rows,
-      Consumer<RowCursor> written) {
-    database.run(
-        _ -> {
-          try (SstFileWriter file = database.newFileWriter(column);
-              Slot key = new Slot(prefix);
-              Slot value = new Slot(NO_PREFIX)) {
-            file.open(path.toString());
-            if (prefix.length > 0) {
-              // Makes all files with this prefix overlap, or RocksDB would never merge them.
-              file.delete(prefix);
+  private void writeOnce(Path path, SortedRows rows, Consumer<BufferedRow> observer)
+      throws RocksDBException {
+    try (SstFileWriter file = database.newFileWriter(column);
+        Slot key = new Slot(prefix);
+        Slot value = new Slot(NO_PREFIX)) {
+      file.open(path.toString());
+      if (prefix.length > 0) {
+        // Makes all files with this prefix overlap, or RocksDB would never merge them.
+        file.delete(prefix);
+      }
+      rows.forEach(
+          (row, isNewestOfKey) -> {
+            observer.accept(row);
+            pace.advance(row.sizeBytes());
+            if (isNewestOfKey) {
+              add(row, key, value, file);
             }
-            for (; rows.isValid(); rows.next()) {
-              add(prefix, rows.row(), key, value, file);
-              written.accept(rows.row());
-            }
-            file.finish();
-          }
-        });
+          });
+      file.finish();
+    }
   }
 
-  private static int sizeOf(RowCursor row) {
-    return row.keyLength() + row.valueLength();
-  }
-
-  private static void add(byte[] prefix, RowCursor row, Slot key, Slot value, SstFileWriter file)
+  private void add(BufferedRow row, Slot key, Slot value, SstFileWriter file)
       throws RocksDBException {
     if (row.isDelete()) {
       file.delete(row.copyKey());
@@ -88,8 +81,8 @@ final class TableFile {
       file.put(Bytes.concat(prefix, row.copyKey()), row.copyValue());
     } else {
       file.put(
-          key.fill(row.array(), row.keyOffset(), row.keyLength()),
-          value.fill(row.array(), row.valueOffset(), row.valueLength()));
+          key.fill(row.array(), 0, row.keyLength()),
+          value.fill(row.array(), row.keyLength(), row.valueLength()));
     }
   }
 

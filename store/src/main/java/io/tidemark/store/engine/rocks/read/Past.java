@@ -5,6 +5,10 @@ import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.rocks.buffer.BufferedRow;
+import io.tidemark.store.engine.rocks.buffer.Layer;
+import io.tidemark.store.engine.rocks.buffer.RowCursor;
+import io.tidemark.store.engine.rocks.undo.RowHistory;
 import io.tidemark.store.engine.rocks.undo.UndoBlock;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayDeque;
@@ -123,7 +127,21 @@ final class Past {
   /** The one block of a band that can hold a key's state at a sequence number. */
   private UndoBlock blockOf(UndoRun run, int band, byte[] key, long atSeqno) {
     UndoBlock block = new UndoBlock();
-    if (run.changes(UndoRun.spaceBit(key), band)) {
+    if (!run.changes(UndoRun.spaceBit(key), band)) {
+      return block;
+    }
+    if (run.young()) {
+      state.readLayerOf(
+          run,
+          layer -> {
+            BufferedRow row = layer.find(key);
+            if (row != null) {
+              byte[] bytes = RowHistory.blockAt(row, atSeqno);
+              state.work().undoBytes.add(bytes.length);
+              block.open(bytes);
+            }
+          });
+    } else {
       run.scan(
           state,
           band,
@@ -172,7 +190,21 @@ final class Past {
     return needed.reversed();
   }
 
+  private void collectYoung(Layer layer, ScanSlice slice) {
+    UndoBlock block = new UndoBlock();
+    boolean reverse = slice.covers().reverse();
+    for (RowCursor row = layer.cursor(slice.covers());
+        row != null && row.isValid() && (row.compareKey(slice.covers().end()) < 0) != reverse;
+        row.next()) {
+      collect(block, RowHistory.blockAt(row, seqno), slice);
+    }
+  }
+
   private void collect(UndoRun run, int band, ScanSlice slice) {
+    if (run.young()) {
+      state.readLayerOf(run, layer -> collectYoung(layer, slice));
+      return;
+    }
     UndoBlock block = new UndoBlock();
     byte[] start = slice.covers().start();
     boolean reverse = slice.covers().reverse();

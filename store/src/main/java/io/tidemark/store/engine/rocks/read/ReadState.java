@@ -7,8 +7,9 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.rocks.buffer.BufferedRow;
+import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.buffer.Layers;
-import io.tidemark.store.engine.rocks.buffer.RowCursor;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
 import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.db.Column;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -155,6 +157,16 @@ public final class ReadState implements RecordSource {
     }
   }
 
+  /** Shows the layer that holds a young run, whose rows may be read only during the call. */
+  void readLayerOf(UndoRun young, Consumer<Layer> reader) {
+    retainForRead();
+    try {
+      reader.accept(layers.endingAt(young.last().seqno()));
+    } finally {
+      release();
+    }
+  }
+
   boolean takes(Shortcut shortcut) {
     return shared.shortcuts.contains(shortcut);
   }
@@ -210,7 +222,7 @@ public final class ReadState implements RecordSource {
   private byte @Nullable [] read(Column column, byte[] key) {
     retainForRead();
     try {
-      RowCursor recent = layers.find(column, key);
+      BufferedRow recent = layers.find(column, key);
       if (recent == null) {
         return column == Column.RECORD ? segments.get(snapshot, key) : snapshot.get(column, key);
       }

@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Publishes a new {@link ReadState} after each write and each flush, which may race. */
 public final class ReadStates {
@@ -82,14 +83,14 @@ public final class ReadStates {
   }
 
   /** Reads from RocksDB what a buffer held. */
-  public synchronized void flushed(WriteBuffer buffer, TxId position, List<UndoRun> mergedRuns) {
+  public synchronized void flushed(WriteBuffer buffer, TxId position, @Nullable UndoRun merged) {
     ReadState.Stored before = stored;
     long seqno = position.seqno();
     stored = ReadState.Stored.of(database, before.segments(), seqno);
     superseded.add(before);
     List<UndoRun> runs =
         Stream.concat(
-                mergedRuns.stream(),
+                Stream.ofNullable(merged),
                 current.runs().stream().filter(run -> !run.young() || run.last().seqno() > seqno))
             .sorted(Comparator.comparing(UndoRun::last))
             .toList();

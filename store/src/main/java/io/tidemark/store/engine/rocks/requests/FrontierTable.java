@@ -15,7 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class FrontierTable {
   /** The greatest tails under a prefix that ends in a key's first slash. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and a wrapper is a cache miss.
-  record Frontier(byte[] prefix, byte[] afterFirstSlash, byte[] afterSecondSlash) {}
+  record Frontier(byte[] prefix, byte[] afterFirstSlash, byte[] afterSecondSlash) {
+    /** The frontier of a prefix that has no key yet. */
+    static Frontier first(byte[] prefix) {
+      return new Frontier(prefix, new byte[0], new byte[0]);
+    }
+
+    boolean isExceededBy(byte[] key) {
+      return exceeds(key, prefix.length, afterFirstSlash)
+          || exceeds(key, afterSlash(key, prefix.length), afterSecondSlash);
+    }
+  }
 
   private static final int MOST_PREFIXES = 4096;
   private static final int SLOTS = 2 * MOST_PREFIXES;
@@ -53,10 +63,7 @@ final class FrontierTable {
       return false;
     }
     Frontier frontier = get(key, first);
-    return frontier == null
-        ? !closed
-        : exceeds(key, first, frontier.afterFirstSlash)
-            || exceeds(key, afterSlash(key, first), frontier.afterSecondSlash);
+    return frontier == null ? !closed : frontier.isExceededBy(key);
   }
 
   @Nullable Frontier get(byte[] key, int prefixLength) {

@@ -6,15 +6,15 @@ import static io.tidemark.store.engine.rocks.requests.FrontierTable.exceeds;
 import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
-import io.tidemark.store.data.Family;
-import io.tidemark.store.engine.rocks.buffer.KeyChange;
+import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.requests.FrontierTable.Frontier;
 import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Proves most new keys of the insert-once families absent without a look at any file, because such
@@ -31,9 +31,6 @@ public final class Frontiers {
   private final FrontierTable table = new FrontierTable();
   private final RecentRequests recentRequests;
   private final UndatedFilter undated;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
-  private boolean prefetchSink;
 
   public Frontiers(RecordReader stored, UndatedFilter undated) {
     this.undated = undated;
@@ -67,74 +64,60 @@ public final class Frontiers {
   }
 
   /**
-   * Raises the frontiers over sorted changes, and gathers them for the same write. If that write
+   * Raises the frontiers over a table's keys, and gathers them for the same write. If that write
    * fails, they are merely higher than they need be.
    */
-  public void raise(List<KeyChange> sorted, AtomicWrites writes) {
-    prefetch(sorted);
-    boolean anyDated = false;
-    for (KeyChange change : sorted) {
-      if (Column.ofKey(change.key) == Column.DATED) {
-        recentRequests.add(change.key);
-        anyDated = true;
-      } else if (Column.ofKey(change.key) == Column.UNDATED) {
-        undated.add(change.hash);
-      }
-    }
-    if (anyDated) {
-      recentRequests.put(writes);
-    }
-    List<KeyChange> greatestFirst = sorted.reversed();
-    int at = 0;
-    while (at < sorted.size()) {
-      byte[] key = greatestFirst.get(at).key;
-      Column column = Column.ofKey(key);
-      int first =
-          column == Column.REQUESTS || column == Column.APPEND
-              ? FrontierTable.prefixLength(key)
-              : 0;
-      int end = at + 1;
-      if (first > 0) {
-        while (end < sorted.size() && sharePrefix(greatestFirst.get(end).key, key, first)) {
-          end++;
+  public void raise(TableWrites keys, AtomicWrites writes) {
+    switch (keys.column()) {
+      case DATED -> {
+        for (int key = 0; key < keys.keyCount(); key++) {
+          recentRequests.add(keys.copyKey(key), keys.hash(key));
         }
-        List<KeyChange> changes = greatestFirst.subList(at, end);
-        raise(Arrays.copyOf(key, first), changes, writes);
+        recentRequests.put(writes);
       }
-      at = end;
+      case UNDATED -> undated.addAll(keys);
+      case REQUESTS, APPEND -> raiseOwners(keys, writes);
+      default -> {}
     }
   }
 
-  /** Asks the filters in a tight loop, so that the waits for their memory overlap. */
-  private void prefetch(List<KeyChange> changes) {
-    boolean any = false;
-    for (KeyChange change : changes) {
-      if (change.key[0] == Family.DATED.code()) {
-        any |= recentRequests.mayHold(change.hash);
-      } else if (change.key[0] == Family.UNDATED.code()) {
-        any |= undated.mayHold(change.hash);
+  private void raiseOwners(TableWrites keys, AtomicWrites writes) {
+    Map<Bytes, Frontier> raised = new HashMap<>();
+    // Backwards, because the last key of an owner is mostly its greatest.
+    for (int number = keys.keyCount() - 1; number >= 0; number--) {
+      byte[] key = keys.copyKey(number);
+      int length = FrontierTable.prefixLength(key);
+      if (length == 0) {
+        continue;
+      }
+      Frontier known = table.get(key, length);
+      if (known == null && !table.takesNewPrefixes()) {
+        table.close();
+        writes.put(Column.META, MetaKey.FRONTIERS_FULL.key(), new ByteWriter(0));
+      } else if (known == null || known.isExceededBy(key)) {
+        Frontier higher =
+            raised(known == null ? Frontier.first(Arrays.copyOf(key, length)) : known, key);
+        table.put(higher);
+        raised.put(Bytes.wrap(higher.prefix()), higher);
       }
     }
-    prefetchSink = any;
+    raised.values().forEach(frontier -> put(frontier, writes));
   }
 
-  private void raise(byte[] prefix, List<KeyChange> changes, AtomicWrites writes) {
-    Frontier known = table.get(prefix, prefix.length);
-    if (known == null && !table.takesNewPrefixes()) {
-      table.close();
-      writes.put(Column.META, MetaKey.FRONTIERS_FULL.key(), new ByteWriter(0));
-      return;
-    }
-    byte[] first = known == null ? Bytes.EMPTY.array() : known.afterFirstSlash();
-    byte[] second = known == null ? Bytes.EMPTY.array() : known.afterSecondSlash();
-    for (KeyChange change : changes) {
-      first = greater(change.key, prefix.length, first);
-      second = greater(change.key, afterSlash(change.key, prefix.length), second);
-    }
-    table.put(new Frontier(prefix, first, second));
+  private static Frontier raised(Frontier known, byte[] key) {
+    int length = known.prefix().length;
+    return new Frontier(
+        known.prefix(),
+        greater(key, length, known.afterFirstSlash()),
+        greater(key, afterSlash(key, length), known.afterSecondSlash()));
+  }
+
+  private static void put(Frontier frontier, AtomicWrites writes) {
+    byte[] first = frontier.afterFirstSlash();
+    byte[] second = frontier.afterSecondSlash();
     ByteWriter value = new ByteWriter(64);
     value.putSized(first, 0, first.length).putSized(second, 0, second.length);
-    writes.put(Column.META, MetaKey.FRONTIER.key(prefix), value);
+    writes.put(Column.META, MetaKey.FRONTIER.key(frontier.prefix()), value);
   }
 
   private static byte[] greater(byte[] key, int from, byte[] tail) {
@@ -143,9 +126,5 @@ public final class Frontiers {
 
   private static byte[] tail(byte[] key, int from) {
     return Arrays.copyOfRange(key, from, key.length);
-  }
-
-  private static boolean sharePrefix(byte[] key, byte[] other, int length) {
-    return key.length >= length && Arrays.equals(key, 0, length, other, 0, length);
   }
 }

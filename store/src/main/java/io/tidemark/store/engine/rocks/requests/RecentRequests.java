@@ -56,17 +56,13 @@ final class RecentRequests {
     this.spans = new Spans(first, first);
   }
 
-  /** Whether the filter that is being filled may have the hash. */
-  boolean mayHold(long hash) {
-    return spans.newer.filter.mayHold(hash);
-  }
-
-  void add(byte[] key) {
+  /** Takes a key with its {@link KeyHash}. */
+  void add(byte[] key, long hash) {
     if (spans.newer.keys == SPAN_KEYS) {
       spans = new Spans(spans.newer, new Span(newFrom));
     }
     Span span = spans.newer;
-    span.filter.add(KeyHash.of(key));
+    span.filter.add(hash);
     span.keys++;
     int group = groupOf(key);
     newFrom[group] = Math.max(newFrom[group], RequestKeys.dateOf(key) + 1);

@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.requests;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
 import io.tidemark.store.engine.rocks.db.Platform;
 import io.tidemark.store.engine.rocks.db.RecordReader;
@@ -52,12 +53,25 @@ public final class UndatedFilter implements AutoCloseable {
   }
 
   /** Whether the hash's bits are all set. */
-  boolean mayHold(long hash) {
+  private boolean mayHold(long hash) {
     return (bitsOf(hash) & ~(long) WORD.getAcquire(words, offsetOf(hash))) == 0;
   }
 
-  /** Call it before the key's write is published. */
-  void add(long hash) {
+  /** Call it before the keys' write is published. */
+  void addAll(TableWrites keys) {
+    for (int from = 0; from < keys.keyCount(); from += Long.SIZE) {
+      // Plain reads wait for memory side by side, which atomic writes cannot.
+      long lacking = 0;
+      for (int key = from; key < Math.min(from + Long.SIZE, keys.keyCount()); key++) {
+        lacking |= mayHold(keys.hash(key)) ? 0 : 1L << (key - from);
+      }
+      for (; lacking != 0; lacking &= lacking - 1) {
+        add(keys.hash(from + Long.numberOfTrailingZeros(lacking)));
+      }
+    }
+  }
+
+  private void add(long hash) {
     long _ = (long) WORD.getAndBitwiseOr(words, offsetOf(hash), bitsOf(hash));
   }
 

@@ -1,103 +1,53 @@
 package io.tidemark.store.engine.rocks.undo;
 
+import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
-import io.tidemark.store.engine.rocks.buffer.Tournament;
+import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
-import io.tidemark.store.engine.rocks.db.RecordSource;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Merges young runs into one, so that a reader visits few runs however often the drain wrote. */
+/**
+ * Makes one run of a buffer's young runs as it is flushed, so that a reader visits few runs however
+ * often the drain wrote.
+ */
 public final class UndoMerge {
-  private UndoMerge() {}
+  private final List<UndoRun> young;
+  private final AtomicWrites writes;
+  private final UndoRunWriter writer;
 
   /**
-   * Gathers the runs that replace the young ones, and returns them. That is one run, unless a
-   * spilled run lies between them.
+   * Takes all runs up to the buffer's end. A spilled run begins a buffer, so the young are last.
    */
-  public static List<UndoRun> mergeYoung(
-      RecordSource records, List<UndoRun> all, AtomicWrites writes) {
-    List<UndoRun> merged = new ArrayList<>();
-    int start = 0;
-    for (int end = 0; end <= all.size(); end++) {
-      if (end == all.size() || !all.get(end).young()) {
-        if (start < end) {
-          long afterSeqno = start == 0 ? 0 : all.get(start - 1).last().seqno();
-          merged.add(merge(records, all.subList(start, end), afterSeqno, writes));
-          merged.getLast().put(writes);
-        }
-        start = end + 1;
-      }
+  public UndoMerge(List<UndoRun> all, AtomicWrites writes) {
+    int older = (int) all.stream().filter(run -> !run.young()).count();
+    this.young = all.subList(older, all.size());
+    Check.that(young.stream().allMatch(UndoRun::young), "no spilled run follows a young one");
+    this.writes = writes;
+    TxId last = all.isEmpty() ? TxId.ZERO : all.getLast().last();
+    long span = last.seqno() - (older == 0 ? 0 : all.get(older - 1).last().seqno());
+    this.writer =
+        new UndoRunWriter(last, span, 0, (key, block) -> writes.put(Column.UNDO, key, block));
+  }
+
+  /** Takes the buffer's rows in key order, and each key's oldest first. */
+  public void add(BufferedRow row) {
+    if (row.historyLength() > 0) {
+      int offset = row.keyLength() + row.valueLength();
+      writer.add(row.array(), row.keyLength(), row.array(), offset, row.historyLength());
     }
+  }
+
+  /** Lists and returns the run that replaces the young ones, if there were any. */
+  public @Nullable UndoRun finish() {
+    if (young.isEmpty()) {
+      return null;
+    }
+    long deletedSpaces =
+        young.stream().mapToLong(UndoRun::deletedSpaces).reduce(0, (a, b) -> a | b);
+    UndoRun merged = writer.finish(young.getLast().millis(), deletedSpaces);
+    merged.put(writes);
     return merged;
-  }
-
-  /** Gathers the blocks that replace {@code young}, which are consecutive and oldest first. */
-  private static UndoRun merge(
-      RecordSource records, List<UndoRun> young, long afterSeqno, AtomicWrites writes) {
-    List<Source> oldestFirst = new ArrayList<>();
-    long deletedSpaces = 0;
-    for (UndoRun run : young) {
-      Source source = new Source();
-      run.scan(records, 0, new byte[0], 0, (_, block) -> source.blocks.add(block));
-      source.next();
-      if (source.isValid()) {
-        oldestFirst.add(source);
-      }
-      deletedSpaces |= run.deletedSpaces();
-    }
-    TxId last = young.getLast().last();
-    long span = last.seqno() - afterSeqno;
-    List<UndoRunWriter> bands =
-        IntStream.range(0, UndoRun.BANDS)
-            .mapToObj(
-                band ->
-                    new UndoRunWriter(
-                        last,
-                        (end, block) ->
-                            writes.put(
-                                Column.UNDO, UndoRun.blockKey(last.seqno(), band, end), block)))
-            .toList();
-    for (var sources = new Tournament<>(oldestFirst, false); sources.isValid(); sources.next()) {
-      UndoBlock least = sources.winner().block;
-      bands.get(UndoRun.bandOf(last.seqno() - least.firstSeqno(), span)).copy(least);
-    }
-    return UndoRunWriter.finish(bands, span, young.getLast().millis(), deletedSpaces);
-  }
-
-  /** One run's records. */
-  private static final class Source implements Tournament.Source {
-    final Deque<byte[]> blocks = new ArrayDeque<>();
-    final UndoBlock block = new UndoBlock();
-    private boolean valid;
-
-    @Override
-    public boolean isValid() {
-      return valid;
-    }
-
-    @Override
-    public void next() {
-      valid = block.next() || (!blocks.isEmpty() && block.open(blocks.remove()).next());
-    }
-
-    @Override
-    public byte[] array() {
-      return block.keyArray();
-    }
-
-    @Override
-    public int keyOffset() {
-      return 0;
-    }
-
-    @Override
-    public int keyLength() {
-      return block.keyLength();
-    }
   }
 }

@@ -89,7 +89,7 @@ public record UndoRun(
     return band;
   }
 
-  /** Whether it is as the drain wrote it, and has yet to be merged. */
+  /** Whether it has yet to be flushed. It then has no blocks, only each {@link RowHistory}. */
   public boolean young() {
     return span == 0;
   }
@@ -111,22 +111,18 @@ public record UndoRun(
   public void scan(
       RecordSource source, int band, byte[] key, long seqno, RecordSource.Visitor visitor) {
     byte[] end = blockKey(last.seqno(), band + 1, new byte[0]);
-    source.scan(column(), placeOf(band, key, seqno), end, false, visitor);
+    source.scan(Column.UNDO, placeOf(band, key, seqno), end, false, visitor);
   }
 
   /** Visits a band's blocks backwards, from the one before that at which {@link #scan} starts. */
   public void scanBefore(
       RecordSource source, int band, byte[] key, long seqno, RecordSource.Visitor visitor) {
     byte[] start = blockKey(last.seqno(), band, new byte[0]);
-    source.scan(column(), new ScanRange(start, placeOf(band, key, seqno), true), false, visitor);
+    source.scan(Column.UNDO, new ScanRange(start, placeOf(band, key, seqno), true), false, visitor);
   }
 
   private byte[] placeOf(int band, byte[] key, long seqno) {
     return blockKey(last.seqno(), band, splitsKeys ? boundary(key, seqno + 1) : key);
-  }
-
-  private Column column() {
-    return young() ? Column.YOUNG_UNDO : Column.UNDO;
   }
 
   public void put(AtomicWrites writes) {

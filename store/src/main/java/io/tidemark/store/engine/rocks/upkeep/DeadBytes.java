@@ -2,12 +2,10 @@ package io.tidemark.store.engine.rocks.upkeep;
 
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
-import io.tidemark.store.engine.rocks.buffer.KeyChange;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.MetaKey;
-import io.tidemark.store.engine.rocks.db.Tuning;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
@@ -30,13 +28,13 @@ public final class DeadBytes {
   }
 
   /**
-   * Counts a change whose prior has been looked up. Small values matter by their number, which
+   * Counts the big values that writes have replaced. Small values matter by their number, which
    * RocksDB does count.
    */
-  public void count(Column column, KeyChange change) {
-    if (change.first != change.last && change.first.length() >= Tuning.SEPARATED_BYTES) {
+  public void count(Column column, long bytes) {
+    if (bytes > 0) {
       long total = totals.computeIfAbsent(column, _ -> read(database, MetaKey.DEAD_BYTES, column));
-      totals.put(column, total + change.first.length());
+      totals.put(column, total + bytes);
       changed.add(column);
     }
   }

@@ -6,6 +6,9 @@ import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteWriter;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -13,30 +16,34 @@ class KeySortTest {
   @Test
   void keysComeOutInUnsignedOrderAndEqualOnesKeepTheirs() {
     Random random = new Random(1);
-    KeySort sort = new KeySort();
     for (int round = 0; round < 400; round++) {
-      ByteWriter out = new ByteWriter(16);
-      long[] keys = new long[1 + random.nextInt(round % 40 == 0 ? 70_000 : 200)];
-      for (int i = 0; i < keys.length; i++) {
-        keys[i] = KeySort.key(out.size(), round % 7 * 6 + random.nextInt(2 + round % 50));
-        for (int at = 0; at < KeySort.lengthOf(keys[i]); at++) {
-          out.putByte(random.nextInt(1 + round % 13) == 0 ? random.nextInt(3) - 1 : 0);
+      RowMemory memory = new RowMemory(4096);
+      Map<Integer, Bytes> keys = new HashMap<>();
+      int[] rows = new int[1 + random.nextInt(round % 40 == 0 ? 70_000 : 200)];
+      for (int i = 0; i < rows.length; i++) {
+        byte[] key = new byte[round % 7 * 6 + random.nextInt(2 + round % 50)];
+        for (int at = 0; at < key.length; at++) {
+          key[at] = (byte) (random.nextInt(1 + round % 13) == 0 ? random.nextInt(3) - 1 : 0);
         }
-        out.putByte(random.nextInt());
+        rows[i] = store(memory, key, (byte) random.nextInt());
+        keys.put(rows[i], Bytes.wrap(key));
       }
-      byte[] array = Arrays.copyOf(out.array(), out.size() + KeySort.PADDING_BYTES);
-      Comparator<Long> byBytes =
-          Comparator.comparing(
-              key ->
-                  Bytes.wrap(array)
-                      .slice(KeySort.offsetOf(key), KeySort.offsetOf(key) + KeySort.lengthOf(key)));
-      long[] expected = Arrays.stream(keys).boxed().sorted(byBytes).mapToLong(key -> key).toArray();
+      Comparator<Integer> byKey =
+          Comparator.comparing(row -> Objects.requireNonNull(keys.get(row)));
+      int[] expected = Arrays.stream(rows).boxed().sorted(byKey).mapToInt(row -> row).toArray();
 
-      sort.begin(array, keys, keys.length, 0);
-      for (int sorted = 0; sorted < keys.length; ) {
-        sorted = sort.finish(sorted, sorted + 1 + random.nextInt(50));
-      }
-      assertThat(keys).isEqualTo(expected);
+      new KeySort(memory.segment(), rows, 0).finish();
+
+      assertThat(rows).isEqualTo(expected);
+      memory.free();
     }
+  }
+
+  private static int store(RowMemory memory, byte[] key, byte value) {
+    ByteWriter row = new ByteWriter(16);
+    int start = row.skip(BufferedRow.HEADER_BYTES);
+    row.put(key, 0, key.length).putByte(value);
+    BufferedRow.putHeader(row.array(), start, key.length, 1, 0);
+    return memory.store(row.array(), row.size());
   }
 }

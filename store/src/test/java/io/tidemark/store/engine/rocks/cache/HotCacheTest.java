@@ -7,7 +7,6 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.rocks.Rig;
-import io.tidemark.store.engine.rocks.buffer.KeyState;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +34,8 @@ class HotCacheTest {
         byte[] key = Rig.key(Rig.BALANCES, "k".repeat(number));
         if (random.nextBoolean()) {
           Versioned value = new Versioned(1, seqno, new byte[random.nextInt(250)]);
-          ByteWriter stored = StoredValue.encode(KeyState.of(value), new ByteWriter(16));
+          ByteWriter stored = new ByteWriter(16);
+          StoredValue.append(value, stored);
           cache.put(key, KeyHash.of(key), stored.array(), stored.size());
           newest.put(number, value);
         } else if (cache.get(key, KeyHash.of(key), seqno) != null) {
@@ -66,7 +66,8 @@ class HotCacheTest {
           if (!present.remove(number)) {
             present.add(number);
             Versioned value = new Versioned(1, seqno, new byte[random.nextInt(220)]);
-            length = StoredValue.encode(KeyState.of(value), stored).size();
+            StoredValue.append(value, stored);
+            length = stored.size();
           }
           cache.advance(seqno);
           cache.put(keyOf(number), KeyHash.of(keyOf(number)), stored.array(), length);
@@ -192,8 +193,9 @@ class HotCacheTest {
   }
 
   private static byte[] stored(long seqno, byte[] value) {
-    var state = KeyState.of(new Versioned(1, seqno, value));
-    return StoredValue.encode(state, new ByteWriter(16)).toArray();
+    ByteWriter stored = new ByteWriter(16);
+    StoredValue.append(new Versioned(1, seqno, value), stored);
+    return stored.toArray();
   }
 
   private static void put(HotCache cache, int number, byte[] stored) {

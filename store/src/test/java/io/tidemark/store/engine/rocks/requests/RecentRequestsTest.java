@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.RequestId;
+import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.Rig;
@@ -25,9 +26,9 @@ class RecentRequestsTest {
     try (Database database = new Database(folder, Rig.SMALLEST.memoryBytes())) {
       recent = new RecentRequests(database.live());
     }
-    recent.add(dated("wrong-clock", Integer.MAX_VALUE));
+    add(recent, dated("wrong-clock", Integer.MAX_VALUE));
     int written = RecentRequests.SPAN_KEYS * 9 / 4;
-    IntStream.range(0, written).forEach(i -> recent.add(dated("bank", 2 * i)));
+    IntStream.range(0, written).forEach(i -> add(recent, dated("bank", 2 * i)));
 
     IntStream sample = IntStream.range(0, written).filter(i -> i % 7 == 0);
     assertThat(sample.filter(i -> recent.provesAbsent(dated("bank", 2 * i)))).isEmpty();
@@ -96,6 +97,10 @@ class RecentRequestsTest {
           .filter(i -> view.get(key.apply("m" + i / 5, i % 5)) != null)
           .count();
     }
+  }
+
+  private static void add(RecentRequests recent, byte[] key) {
+    recent.add(key, KeyHash.of(key));
   }
 
   private static byte[] undated(int number) {
