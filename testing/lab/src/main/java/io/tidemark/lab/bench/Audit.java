@@ -6,7 +6,12 @@ import io.tidemark.lab.load.report.Figures;
 import io.tidemark.wire.v1.NodeStatus;
 import java.time.Duration;
 import java.util.List;
+import io.tidemark.lab.load.traffic.Traffic;
+import java.util.Collections;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "audit",
@@ -15,8 +20,36 @@ import picocli.CommandLine.Command;
       "They are opened up to half of --seconds back, and held to the end; one is abandoned."
     })
 final class Audit extends Scenario {
+  @Option(
+      names = "--cold",
+      description = "Page through whole records instead, on several times more data than memory.")
+  boolean cold;
+
+  @Option(names = "--auditors", description = "With --cold: how many, on three nodes (${DEFAULT-VALUE}).")
+  int recordAuditors = 8;
+
+  @Option(
+      names = "--audit-mb",
+      description = "With --cold: the MB a second that they ask of each node (${DEFAULT-VALUE}).")
+  int megabytesPerSecond = 50;
+
   Audit() {
     seconds = 600;
+  }
+
+  @Override
+  void adjustDefaults(Predicate<String> given) {
+    if (cold) {
+      Cold.setDefaults(this, given);
+    } else if (given.test("--auditors") || given.test("--audit-mb")) {
+      throw new IllegalArgumentException("--auditors and --audit-mb need --cold");
+    }
+  }
+
+  @Override
+  void validate() {
+    Traffic.within("--auditors", recordAuditors, 1, 48);
+    Traffic.within("--audit-mb", megabytesPerSecond, 1, 100_000);
   }
 
   @Override
@@ -24,11 +57,17 @@ final class Audit extends Scenario {
     Duration quiet = measured().dividedBy(2);
     Duration opening = quiet.plusSeconds(warmUpSeconds);
     List<String> followers = session.followers();
+    var nodes = List.of(session.load().watch().leader(), followers.getFirst(), followers.getLast());
+    var records = new RecordAudit(session.load(), measured());
     try (var auditors = new Auditors(session)) {
-      auditors.start(session.load().watch().leader(), opening, quiet, measured());
-      auditors.start(followers.getFirst(), opening, quiet.dividedBy(2), measured());
-      auditors.start(followers.getLast(), opening, Duration.ZERO, measured());
-      auditors.abandonOne(followers.getFirst(), opening, quiet.dividedBy(2));
+      if (cold) {
+        startOnRecords(session.load(), auditors, records, nodes, quiet);
+      } else {
+        auditors.start(nodes.get(0), opening, quiet, measured());
+        auditors.start(nodes.get(1), opening, quiet.dividedBy(2), measured());
+        auditors.start(nodes.get(2), opening, Duration.ZERO, measured());
+        auditors.abandonOne(nodes.get(1), opening, quiet.dividedBy(2));
+      }
       Round round = session.play(warmUp(rate).then(rate, quiet).then(rate, measured()));
       session.headline(round);
       ObjectNode summary = session.summary();
@@ -39,6 +78,33 @@ final class Audit extends Scenario {
       summary.put("rss_ratio", ratio(summary, before, "rss_mb"));
       summary.put("pins_at_end", pins(session.load()));
       auditors.finish(summary);
+    }
+    if (cold && session.isFirst()) {
+      records.report(session.summary());
+      Cold.reportRatios(session);
+    }
+  }
+
+  /**
+   * Deals the auditors to the nodes. Each round of them opens a younger version than the one before,
+   * from the next region if the links are emulated.
+   */
+  private void startOnRecords(
+      Load load, Auditors auditors, RecordAudit records, List<String> nodes, Duration quiet) {
+    List<String> regions =
+        load.placement().drivers().isEmpty() ? load.shared().population().regions() : List.of(load.region());
+    List<String> dealt =
+        IntStream.range(0, recordAuditors).mapToObj(i -> nodes.get(i % nodes.size())).toList();
+    for (int i = 0; i < dealt.size(); i++) {
+      String node = dealt.get(i);
+      int round = i / nodes.size();
+      double bytesPerSecond = megabytesPerSecond * 1e6 / Collections.frequency(dealt, node);
+      auditors.startOnce(
+          regions.get(round % regions.size()),
+          node,
+          quiet.plusSeconds(warmUpSeconds),
+          quiet.dividedBy(round + 1L),
+          snapshot -> records.scan(node, snapshot, bytesPerSecond));
     }
   }
 

@@ -37,6 +37,7 @@ final class Auditors implements AutoCloseable {
   private final LongAdder failures = new LongAdder();
   private volatile String lastFailure = "";
   private volatile boolean stopping;
+  private boolean readsBooks;
 
   Auditors(Session session) {
     this.session = session;
@@ -51,7 +52,9 @@ final class Auditors implements AutoCloseable {
    * @param hold how long it keeps scanning that version before it opens the next
    */
   void start(String node, Duration after, Duration back, Duration hold) {
+    readsBooks = true;
     run(
+        load.region(),
         node,
         after,
         client -> {
@@ -63,9 +66,23 @@ final class Auditors implements AutoCloseable {
         });
   }
 
+  /** Starts an auditor in any region, who does other work on one version that is so old. */
+  void startOnce(String region, String node, Duration after, Duration back, Consumer<Snapshot> work) {
+    run(
+        region,
+        node,
+        after,
+        client -> {
+          try (Snapshot snapshot = client.pin(version(client, node, back))) {
+            work.accept(snapshot);
+          }
+        });
+  }
+
   /** Has an auditor pin a version and vanish, so that the node must let the pin run out. */
   void abandonOne(String node, Duration after, Duration back) {
     run(
+        load.region(),
         node,
         after,
         client -> {
@@ -73,14 +90,14 @@ final class Auditors implements AutoCloseable {
         });
   }
 
-  private void run(String node, Duration after, Consumer<TidemarkClient> work) {
+  private void run(String region, String node, Duration after, Consumer<TidemarkClient> work) {
     if (!session.isFirst()) {
       return;
     }
     Runnable auditor =
         () -> {
           try (TidemarkClient client =
-              load.clients().pinned(load.region(), AUDITOR, node).build()) {
+              load.clients().pinned(region, AUDITOR, node).build()) {
             Thread.sleep(after);
             work.accept(client);
           } catch (TidemarkException e) {
@@ -143,10 +160,16 @@ final class Auditors implements AutoCloseable {
     if (threads.isEmpty()) {
       return;
     }
+    summary.put("audit_failures", failures.sum());
+    if (failures.sum() > 0) {
+      summary.put("audit_failure", lastFailure);
+    }
+    if (!readsBooks) {
+      return;
+    }
     summary
         .put("audits", scans.sum())
-        .put("audit_keys_per_s", Math.round(rows.sum() * 1e9 / Math.max(1, scanNanos.sum())))
-        .put("audit_failures", failures.sum());
+        .put("audit_keys_per_s", Math.round(rows.sum() * 1e9 / Math.max(1, scanNanos.sum())));
     ObjectNode byNode = summary.putObject("audit_keys_per_s_by_node");
     speeds.forEach(
         (node, speed) ->
@@ -154,9 +177,6 @@ final class Auditors implements AutoCloseable {
                 .putObject(node)
                 .put("mean", Math.round(speed.getAverage()))
                 .put("least", speed.getMin()));
-    if (failures.sum() > 0) {
-      summary.put("audit_failure", lastFailure);
-    }
   }
 
   @Override

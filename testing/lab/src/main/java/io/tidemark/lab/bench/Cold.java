@@ -2,6 +2,8 @@ package io.tidemark.lab.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.lab.load.report.Figures;
+import io.tidemark.lab.load.traffic.Traffic;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 
 @Command(name = "cold", description = "Steady traffic on several times more data than memory.")
@@ -9,14 +11,31 @@ final class Cold extends Steady {
   private static final int COLD_RATIO = 6;
 
   Cold() {
-    traffic.accounts = 8_000_000;
-    venue.heapMegabytes = 768;
-    venue.memoryMegabytes = 512;
+    setDefaults(this, _ -> false);
+  }
+
+  /** Gives a scenario much data and small nodes, except by the options that were given. */
+  static void setDefaults(Scenario scenario, Predicate<String> given) {
+    if (!given.test("--accounts")) {
+      scenario.traffic.accounts = 8_000_000;
+    }
+    if (!given.test("--node-heap-mb")) {
+      scenario.venue.heapMegabytes = 768;
+    }
+    if (!given.test("--node-memory-mb")) {
+      scenario.venue.memoryMegabytes = 512;
+    }
   }
 
   @Override
   void play(Session session) {
     super.play(session);
+    reportRatios(session);
+  }
+
+  /** Adds by how much the data exceeds the nodes' memory, and says so if that is too little. */
+  static void reportRatios(Session session) {
+    Traffic traffic = session.load().shared().traffic();
     ObjectNode summary = session.summary();
     long dataMegabytes = ((long) traffic.accounts * traffic.detailsBytes) >> 20;
     long allowedMegabytes = session.meter().memoryAllowedBytes() >> 20;

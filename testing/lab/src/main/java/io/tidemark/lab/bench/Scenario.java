@@ -63,6 +63,9 @@ abstract class Scenario implements Callable<Integer> {
   /** Plays the scenario's rounds, and puts its figures in the session's report. */
   abstract void play(Session session) throws IOException;
 
+  /** Sets the defaults that depend on the scenario's own options. */
+  void adjustDefaults(Predicate<String> given) {}
+
   /** Refuses the scenario's own options if they are bad, before anything starts. */
   void validate() {}
 
@@ -108,6 +111,7 @@ abstract class Scenario implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
+    adjustDefaults(spec.commandLine().getParseResult()::hasMatchedOption);
     vary |= contended;
     String shape = vary ? drawShape(spec.commandLine().getParseResult()::hasMatchedOption) : "";
     traffic.validate();
