@@ -24,6 +24,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int READ_NICENESS = 7;
   private static final int AUDIT_NICENESS = 14;
+  private static final long AUDITOR_HEAP_BYTES = 48 * MIB;
 
   private final WriteFlow writes;
   private final FairPool readers;
@@ -48,7 +49,9 @@ public final class Admission implements MeterBinder, AutoCloseable {
     readers = new FairPool("reader", readerThreads, READ_NICENESS, Duration.ofMillis(500));
     // Audits yield to settlement by having few threads, of low priority.
     int auditorThreads = Math.clamp(CORES / 2, 2, 6);
-    auditors = new FairPool("auditor", auditorThreads, AUDIT_NICENESS, Duration.ofSeconds(5));
+    // More stand in for those that wait for the disk, as far as the heap has room for their pages.
+    int mostAuditors = (int) Math.min(8L * auditorThreads, Runtime.getRuntime().maxMemory() / AUDITOR_HEAP_BYTES);
+    auditors = new FairPool("auditor", new ThreadLimit(auditorThreads, mostAuditors), AUDIT_NICENESS, Duration.ofSeconds(5));
     // A round's pages are short, so more threads would only add wake-ups.
     liveFeeds = new FairPool("feed", 2, READ_NICENESS, Duration.ofSeconds(5));
     archiveReaders =

@@ -21,7 +21,7 @@ public final class FairPool implements AutoCloseable {
   static final int ALWAYS_QUEUED = 64;
 
   private final FairQueue<Lane, Waiting> queue = new FairQueue<>();
-  private final int threads;
+  private final ThreadLimit threads;
   private final long maxWaitNanos;
   private final Workers workers;
   private int running;
@@ -29,18 +29,23 @@ public final class FairPool implements AutoCloseable {
   /** Whether a thread is on its way to the queue. It wakes the next if it leaves anything there. */
   private boolean waking;
 
+  /** A pool all of whose threads may always work. */
+  FairPool(String name, int threads, int niceness, Duration maxWait) {
+    this(name, new ThreadLimit(threads, threads), niceness, maxWait);
+  }
+
   /**
    * Starts the threads.
    *
    * @param niceness how far the threads yield to those that a write passes through
    * @param maxWait a lane whose oldest item has waited this long takes no more, unless it is short
    */
-  FairPool(String name, int threads, int niceness, Duration maxWait) {
+  FairPool(String name, ThreadLimit threads, int niceness, Duration maxWait) {
     this.threads = threads;
     this.maxWaitNanos = maxWait.toNanos();
     workers =
         new Workers(
-            name, threads, _ -> niceness, _ -> serve(), (_, e) -> LOG.error("A thread died", e));
+            name, threads.most(), _ -> niceness, _ -> serve(), (_, e) -> LOG.error("A thread died", e));
   }
 
   Lane newLane() {
@@ -87,7 +92,7 @@ public final class FairPool implements AutoCloseable {
     for (Waiting next = next(null); next != null; next = next(next)) {
       wakeIfNeeded();
       try {
-        next.item.run();
+        threads.run(next.item);
       } catch (RuntimeException e) {
         LOG.error("A task failed unexpectedly", e);
       }
@@ -121,6 +126,6 @@ public final class FairPool implements AutoCloseable {
   }
 
   private boolean mayRun(Lane lane, Waiting next) {
-    return lane.running < threads - running;
+    return lane.running < threads.current() - running;
   }
 }

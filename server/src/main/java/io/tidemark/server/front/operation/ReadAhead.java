@@ -18,7 +18,8 @@ import java.util.function.Function;
  * may read everything, whose rights no write can take away meanwhile.
  */
 final class ReadAhead {
-  private static final int MOST_PAGES = 8;
+  /** With so many waiting, no more are read: to drop one would double the work of the disk. */
+  static final int MOST_PAGES = Math.clamp(Runtime.getRuntime().maxMemory() / (32L * Limits.PAGE_BYTES), 8, 48);
 
   private record Wanted(Principal reader, ScanRequest request) {}
 
@@ -26,7 +27,7 @@ final class ReadAhead {
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumSize(MOST_PAGES)
-          .expireAfterWrite(Duration.ofSeconds(5))
+          .expireAfterWrite(Duration.ofSeconds(30))
           .build();
 
   /** The page that a request asks for, from {@code read} now or a moment ago. */
@@ -38,10 +39,11 @@ final class ReadAhead {
       return read.apply(request);
     }
     CompletableFuture<Page> ahead = pages.asMap().remove(new Wanted(reader, request));
-    return (ahead == null || ahead.isCompletedExceptionally() ? read.apply(request) : ahead)
+    return (ahead == null ? read.apply(request) : ahead.exceptionallyCompose(_ -> read.apply(request)))
         .thenApply(
             page -> {
-              if (page.hasNext() && page.getPoint().getCommitted()) {
+              pages.cleanUp();
+              if (page.hasNext() && page.getPoint().getCommitted() && pages.size() < MOST_PAGES) {
                 ScanRequest next = after(request, page);
                 // Composed, so that a refusal is the next page's and not this one's.
                 pages.put(new Wanted(reader, next), completedFuture(next).thenCompose(read));

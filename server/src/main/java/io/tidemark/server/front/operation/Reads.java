@@ -287,9 +287,13 @@ final class Reads {
 
   /** Refuses to produce a large reply for a client that is not taking those it has. */
   static void requireRoom(ReplyChannel origin) {
-    if (origin.isBackedUp() || !origin.caller().account().bufferBytes().isWithinShare()) {
+    if (lacksRoom(origin)) {
       throw Tasks.overloaded("replies");
     }
+  }
+
+  private static boolean lacksRoom(ReplyChannel origin) {
+    return origin.isBackedUp() || !origin.caller().account().bufferBytes().isWithinShare();
   }
 
   private <T> CompletableFuture<T> read(
@@ -312,9 +316,12 @@ final class Reads {
     for (Version id : committed) {
       ready = ready.thenCompose(_ -> versions.committed(id));
     }
-    return Tasks.run(
+    // The disk can outrun a long link, which is no reason to refuse an audit's next page.
+    boolean isLong = !lane.equals(origin.caller().account().readers());
+    return Tasks.runAfterWaiting(
         ready,
         lane,
+        () -> isLong && lacksRoom(origin) && !origin.isGone(),
         () -> {
           requireRoom(origin);
           try (Snapshot snapshot = choice.open().get();

@@ -5,11 +5,15 @@ import io.tidemark.server.front.admission.FairPool;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Futures on the fair pools. */
 final class Tasks {
   private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
+  private static final Duration LAST_PAUSE = Duration.ofSeconds(2);
 
   private Tasks() {}
 
@@ -23,6 +27,25 @@ final class Tasks {
             throw overloaded("reads");
           }
         });
+  }
+
+  /**
+   * Like {@link #run}, but whenever the task's turn comes while it must wait, it gives up its thread
+   * and queues again a little later. After about ten seconds it runs regardless.
+   */
+  static <T> CompletableFuture<T> runAfterWaiting(
+      CompletableFuture<?> ready, FairPool.Lane lane, BooleanSupplier mustWait, Supplier<T> task) {
+    return runAfterWaiting(ready, lane, mustWait, task, FIRST_PAUSE);
+  }
+
+  private static <T> CompletableFuture<T> runAfterWaiting(
+      CompletableFuture<?> ready, FairPool.Lane lane, BooleanSupplier mustWait, Supplier<T> task, Duration pause) {
+    Supplier<CompletableFuture<T>> turn =
+        () ->
+            pause.compareTo(LAST_PAUSE) <= 0 && mustWait.getAsBoolean()
+                ? runAfterWaiting(after(pause), lane, mustWait, task, pause.plus(pause.dividedBy(4)))
+                : CompletableFuture.completedFuture(task.get());
+    return run(ready, lane, turn).thenCompose(Function.identity());
   }
 
   static CompletableFuture<?> now() {

@@ -61,6 +61,39 @@ class FairPoolTest {
   }
 
   @Test
+  void moreThreadsWorkOnceItemsAreSeenToWaitRatherThanCompute() throws Exception {
+    pool = new FairPool("test", new ThreadLimit(2, 8), 0, MAX_WAIT);
+    var audit = pool.newLane();
+    var fourAtOnce = new CountDownLatch(1);
+    var working = new AtomicInteger();
+    for (int page = 0; page < 10_000; page++) {
+      audit.offer(
+          () -> {
+            if (working.incrementAndGet() == 4) {
+              fourAtOnce.countDown();
+            }
+            var _ = Uninterruptibles.awaitUninterruptibly(release, Duration.ofMillis(50));
+            working.decrementAndGet();
+          },
+          0);
+    }
+
+    assertThat(Uninterruptibles.awaitUninterruptibly(fourAtOnce, Duration.ofSeconds(20))).isTrue();
+  }
+
+  @Test
+  void theThreadLimitFollowsTheShareOfTimeThatItemsCompute() {
+    var limit = new ThreadLimit(2, 16);
+
+    IntStream.range(0, 200).forEach(_ -> limit.learn(1000, 250));
+    assertThat(limit.current()).isEqualTo(8);
+    IntStream.range(0, 200).forEach(_ -> limit.learn(1000, 1));
+    assertThat(limit.current()).isEqualTo(16);
+    IntStream.range(0, 200).forEach(_ -> limit.learn(1000, 1000));
+    assertThat(limit.current()).isEqualTo(2);
+  }
+
+  @Test
   void aNewcomerDoesNotWaitBehindAFlood() throws Exception {
     start(1);
     List<String> order = new CopyOnWriteArrayList<>();

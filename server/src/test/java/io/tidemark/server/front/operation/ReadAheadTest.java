@@ -61,6 +61,17 @@ final class ReadAheadTest {
     assertThat(next(AUDITOR, "a+", 7)).isEqualTo("a++");
   }
 
+  @Test
+  void moreScansThanThereIsRoomForReadNoPageTwice() {
+    for (String page : List.of("", "+", "++")) {
+      for (int scan = 0; scan < 2 * ReadAhead.MOST_PAGES; scan++) {
+        next(AUDITOR, scan + page, 7);
+      }
+    }
+
+    assertThat(read).doesNotHaveDuplicates();
+  }
+
   private String next(Principal reader, String from, long seqno) {
     ScanRequest request =
         ScanRequest.newBuilder()

@@ -170,6 +170,27 @@ class ReadWorkTest {
   }
 
   @Test
+  void scansOfThePastKeepTheirSlicesThoughManyOthersHaveJustEnded() {
+    TxId full = write(IntStream.range(0, 40_000), new byte[8]);
+    write(IntStream.range(0, 40_000), new byte[9]);
+    rig.engine.flush();
+    for (int ended = 0; ended < 4 * 300; ended++) {
+      int key = 39_000 + ended % 300 * 2;
+      rows(rig.engine.viewAt(full), ScanRange.forward(keyOf(key), keyOf(key + 1)), 1);
+    }
+
+    long afterFirstPages = 0;
+    for (int page = 0; page < 5; page++) {
+      for (int scan = 0; scan < 16; scan++) {
+        var rest = ScanRange.forward(keyOf(2000 * scan + 100 * page), ALL.to());
+        assertThat(rows(rig.engine.viewAt(full), rest, 100)).hasSize(100);
+      }
+      afterFirstPages = page == 0 ? work().undoBytesRead() : afterFirstPages;
+    }
+    assertThat(work().undoBytesRead()).isPositive().isEqualTo(afterFirstPages);
+  }
+
+  @Test
   void aKeysWholeHistoryIsReadAboutOnce() {
     byte[] key = keyOf(1);
     for (int drain = 0; drain < 10; drain++) {

@@ -325,6 +325,29 @@ class SessionIT {
         "the buffers to be freed", Duration.ofSeconds(30), () -> rig.bufferBytes(node) < 1 << 20);
   }
 
+  @Test
+  void pagesThatAreReadFasterThanTheClientTakesThemWaitAndAreNotRefused() throws Exception {
+    int pages = 60;
+    try (Grpc bank = rig.grpc(rig.leader(), rig.member("pager"))) {
+      bank.stub().write(put("paged", "pager/k", "x".repeat(Limits.VALUE_BYTES)).build());
+      ClientMessage.Builder scans = ClientMessage.newBuilder();
+      for (int tag = 0; tag < pages; tag++) {
+        scans.addRequestsBuilder().setTag(tag).getScanBuilder().setLimit(Limits.PAGE_ROWS)
+            .getRangeBuilder().setTable("paged").setFrom(ByteString.copyFromUtf8("pager/a")).setTo(ByteString.copyFromUtf8("pager/z"));
+      }
+      var session = bank.session();
+      session.write(scans.build());
+      Await.until("pages to pile up", Duration.ofSeconds(30), () -> rig.bufferBytes(rig.leader()) > 16 << 20);
+
+      for (int answered = 0; answered < pages; ) {
+        for (Reply reply : session.read().getRepliesList()) {
+          assertThat(reply.getPage().getRowsCount()).as("%s", reply.getFailure()).isOne();
+          answered++;
+        }
+      }
+    }
+  }
+
   private static <T, R> ClientCall<T, R> sendAndIgnore(
       Grpc client, MethodDescriptor<T, R> method, T request) {
     var call = client.channel().newCall(method, CallOptions.DEFAULT);

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One holder's use of a read state, at the read state's own position or an earlier one. */
 public final class RocksView implements View {
-  /** A slice of the past costs a seek in every undo run, whatever its size. */
-  private static final int LEAST_PAST_ROWS = 1024;
-
   private final ReadState state;
   private final TxId position;
   private final Retention retention;
@@ -119,7 +116,7 @@ public final class RocksView implements View {
     }
     requireKept();
     return pastSlices.read(
-        position.seqno(), range, Math.max(mostRows, LEAST_PAST_ROWS), this::readPast);
+        position.seqno(), range, mostRows, this::readPast);
   }
 
   private ScanSlice readPast(ScanRange range, int mostRows) {
