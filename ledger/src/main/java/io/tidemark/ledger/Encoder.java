@@ -27,9 +27,8 @@ final class Encoder {
   /** At most 255 bytes, after their length. */
   Encoder bytes(Bytes value) {
     put(value.length());
-    for (byte octet : value.array()) {
-      put(octet);
-    }
+    int at = take(value.length());
+    System.arraycopy(value.array(), 0, bytes, at, value.length());
     return this;
   }
 
@@ -45,9 +44,7 @@ final class Encoder {
 
   /** Leaves room for bytes that the store fills in. */
   Encoder blank(int length) {
-    for (int i = 0; i < length; i++) {
-      put(0);
-    }
+    take(length);
     return this;
   }
 
@@ -70,16 +67,24 @@ final class Encoder {
 
   private Encoder nameFrom(String text, int from) {
     put(text.length() - from);
+    int shift = take(text.length() - from) - from;
     for (int i = from; i < text.length(); i++) {
-      put(text.charAt(i));
+      bytes[shift + i] = (byte) text.charAt(i);
     }
     return this;
   }
 
   private void put(int octet) {
-    if (size == bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * size);
+    int at = take(1);
+    bytes[at] = (byte) octet;
+  }
+
+  /** Adds so many zeros, and returns where they start. */
+  private int take(int length) {
+    if (size + length > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * (size + length));
     }
-    bytes[size++] = (byte) octet;
+    size += length;
+    return size - length;
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.ledger;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Tuple;
+import io.tidemark.api.Names;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ public final class Keys {
 
   /** The prefix of all that a bank owns, and its key in the index of holds by payee. */
   public static Bytes bank(String bank) {
-    return Tuple.of(bank).key();
+    return Bytes.utf8(Names.require("the", bank) + '/');
   }
 
   /**
@@ -33,7 +33,7 @@ public final class Keys {
 
   /** The prefix of the payments from one bank to another. They follow in commit order. */
   public static Bytes payments(String payerBank, String payeeBank) {
-    return Tuple.of(payerBank).name(payeeBank).key();
+    return Bytes.utf8(Names.require("the", payerBank) + '/' + Names.require("the", payeeBank) + '/');
   }
 
   /** The bank in {@code BANK/NAME}. */
