@@ -8,6 +8,9 @@ import io.tidemark.wire.v1.PackedRows;
 import io.tidemark.wire.v1.Page;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 
@@ -24,8 +27,12 @@ public final class Pages {
 
   /** Packs rows that come in key order. */
   public static final class Packer {
+    /** One array for a whole page would be copied as it grows, and be dear for the collector. */
+    private static final int MOST_CHUNK_BYTES = 64 << 10;
+
     private final PackedRows.Builder packed = PackedRows.newBuilder();
-    private byte[] data = new byte[1024];
+    private final List<ByteString> fullChunks = new ArrayList<>();
+    private byte[] chunk = new byte[1024];
     private int size;
     private byte[] previous = {};
 
@@ -44,16 +51,22 @@ public final class Pages {
     }
 
     public PackedRows finish() {
-      return packed.setData(UnsafeByteOperations.unsafeWrap(data, 0, size)).build();
+      ByteString last = UnsafeByteOperations.unsafeWrap(chunk, 0, size);
+      return packed.setData(ByteString.copyFrom(fullChunks).concat(last)).build();
     }
 
     private void append(byte[] bytes, int from) {
-      int length = bytes.length - from;
-      if (size + length > data.length) {
-        data = Arrays.copyOf(data, Math.max(size + length, 2 * size));
+      for (int at = from; at < bytes.length; ) {
+        if (size == chunk.length) {
+          fullChunks.add(UnsafeByteOperations.unsafeWrap(chunk));
+          chunk = new byte[Math.min(2 * size, MOST_CHUNK_BYTES)];
+          size = 0;
+        }
+        int length = Math.min(bytes.length - at, chunk.length - size);
+        System.arraycopy(bytes, at, chunk, size, length);
+        size += length;
+        at += length;
       }
-      System.arraycopy(bytes, from, data, size, length);
-      size += length;
     }
   }
 

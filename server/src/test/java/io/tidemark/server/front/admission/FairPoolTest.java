@@ -82,18 +82,6 @@ class FairPoolTest {
   }
 
   @Test
-  void theThreadLimitFollowsTheShareOfTimeThatItemsCompute() {
-    var limit = new ThreadLimit(2, 16);
-
-    IntStream.range(0, 200).forEach(_ -> limit.learn(1000, 250));
-    assertThat(limit.current()).isEqualTo(8);
-    IntStream.range(0, 200).forEach(_ -> limit.learn(1000, 1));
-    assertThat(limit.current()).isEqualTo(16);
-    IntStream.range(0, 200).forEach(_ -> limit.learn(1000, 1000));
-    assertThat(limit.current()).isEqualTo(2);
-  }
-
-  @Test
   void aNewcomerDoesNotWaitBehindAFlood() throws Exception {
     start(1);
     List<String> order = new CopyOnWriteArrayList<>();

@@ -11,14 +11,17 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive rows of a scan: all that there are in the range that it {@link #covers}. Their bytes
- * lie in one array, because a long scan otherwise spends its time on cache misses.
+ * Consecutive rows of a scan: all that there are in the range that it {@link #covers}. Keys and
+ * short values lie in one array, because a long scan otherwise spends its time on cache misses. Long
+ * values stay where they are, since a growing array of them would be dear for the collector.
  */
 final class ScanSlice {
-  /** Where a row's key and its {@link StoredValue} lie in the array. */
-  private record Place(int key, int value, int end) {}
+  /** Where a row's key and its {@link StoredValue} lie in the array, unless the value is apart. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Place(int key, int value, int end, byte @Nullable [] apart) {}
 
   /**
    * Bounds the heap that one scan holds. Gathering deleted rows takes about six times as much for a
@@ -31,6 +34,7 @@ final class ScanSlice {
   private static final int MOST_PRESENT_BYTES = 256 << 10;
 
   private static final int ROW_OVERHEAD_BYTES = 32;
+  private static final int LONG_VALUE_BYTES = 256;
 
   /** Longer scans would push what transactions need out of the cache. */
   private static final int MOST_CACHED_ROWS = 256;
@@ -38,6 +42,7 @@ final class ScanSlice {
   private ScanRange covered;
   private ByteWriter data;
   private List<Place> rows;
+  private int bytesApart;
   private long newestLeftOut;
   private int mostRows;
   private int rowsRead;
@@ -82,7 +87,7 @@ final class ScanSlice {
   }
 
   int sizeBytes() {
-    return data.size() + ROW_OVERHEAD_BYTES * rows.size();
+    return data.size() + bytesApart + ROW_OVERHEAD_BYTES * rows.size();
   }
 
   /** The sequence number of the newest row that {@link #read} left out, or zero. */
@@ -96,6 +101,9 @@ final class ScanSlice {
 
   Versioned value(int row) {
     Place place = rows.get(row);
+    if (place.apart != null) {
+      return StoredValue.decode(place.apart);
+    }
     return StoredValue.decode(data.array(), place.value, place.end - place.value);
   }
 
@@ -103,7 +111,7 @@ final class ScanSlice {
   void addUnsorted(byte[] key, int keyLength, Versioned value) {
     int start = data.size();
     StoredValue.append(value, data.put(key, 0, keyLength));
-    rows.add(new Place(start, start + keyLength, data.size()));
+    endRow(start, keyLength, null);
     if (sizeBytes() > 3 * MOST_BYTES || rows.size() / 3 > mostRows) {
       keepFirst(2 * MOST_BYTES);
     }
@@ -137,9 +145,16 @@ final class ScanSlice {
       newestLeftOut = Math.max(newestLeftOut, written);
     } else {
       int start = data.size();
-      data.put(key, 0, key.length).put(stored, 0, stored.length);
-      rows.add(new Place(start, start + key.length, data.size()));
+      boolean isLong = stored.length >= LONG_VALUE_BYTES;
+      data.put(key, 0, key.length).put(stored, 0, isLong ? 0 : stored.length);
+      endRow(start, key.length, isLong ? stored : null);
     }
+  }
+
+  /** Lists the row whose bytes were just added to the array. */
+  private void endRow(int start, int keyLength, byte @Nullable [] apart) {
+    rows.add(new Place(start, start + keyLength, data.size(), apart));
+    bytesApart += apart == null ? 0 : apart.length;
   }
 
   private void keepFirst(int bytes) {
@@ -148,6 +163,7 @@ final class ScanSlice {
     List<Place> sorted = rows;
     data = new ByteWriter(Math.min(bytes, data.size()));
     rows = new ArrayList<>();
+    bytesApart = 0;
     for (Place place : sorted) {
       if (sizeBytes() >= bytes || rows.size() / 2 >= mostRows) {
         endBefore(Arrays.copyOfRange(old, place.key, place.value));
@@ -155,7 +171,7 @@ final class ScanSlice {
       }
       int start = data.size();
       data.put(old, place.key, place.end - place.key);
-      rows.add(new Place(start, start + place.value - place.key, data.size()));
+      endRow(start, place.value - place.key, place.apart);
     }
   }
 
