@@ -1,5 +1,7 @@
 package io.tidemark.api.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -10,6 +12,7 @@ final class JsonBuffer {
   private static final String ESCAPE_LETTERS = "\"\\bfnrt";
   private static final int LONGEST_ESCAPE = 6;
   private static final int LONGEST_LONG = 20;
+  private static final int LONG_TEXT_CHARS = 24;
   private static final int FIRST_BYTES = 512;
   private static final int MOST_KEPT_BYTES = 16 << 10;
 
@@ -81,15 +84,7 @@ final class JsonBuffer {
 
   void putString(String text) {
     put('"');
-    int done = 0;
-    if (isLatin1(text)) {
-      stage(text);
-      done = PlainText.end(bytes, size, size + text.length()) - size;
-      size += done;
-    }
-    if (done < text.length()) {
-      putEscaping(text, done);
-    }
+    putEscaping(text, text.length() < LONG_TEXT_CHARS ? 0 : putPlainStart(text));
     put('"');
   }
 
@@ -105,6 +100,18 @@ final class JsonBuffer {
       to[at + i] = (byte) (0x80 | ((codePoint >> (6 * (more - i))) & 0x3F));
     }
     return at + 1 + more;
+  }
+
+  /** Writes what it can of a text that needs no escapes, and returns how many characters. */
+  private int putPlainStart(String text) {
+    stage(text);
+    // A copy and a comparison are vectorised, and so are faster than a look at each character.
+    if (!new String(bytes, size, text.length(), ISO_8859_1).equals(text)) {
+      return 0;
+    }
+    int start = size;
+    size = PlainText.end(bytes, start, start + text.length());
+    return size - start;
   }
 
   private void putEscaping(String text, int from) {
@@ -141,19 +148,9 @@ final class JsonBuffer {
 
   /** Copies the low byte of each character to just beyond what was written. */
   @SuppressWarnings("deprecation") // No other method copies from a string without garbage.
-  private void stage(String latin1) {
-    reserve(latin1.length());
-    latin1.getBytes(0, latin1.length(), bytes, size);
-  }
-
-  /** The compiler drops this loop for a string that is stored with one byte a character. */
-  private static boolean isLatin1(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) > 0xFF) {
-        return false;
-      }
-    }
-    return true;
+  private void stage(String text) {
+    reserve(text.length());
+    text.getBytes(0, text.length(), bytes, size);
   }
 
   private void reserve(int more) {
