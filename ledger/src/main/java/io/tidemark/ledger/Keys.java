@@ -33,7 +33,8 @@ public final class Keys {
 
   /** The prefix of the payments from one bank to another. They follow in commit order. */
   public static Bytes payments(String payerBank, String payeeBank) {
-    return Bytes.utf8(Names.require("the", payerBank) + '/' + Names.require("the", payeeBank) + '/');
+    return Bytes.utf8(
+        Names.require("the", payerBank) + '/' + Names.require("the", payeeBank) + '/');
   }
 
   /** The bank in {@code BANK/NAME}. */

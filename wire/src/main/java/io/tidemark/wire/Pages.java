@@ -1,5 +1,6 @@
 package io.tidemark.wire;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
@@ -7,11 +8,10 @@ import io.tidemark.api.TxId;
 import io.tidemark.wire.v1.PackedRows;
 import io.tidemark.wire.v1.Page;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.ArrayList;
-import java.util.List;
-import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
 
 /** The rows of a page, to and from {@link PackedRows}. */

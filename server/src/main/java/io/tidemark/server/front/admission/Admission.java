@@ -50,8 +50,14 @@ public final class Admission implements MeterBinder, AutoCloseable {
     // Audits yield to settlement by having few threads, of low priority.
     int auditorThreads = Math.clamp(CORES / 2, 2, 6);
     // More stand in for those that wait for the disk, as far as the heap has room for their pages.
-    int mostAuditors = (int) Math.min(8L * auditorThreads, Runtime.getRuntime().maxMemory() / AUDITOR_HEAP_BYTES);
-    auditors = new FairPool("auditor", new ThreadLimit(auditorThreads, mostAuditors), AUDIT_NICENESS, Duration.ofSeconds(5));
+    int mostAuditors =
+        (int) Math.min(8L * auditorThreads, Runtime.getRuntime().maxMemory() / AUDITOR_HEAP_BYTES);
+    auditors =
+        new FairPool(
+            "auditor",
+            new ThreadLimit(auditorThreads, mostAuditors),
+            AUDIT_NICENESS,
+            Duration.ofSeconds(5));
     // A round's pages are short, so more threads would only add wake-ups.
     liveFeeds = new FairPool("feed", 2, READ_NICENESS, Duration.ofSeconds(5));
     archiveReaders =

@@ -45,7 +45,11 @@ public final class FairPool implements AutoCloseable {
     this.maxWaitNanos = maxWait.toNanos();
     workers =
         new Workers(
-            name, threads.most(), _ -> niceness, _ -> serve(), (_, e) -> LOG.error("A thread died", e));
+            name,
+            threads.most(),
+            _ -> niceness,
+            _ -> serve(),
+            (_, e) -> LOG.error("A thread died", e));
   }
 
   Lane newLane() {

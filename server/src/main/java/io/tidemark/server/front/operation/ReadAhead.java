@@ -19,7 +19,8 @@ import java.util.function.Function;
  */
 final class ReadAhead {
   /** With so many waiting, no more are read: to drop one would double the work of the disk. */
-  static final int MOST_PAGES = Math.clamp(Runtime.getRuntime().maxMemory() / (32L * Limits.PAGE_BYTES), 8, 48);
+  static final int MOST_PAGES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (32L * Limits.PAGE_BYTES), 8, 48);
 
   private record Wanted(Principal reader, ScanRequest request) {}
 
@@ -39,7 +40,9 @@ final class ReadAhead {
       return read.apply(request);
     }
     CompletableFuture<Page> ahead = pages.asMap().remove(new Wanted(reader, request));
-    return (ahead == null ? read.apply(request) : ahead.exceptionallyCompose(_ -> read.apply(request)))
+    return (ahead == null
+            ? read.apply(request)
+            : ahead.exceptionallyCompose(_ -> read.apply(request)))
         .thenApply(
             page -> {
               pages.cleanUp();

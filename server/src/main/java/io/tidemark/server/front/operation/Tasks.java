@@ -30,8 +30,8 @@ final class Tasks {
   }
 
   /**
-   * Like {@link #run}, but whenever the task's turn comes while it must wait, it gives up its thread
-   * and queues again a little later. After about ten seconds it runs regardless.
+   * Like {@link #run}, but whenever the task's turn comes while it must wait, it gives up its
+   * thread and queues again a little later. After about ten seconds it runs regardless.
    */
   static <T> CompletableFuture<T> runAfterWaiting(
       CompletableFuture<?> ready, FairPool.Lane lane, BooleanSupplier mustWait, Supplier<T> task) {
@@ -39,11 +39,16 @@ final class Tasks {
   }
 
   private static <T> CompletableFuture<T> runAfterWaiting(
-      CompletableFuture<?> ready, FairPool.Lane lane, BooleanSupplier mustWait, Supplier<T> task, Duration pause) {
+      CompletableFuture<?> ready,
+      FairPool.Lane lane,
+      BooleanSupplier mustWait,
+      Supplier<T> task,
+      Duration pause) {
     Supplier<CompletableFuture<T>> turn =
         () ->
             pause.compareTo(LAST_PAUSE) <= 0 && mustWait.getAsBoolean()
-                ? runAfterWaiting(after(pause), lane, mustWait, task, pause.plus(pause.dividedBy(4)))
+                ? runAfterWaiting(
+                    after(pause), lane, mustWait, task, pause.plus(pause.dividedBy(4)))
                 : CompletableFuture.completedFuture(task.get());
     return run(ready, lane, turn).thenCompose(Function.identity());
   }

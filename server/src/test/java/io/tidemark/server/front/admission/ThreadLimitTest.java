@@ -17,5 +17,4 @@ class ThreadLimitTest {
     IntStream.range(0, 200).forEach(_ -> limit.learn(1000, 1000));
     assertThat(limit.current()).isEqualTo(2);
   }
-
 }

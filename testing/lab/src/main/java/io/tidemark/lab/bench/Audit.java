@@ -3,11 +3,11 @@ package io.tidemark.lab.bench;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.lab.load.Load;
 import io.tidemark.lab.load.report.Figures;
+import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.wire.v1.NodeStatus;
 import java.time.Duration;
-import java.util.List;
-import io.tidemark.lab.load.traffic.Traffic;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -25,7 +25,9 @@ final class Audit extends Scenario {
       description = "Page through whole records instead, on several times more data than memory.")
   boolean cold;
 
-  @Option(names = "--auditors", description = "With --cold: how many, on three nodes (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--auditors",
+      description = "With --cold: how many, on three nodes (${DEFAULT-VALUE}).")
   int recordAuditors = 8;
 
   @Option(
@@ -86,13 +88,15 @@ final class Audit extends Scenario {
   }
 
   /**
-   * Deals the auditors to the nodes. Each round of them opens a younger version than the one before,
-   * from the next region if the links are emulated.
+   * Deals the auditors to the nodes. Each round of them opens a younger version than the one
+   * before, from the next region if the links are emulated.
    */
   private void startOnRecords(
       Load load, Auditors auditors, RecordAudit records, List<String> nodes, Duration quiet) {
     List<String> regions =
-        load.placement().drivers().isEmpty() ? load.shared().population().regions() : List.of(load.region());
+        load.placement().drivers().isEmpty()
+            ? load.shared().population().regions()
+            : List.of(load.region());
     List<String> dealt =
         IntStream.range(0, recordAuditors).mapToObj(i -> nodes.get(i % nodes.size())).toList();
     for (int i = 0; i < dealt.size(); i++) {

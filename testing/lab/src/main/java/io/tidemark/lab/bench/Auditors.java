@@ -67,7 +67,8 @@ final class Auditors implements AutoCloseable {
   }
 
   /** Starts an auditor in any region, who does other work on one version that is so old. */
-  void startOnce(String region, String node, Duration after, Duration back, Consumer<Snapshot> work) {
+  void startOnce(
+      String region, String node, Duration after, Duration back, Consumer<Snapshot> work) {
     run(
         region,
         node,
@@ -96,8 +97,7 @@ final class Auditors implements AutoCloseable {
     }
     Runnable auditor =
         () -> {
-          try (TidemarkClient client =
-              load.clients().pinned(region, AUDITOR, node).build()) {
+          try (TidemarkClient client = load.clients().pinned(region, AUDITOR, node).build()) {
             Thread.sleep(after);
             work.accept(client);
           } catch (TidemarkException e) {

@@ -332,12 +332,22 @@ class SessionIT {
       bank.stub().write(put("paged", "pager/k", "x".repeat(Limits.VALUE_BYTES)).build());
       ClientMessage.Builder scans = ClientMessage.newBuilder();
       for (int tag = 0; tag < pages; tag++) {
-        scans.addRequestsBuilder().setTag(tag).getScanBuilder().setLimit(Limits.PAGE_ROWS)
-            .getRangeBuilder().setTable("paged").setFrom(ByteString.copyFromUtf8("pager/a")).setTo(ByteString.copyFromUtf8("pager/z"));
+        scans
+            .addRequestsBuilder()
+            .setTag(tag)
+            .getScanBuilder()
+            .setLimit(Limits.PAGE_ROWS)
+            .getRangeBuilder()
+            .setTable("paged")
+            .setFrom(ByteString.copyFromUtf8("pager/a"))
+            .setTo(ByteString.copyFromUtf8("pager/z"));
       }
       var session = bank.session();
       session.write(scans.build());
-      Await.until("pages to pile up", Duration.ofSeconds(30), () -> rig.bufferBytes(rig.leader()) > 16 << 20);
+      Await.until(
+          "pages to pile up",
+          Duration.ofSeconds(30),
+          () -> rig.bufferBytes(rig.leader()) > 16 << 20);
 
       for (int answered = 0; answered < pages; ) {
         for (Reply reply : session.read().getRepliesList()) {

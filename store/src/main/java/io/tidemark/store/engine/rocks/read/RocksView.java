@@ -115,8 +115,7 @@ public final class RocksView implements View {
       return readPast(range, mostRows);
     }
     requireKept();
-    return pastSlices.read(
-        position.seqno(), range, mostRows, this::readPast);
+    return pastSlices.read(position.seqno(), range, mostRows, this::readPast);
   }
 
   private ScanSlice readPast(ScanRange range, int mostRows) {

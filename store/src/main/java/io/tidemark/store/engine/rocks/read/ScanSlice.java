@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive rows of a scan: all that there are in the range that it {@link #covers}. Keys and
- * short values lie in one array, because a long scan otherwise spends its time on cache misses. Long
- * values stay where they are, since a growing array of them would be dear for the collector.
+ * short values lie in one array, because a long scan otherwise spends its time on cache misses.
+ * Long values stay where they are, since a growing array of them would be dear for the collector.
  */
 final class ScanSlice {
   /** Where a row's key and its {@link StoredValue} lie in the array, unless the value is apart. */
