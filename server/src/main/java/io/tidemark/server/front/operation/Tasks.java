@@ -3,10 +3,10 @@ package io.tidemark.server.front.operation;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.server.front.admission.FairPool;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Futures on the fair pools. */
@@ -44,13 +44,16 @@ final class Tasks {
       BooleanSupplier mustWait,
       Supplier<T> task,
       Duration pause) {
-    Supplier<CompletableFuture<T>> turn =
-        () ->
-            pause.compareTo(LAST_PAUSE) <= 0 && mustWait.getAsBoolean()
-                ? runAfterWaiting(
-                    after(pause), lane, mustWait, task, pause.plus(pause.dividedBy(4)))
-                : CompletableFuture.completedFuture(task.get());
-    return run(ready, lane, turn).thenCompose(Function.identity());
+    boolean mayWait = pause.compareTo(LAST_PAUSE) <= 0;
+    Supplier<Optional<T>> turn =
+        () -> mayWait && mustWait.getAsBoolean() ? Optional.empty() : Optional.of(task.get());
+    Duration longer = pause.plus(pause.dividedBy(4));
+    return run(ready, lane, turn)
+        .thenCompose(
+            done ->
+                done.isPresent()
+                    ? CompletableFuture.completedFuture(done.get())
+                    : runAfterWaiting(after(pause), lane, mustWait, task, longer));
   }
 
   static CompletableFuture<?> now() {
