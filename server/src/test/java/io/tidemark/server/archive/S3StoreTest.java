@@ -136,7 +136,8 @@ final class S3StoreTest {
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     var command = new ArrayList<>(List.of(keytool, "-genkeypair", "-keystore", file.toString()));
     command.addAll(List.of("-storepass", PASSWORD, "-storetype", "JKS", "-keyalg", "EC"));
-    command.addAll(List.of("-dname", "CN=bucket", "-ext", "san=ip:127.0.0.1"));
+    command.addAll(
+        List.of("-keypass", PASSWORD, "-dname", "CN=bucket", "-ext", "san=ip:127.0.0.1"));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     System.setProperty(TRUST_STORE, file.toString());
     var keys = KeyManagerFactory.getInstance("PKIX");
