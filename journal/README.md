@@ -95,6 +95,8 @@ independent testers are given.
 | [The module layout](module-layout.md) | The command is compiled without the testing tools, and the release stays under 80 MB |
 | [Varied traffic](varied-traffic.md) | Runs check payment rows, and draw their traffic from the seed |
 | [Where a write's time goes](followers-at-peak.md) | The followers beside the leader are the limit at market close, and what relieves them |
+| [Fewer hand-offs](hand-offs.md) | Batches that can be recalled, no filling timer, a direct way for small messages, and gets on the event loop |
+| [Named gates, and answers under the simulator](gates-and-answers.md) | Each rule that holds a write has a name and a metric, and the code that decides replies and reads is simulated |
 | [Timing the rebuild](timing-the-rebuild.md) | Each change was timed in turn with release 0.1.0, and what that found |
 | [What the fixes cost](cost-of-the-fixes.md) | Speed, availability and formats, for all of them together |
 | [Changed checks, reviewed](review-of-changed-checks.md) | Whether each changed test is as strict as it was |

@@ -2,8 +2,8 @@
 
 **Decided:** event loops stay off the proposer's lock under load, and a batch fills for 2 ms. The collector, the
 threads' priorities and the choice of node stay as they were.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** yes, but for the 2 ms.
+**Superseded by:** [fewer hand-offs](hand-offs.md), for the timer and the lock.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 /**
- * What each request does, written once for every interface: checks, authorisation, admission and
- * the answer.
+ * What each request does, written once for every interface: checks, admission and threads. What a
+ * read may show and what a write is told are decided in {@code io.tidemark.replica.answer}.
  *
  * <p>Requests arrive on event loops, which never wait. Whatever reads the disk runs on a pool of
  * {@code admission}, and writes go to the proposer. Start with {@link

@@ -18,7 +18,7 @@ import java.nio.ByteBuffer;
 /**
  * Carries the small messages of one streaming gRPC call straight between Netty's HTTP/2 codec and
  * the call's handler. A message that fits one frame is the common case, and Armeria's reactive
- * streams would add a third to its cost (journal/front-transport.md).
+ * streams would add a seventh to the loop's time (journal/hand-offs.md).
  *
  * <p>Armeria still opens and ends the call, and takes every other case: a message that is large,
  * split or malformed, a handler that is not reading, and a client that is slow. Order is kept

@@ -1,0 +1,41 @@
+# Named gates, and answers under the simulator
+
+**Decided:** a rule that holds a write returns a `Gate`, which has metrics and a line in `status`. The code that decides a reply or a read is in `replica.answer`.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+## Gates
+
+A write met 34 rules that could hold or refuse it. Seven were terms of one boolean expression, and `status` called every queue `execution`.
+When writes waited for minutes beside idle cores, nobody could see which rule held them.
+
+Counting each time that a rule says no would measure how often it is asked. So every 5 ms the proposer asks which gate holds the first write of each identity's
+line, and adds the line's length times the interval to that gate. The sum is in write-seconds, and divided by the writes it is the mean wait there. A write that passes costs nothing.
+
+Three pairs became one gate each, and their bugs' tests kept their assertions.
+
+| Were | Is |
+| --- | --- |
+| The node's credit; an identity's share of it | `credit`: an identity may hold no more than is free, which implies the first |
+| Runs in the way; an identity's share of the executors | `executor_share`, which still has both conditions |
+| 1 MiB of awaited results; a share of 32 MiB of results that await their commit | `results`: one sum, in which an awaited byte weighs 32 |
+
+**Wrong guess.** The weight was first 16, since an identity may hold half of the 32 MiB. But awaited bytes are not taken from the common room, so the share was all
+of it, and three tests failed. Taking them from the common room was no better: 180 banks would have shared 512 calls.
+
+**Not done.** That leaves 31 rules, where 20 were wanted. Most of the rest guard different resources on different machines, and one name for several would only hide them again.
+The leader's seven show as one gate, `leader`. The shares of connections and buffers, the pacing of refusals and the client's own four rules have no gate.
+
+## Answers
+
+No in-process test ran the code that tells a client Committed, and the simulator had its own copy of a read. Now it drives the real classes.
+
+| Class | The simulator's judge | Planted bug | Seeds run until one failed |
+| --- | --- | --- | --- |
+| `WriteCall` | What the real Java client tells its caller | `invalid-is-told-committed` | 11 |
+| `ReadVersions` | The judges of reads, now also at a named version | `named-version-need-not-commit` | 3 |
+| `ReadRights` | A right that flips with each move must hold at the watermark and in newer data | `rights-of-pending-data` | 2 |
+| `PendingWrites` | A current read has every write that its node called Pending, or gives a notice | `read-misses-lost-write` | 11 |
+
+A narrower bug, in which only the final status after a Pending reply is wrong, survived 400 seeds. The Java client's writes were undone only 31 times in 200 seeds.
+The simulator revokes nobody, keeps no notices on disk, and does not take the event loop's way for gets. `MemoryReadsTest`, `PooledWritesTest` and the tests on real nodes cover those.

@@ -1,0 +1,81 @@
+# Fewer hand-offs on the node that serves a client
+
+**Decided:** executors take writes in batches that can be recalled, the proposer has no thread and no filling timer, small
+messages bypass Armeria's streams, and gets that memory can answer run on the event loop.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+## The problem
+
+In release 0.2.0 a follower spent 90 to 100 µs on each write that it served, half on an event loop and half on an executor.
+The same run took 15 µs in a tight loop. Every write also waited up to 2 ms for a timer, passed through a `proposer`
+thread, and took that proposer's lock, on which up to six executors spun.
+
+## What was built
+
+**A batch that can be recalled.** 0.2.0 gave an executor one write at a time for two good reasons: a run that blocks must hold up
+no other write, and only a run shows how much credit a call needs. A batch keeps both.
+
+- The executor gets up to 64 writes under one taking of the lock, and claims each with a compare-and-set just before it runs it.
+- After 2 ms anybody who holds the lock can close the batch with one swap. Every run before the last claim is then known to be finished, and is proposed. The unclaimed writes go back to the front of their queues.
+- The executor itself ends a batch whose runs have come to 128 KiB, so 500 tiny calls that each write 8 MiB still meet the leader's credit one by one.
+- A batch is sized by each identity's last run. While any run waits, or runs often block on the disk, a batch is one write, so the shares of the executors stay exact.
+
+**No thread for the proposer.** A thread that brings writes, answers or the time tries the lock. If the lock is held, the thread leaves its input in a
+queue and the holder does one more step, as in flat combining. So neither an event loop nor the core ever waits for an executor that has lost
+its processor, and the core can run the timers after its own steps. Event loops are woken after the lock is let go, each once.
+
+**Rest in place of the timer.** The old timer came before the runs, and so delayed the first write too. Now an executor runs what there is, sends
+the proposal itself, and sleeps afterwards, and only if that proposal followed closely on others that are still under way. Arrivals do not wake it meanwhile.
+A lone client that awaits each answer never meets the rest.
+
+**A direct way for small messages.** A frame that holds whole gRPC messages is parsed in Netty's frame listener. A reply that fits one frame and the
+client's window is written as one buffer, and charged to Netty's flow controller by hand. Armeria still opens and ends the call, and takes
+every other case, so its limits and back pressure did not have to be written again.
+
+**Gets on the loop.** A read rule is an application's code, which must not run on an event loop. But an `OwnerRule` says without being called that an
+owner may read its keys. A get of such keys is tried on a snapshot that throws where it would read the disk. Anything in doubt, every refusal
+of a right included, goes to a reader thread as before. Under the reference traffic on 20,000 accounts, nine in ten of the readers' wake-ups went.
+
+## Each change by itself
+
+All runs: three nodes and the driver on eight cores of a shared virtual machine (AMD EPYC), `bench steady` at 10,000 a second with 96% of the
+writes on one node. That is what the busiest of seven nodes serves at 40,000. Figures are µs of processor time for each write, from `schedstat`.
+
+The machine's speed drifted by a third within a minute. So a throwaway build went round five variants, half a second each, for 45 s within one run on a follower. Each cell has that
+run's three thirds.
+
+| Variant | Event loops | Executors | Readers | Link to the leader | Sum of the means |
+| --- | --- | --- | --- | --- | --- |
+| All changes, with a rest of 0.25 ms | 32.2, 36.9, 42.0 | 33.6, 39.8, 44.0 | 0.6, 0.4, 0.4 | 11.6, 13.8, 15.3 | 90.2 |
+| Every message through Armeria | 36.7, 44.8, 46.1 | 33.9, 40.0, 42.5 | 0.5, 0.4, 0.3 | 11.5, 14.0, 14.4 | 95.0 |
+| Every get on a reader | 31.3, 40.8, 41.4 | 31.3, 40.9, 42.5 | 3.3, 4.2, 4.2 | 11.0, 14.1, 14.3 | 93.1 |
+| No rest | 33.8, 40.6, 44.2 | 33.0, 41.4, 44.6 | 0.4, 0.5, 0.4 | 12.7, 15.1, 16.0 | 94.2 |
+| A rest of 0.5 ms | 31.6, 37.2, 42.3 | 29.9, 35.2, 41.4 | 0.6, 0.4, 0.5 | 10.4, 12.3, 14.4 | 85.4 |
+
+## The roofline, and what limits it now
+
+The reference traffic has three writes to a message, and one read for ten writes. So a write costs about 0.4 of a `recv`, a `send` and a wake-up of its
+loop. With one event loop and the direct way, the loop's 35 µs were:
+
+| Kernel | Netty | TLS and the JVM's stubs | Tidemark | protobuf | The JDK | Armeria |
+| --- | --- | --- | --- | --- | --- | --- |
+| 44% | 20% | 18% | 10% | 5% | 2% | 1% |
+
+The kernel and TLS are a floor of about 18 µs on this machine, whatever the protocol. On loopback, a `send` also pays for waking its receiver.
+
+The rest is the cost of being cold, not of instructions. In `bench bulk`, at 324,000 a second, the same code took 1.4 µs on the loops and 7.8 on the executors,
+of which the proposer was 11%. The last row above saves 630 wake-ups a second and 3.6 µs a write, so **one wake-up of an executor costs about 57 µs,** of which
+the kernel is only a fifth or so. A node therefore gets cheaper for each write as its load rises.
+
+## Tried, or weighed, and not kept
+
+- **One event loop in place of three** took 35 µs against 43, with 2,450 wake-ups a second against 4,700 (single runs). It is the largest gain that is left. But a connection
+  is bound to its loop when it is accepted, before anything is known of its load, and Armeria cannot move it. Fewer loops would lower the capacity for HTTPS and unary calls.
+- **A beat for the loops,** like the executors' rest. By arithmetic it saves nothing: each of four loops sees about one event in 0.5 ms, so the timer's own wake-ups replace those that it spares.
+- **Encoding replies by hand from ranges of IDs.** All of protobuf is 5% of a loop, and most of that is parsing. Replies still are generated messages, which HTTPS and unary calls share.
+
+## Wrong guesses
+
+- **"Armeria's streams are a third of a message."** Stack traces showed its frames above a quarter of the samples, but those include the system calls beneath them. Bypassing it saved 13% of the loops' time.
+- **"A wake-up costs 12 µs."** That is the kernel's part. The caches that the thread finds empty cost several times more.
