@@ -8,20 +8,27 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Retired;
+import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of one bank's records, in commit order. They lie under two owners for each other
  * bank, and three of its own, so this merges those. The rows of release 0.1.0 come first, in order
  * of arrival, which is all that their keys tell.
+ *
+ * <p>Where the node has an index, this leaves out rows that cannot matter to one statement, and
+ * sums later ones without reading them. A statement is the same with any index, or none.
  */
 final class BankRecords {
   private static final int MOST_ROWS_AHEAD = 128;
@@ -54,21 +61,34 @@ final class BankRecords {
     }
   }
 
+  /** The next row of one source, and what gives the rest of them. */
+  private record Head(OwnedRow first, Supplier<@Nullable OwnedRow> rest) {}
+
   private final Reader reader;
-  private final List<Source> sources = new ArrayList<>();
-  private final PriorityQueue<Source> queue =
+  private final List<RecordOwner> owners;
+  private final @Nullable StatementIndex index;
+  private final PriorityQueue<Head> queue =
       new PriorityQueue<>(
-          Comparator.comparing((Source source) -> source.suffix)
-              .thenComparing(source -> source.owner));
+          Comparator.comparing((Head head) -> head.first.suffix())
+              .thenComparing(head -> head.first.owner()));
   private Position position = Position.START;
   private List<Entry> ofHead = List.of();
   private int next;
   private long bytesRead;
+  private boolean needsOtherAccounts;
 
-  BankRecords(Reader reader, String bank) {
-    this.reader = reader;
-    RecordOwner.allOf(bank, Queries.banks(reader).banks())
-        .forEach(owner -> sources.add(new Source(owner)));
+  /** Whether the queue has the index as its only source, and not the owners. */
+  private boolean readsIndex;
+
+  /** The mark from which {@link #skipIndexed} sums; null until it is first called. */
+  private @Nullable Long skipMark;
+
+  /** {@code currencies} are all in which the statement can have entries. */
+  BankRecords(Transaction tx, Statements.Query query, Set<String> currencies) {
+    reader = tx;
+    owners = RecordOwner.allOf(query.owner(), Queries.banks(tx).banks());
+    RecordIndex found = tx.recordIndex(Tables.PAYMENTS);
+    index = found == null ? null : new StatementIndex(tx, found, owners, query, currencies);
   }
 
   /**
@@ -83,10 +103,7 @@ final class BankRecords {
     if (Edges.isInOrder(LedgerTime.start(reader), atMs)) {
       low = Math.max(low, Listing.firstSeqnoKept(reader, atMs));
       requireKept(Position.after(low));
-      seqno = low;
-      for (Source source : sources) {
-        seqno = Listing.seqnoBefore(reader, source.owner.table(), source.owner.key(), seqno, atMs);
-      }
+      seqno = seqnoBefore(atMs, low);
     }
     // Just before the record that was found, so that a cursor names it and notices if it is undone.
     return fromSeqno > 0
@@ -95,23 +112,67 @@ final class BankRecords {
   }
 
   /**
+   * That of a record which is older than the time, and has few such after it; at least {@code low}.
+   */
+  private long seqnoBefore(long atMs, long low) {
+    long seqno = low;
+    if (index != null) {
+      long mark = index.markBefore(atMs, low);
+      RecordIndex.Place last = mark == low ? null : index.lastRow(mark);
+      seqno = last == null ? low : Math.max(low, last.seqno());
+      if (mark < index.through()) {
+        return seqno;
+      }
+    }
+    for (RecordOwner owner : owners) {
+      seqno = Listing.seqnoBefore(reader, owner.table(), owner.key(), seqno, atMs);
+    }
+    return seqno;
+  }
+
+  /**
    * Call it once, before the methods that follow.
    *
    * @param seal up to which no entry follows the place, if that is known
+   * @param withOtherAccounts whether an account's statement needs its bank's other entries too
    */
-  void seek(Position place, @Nullable Seal seal) {
+  void seek(Position place, @Nullable Seal seal, boolean withOtherAccounts) {
     Bytes kept = seal == null ? null : seal.pastRetired(reader, place.suffix);
     Position start = kept == null ? place : new Position(kept, -1, null);
     requireKept(start);
     position = place;
-    RecordOwner last = start.last == null ? null : requireSeen(start, start.last);
-    for (Source source : sources) {
-      Bytes key = source.owner.key().concat(start.suffix);
-      // Rows of 0.1.0 under several owners can have one suffix. Those that sort first were read.
-      source.from = last != null && source.owner.compareTo(last) < 0 ? key.successor() : key;
-      enqueue(source);
+    needsOtherAccounts = withOtherAccounts;
+    enqueueFrom(start.suffix, start.last == null ? null : requireSeen(start, start.last));
+    open(hasNext() && head().suffix().equals(start.suffix) ? start.entry + 1 : 0);
+  }
+
+  /**
+   * For a reader that needs only the sums of all further entries. Once it has passed one of the
+   * index's marks, this moves past all entries that the index has, and adds them to the sums.
+   *
+   * @return whether it has moved
+   */
+  boolean skipIndexed(Map<String, Long> sums) {
+    if (index == null || !isIndexed(head().suffix())) {
+      return false;
     }
-    open(start.entry + 1);
+    long seqno = RecordKey.seqno(head().suffix());
+    long mark = skipMark == null ? index.markFrom(seqno) : skipMark;
+    if (seqno <= mark) {
+      skipMark = mark;
+      return false;
+    }
+    skipMark = Long.MAX_VALUE;
+    index.addEntriesAfter(mark, sums);
+    RecordIndex.Place last = index.lastRow(index.through());
+    if (last != null && last.seqno() > mark) {
+      // The cursor names the last row that was summed, so a version that lacks it is noticed.
+      OwnedRow row = index.rowAt(last);
+      position = positionIn(row, Entry.in(row.owner().table(), row.row()).size() - 1);
+    }
+    enqueueFrom(Position.after(index.through()).suffix, null);
+    open(0);
+    return true;
   }
 
   boolean hasNext() {
@@ -123,10 +184,7 @@ final class BankRecords {
   }
 
   void advance() {
-    Source source = queue.element();
-    var last =
-        new LastRow(source.owner.table().name(), source.owner.key(), source.head().version());
-    position = new Position(source.suffix, next, last);
+    position = positionIn(head(), next);
     if (++next == ofHead.size()) {
       dropHead();
       open(0);
@@ -157,8 +215,7 @@ final class BankRecords {
 
   private RecordOwner requireSeen(Position start, LastRow last) {
     RecordOwner owner =
-        sources.stream()
-            .map(source -> source.owner)
+        owners.stream()
             .filter(each -> each.table().name().equals(last.table) && each.key().equals(last.owner))
             .findAny()
             .orElseThrow(() -> TidemarkException.badRequest("the cursor is not of this bank"));
@@ -169,7 +226,7 @@ final class BankRecords {
   /** Moves to this entry of the first row, or else to the first entry of a later row. */
   private void open(int entry) {
     for (next = entry; hasNext(); next = 0) {
-      ofHead = Entry.in(queue.element().owner.table(), queue.element().head());
+      ofHead = Entry.in(head().owner().table(), head().row());
       if (next < ofHead.size()) {
         return;
       }
@@ -177,42 +234,92 @@ final class BankRecords {
     }
   }
 
-  private void dropHead() {
-    Source source = queue.remove();
-    source.rows.removeFirst();
-    enqueue(source);
+  private OwnedRow head() {
+    return queue.element().first;
   }
 
-  private void enqueue(Source source) {
-    if (source.rows.isEmpty() && !source.ended) {
-      var rest = new KeyRange(source.from, RecordKey.after(source.owner.key(), 0).to());
-      source.rows.addAll(reader.scan(source.owner.table(), rest, source.ahead));
-      source.rows.forEach(row -> bytesRead += row.value().length());
-      source.ended = source.rows.size() < source.ahead;
-      source.from = source.ended ? source.from : source.rows.getLast().key().successor();
-      source.ahead = Math.min(2 * source.ahead, MOST_ROWS_AHEAD);
+  private static Position positionIn(OwnedRow row, int entry) {
+    var last = new LastRow(row.owner().table().name(), row.owner().key(), row.row().version());
+    return new Position(row.suffix(), entry, last);
+  }
+
+  private void dropHead() {
+    enqueue(queue.remove().rest);
+    if (!readsIndex && hasNext() && isListed(head().suffix())) {
+      enqueueFrom(head().suffix(), null); // The rows of 0.1.0 are over.
+    } else {
+      leaveIndexAtItsEnd();
     }
-    if (!source.rows.isEmpty()) {
-      source.suffix = source.owner.suffixOf(source.head());
-      queue.add(source);
+  }
+
+  /**
+   * Starts afresh at a suffix. Rows that have just that suffix are left out before {@code last}.
+   */
+  private void enqueueFrom(Bytes suffix, @Nullable RecordOwner last) {
+    queue.clear();
+    readsIndex = isListed(suffix);
+    if (readsIndex && index != null) {
+      enqueue(index.rowsFrom(RecordKey.seqno(suffix), RecordKey.number(suffix)));
+      leaveIndexAtItsEnd();
+      return;
     }
+    for (RecordOwner owner : owners) {
+      Bytes key = owner.key().concat(suffix);
+      // Rows of 0.1.0 under several owners can have one suffix. Those that sort first were read.
+      enqueue(new Scan(owner, last != null && owner.compareTo(last) < 0 ? key.successor() : key));
+    }
+  }
+
+  private void leaveIndexAtItsEnd() {
+    if (readsIndex && index != null && queue.isEmpty()) {
+      enqueueFrom(Position.after(index.through()).suffix, null);
+    }
+  }
+
+  private void enqueue(Supplier<@Nullable OwnedRow> rows) {
+    OwnedRow first = rows.get();
+    if (first != null) {
+      bytesRead += readsIndex ? first.row().value().length() : 0;
+      queue.add(new Head(first, rows));
+    }
+  }
+
+  /** Whether the index lists all the rows that are needed from this suffix on, up to its end. */
+  private boolean isListed(Bytes suffix) {
+    return !needsOtherAccounts && index != null && index.listsRows() && isIndexed(suffix);
+  }
+
+  private boolean isIndexed(Bytes suffix) {
+    return index != null
+        && suffix.length() == RecordKey.STAMP_BYTES
+        && RecordKey.isStamped(suffix)
+        && RecordKey.seqno(suffix) <= index.through();
   }
 
   /** One owner's rows. The more of them a page takes, the further it reads ahead. */
-  private static final class Source {
-    final RecordOwner owner;
-    final Deque<Row> rows = new ArrayDeque<>();
-    Bytes from = Bytes.EMPTY;
-    Bytes suffix = Bytes.EMPTY;
-    int ahead = 2;
-    boolean ended;
+  private final class Scan implements Supplier<@Nullable OwnedRow> {
+    private final RecordOwner owner;
+    private final Deque<Row> rows = new ArrayDeque<>();
+    private Bytes from;
+    private int ahead = 2;
+    private boolean ended;
 
-    Source(RecordOwner owner) {
+    Scan(RecordOwner owner, Bytes from) {
       this.owner = owner;
+      this.from = from;
     }
 
-    Row head() {
-      return rows.getFirst();
+    @Override
+    public @Nullable OwnedRow get() {
+      if (rows.isEmpty() && !ended) {
+        var rest = new KeyRange(from, RecordKey.after(owner.key(), 0).to());
+        rows.addAll(reader.scan(owner.table(), rest, ahead));
+        rows.forEach(row -> bytesRead += row.value().length());
+        ended = rows.size() < ahead;
+        from = ended ? from : rows.getLast().key().successor();
+        ahead = Math.min(2 * ahead, MOST_ROWS_AHEAD);
+      }
+      return rows.isEmpty() ? null : new OwnedRow(owner, rows.removeFirst());
     }
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cycles {
   private static final Bytes LAST = Bytes.utf8("last");
+  private static final int MOST_READ_BYTES = 4 << 20;
 
   private Cycles() {}
 
@@ -48,6 +50,45 @@ public final class Cycles {
       long closedAtMs,
       Map<String, Map<String, Long>> positions) {}
 
+  /**
+   * Asks for the closed cycles, newest first.
+   *
+   * @param cursor the {@code next} of the page before
+   */
+  public record PageQuery(@Nullable Bytes cursor) {}
+
+  /** A closed cycle, as in {@link Closed} but without its positions. */
+  public record Listed(String cycle, TxId txid, @Nullable TxId previousTxid, long closedAtMs) {}
+
+  /**
+   * Some closed cycles, newest first.
+   *
+   * @param next null on the last page
+   */
+  public record Page(List<Listed> cycles, @Nullable Bytes next, boolean more) {}
+
+  static Page page(Transaction tx, PageQuery query) {
+    String name = query.cursor() == null ? lastClosed(tx) : query.cursor().asUtf8();
+    Row row = name == null ? null : find(tx, name);
+    List<Listed> cycles = new ArrayList<>();
+    // A cycle's row grows with the number of banks and currencies.
+    for (long bytes = 0;
+        row != null && cycles.size() < Queries.PAGE_ROWS && bytes < MOST_READ_BYTES; ) {
+      bytes += row.value().length();
+      Cycle cycle = Cycle.decode(row.value());
+      Row previous = cycle.previous() == null ? null : find(tx, cycle.previous());
+      TxId previousId = previous == null ? null : previous.version();
+      cycles.add(new Listed(row.key().asUtf8(), row.version(), previousId, cycle.closedAtMs()));
+      row = previous;
+    }
+    return new Page(cycles, row == null ? null : row.key(), row != null);
+  }
+
+  private static @Nullable String lastClosed(Transaction tx) {
+    Bytes last = tx.get(Tables.LAST_CYCLE, LAST);
+    return last == null ? null : new Decoder(last).rest();
+  }
+
   static void close(Transaction tx, Close close) {
     Access.requireRunsNetwork(tx, "close a cycle");
     Bytes key = Bytes.utf8(close.cycle());
@@ -63,8 +104,7 @@ public final class Cycles {
         tx.put(Tables.CLOSED_POSITIONS, position.key(), position.value());
       }
     }
-    Bytes last = tx.get(Tables.LAST_CYCLE, LAST);
-    String previous = last == null ? null : new Decoder(last).rest();
+    String previous = lastClosed(tx);
     tx.put(Tables.CYCLES, key, new Cycle(tx.now().toEpochMilli(), previous, gains).encode());
     tx.put(Tables.LAST_CYCLE, LAST, new Encoder().finish(close.cycle()));
   }

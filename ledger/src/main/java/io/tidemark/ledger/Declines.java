@@ -32,6 +32,9 @@ public final class Declines {
 
   public static final Decline NO_SUCH_CYCLE = new Decline("no_such_cycle");
 
+  /** The transaction made no payment, or none that is the caller's business. */
+  public static final Decline NO_SUCH_PAYMENT = new Decline("no_such_payment");
+
   /** A hold of that name is open or has been, or may have been under release 0.1.0. */
   public static final Decline HOLD_EXISTS = new Decline("hold_exists");
 

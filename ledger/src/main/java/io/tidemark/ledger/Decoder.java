@@ -31,6 +31,13 @@ final class Decoder {
     return new String(bytes, position - length, length, US_ASCII);
   }
 
+  /** Passes over a name or bytes, and returns where their length stands. */
+  int skipName() {
+    int start = position;
+    position = start + 1 + Byte.toUnsignedInt(bytes[start]);
+    return start;
+  }
+
   Bytes bytes() {
     int length = next();
     position += length;

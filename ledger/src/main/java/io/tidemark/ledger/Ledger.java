@@ -4,6 +4,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
@@ -74,6 +75,12 @@ public final class Ledger implements Application {
   /** Reads only: takes {@link Cycles.Query} and returns {@link Cycles.Closed}. */
   public static final String CYCLE = "ledger.cycle";
 
+  /** Reads only: takes {@link Cycles.PageQuery} and returns {@link Cycles.Page}. */
+  public static final String CYCLES = "ledger.cycles";
+
+  /** Reads only: takes {@link PaymentLookUp.Query} and returns {@link PaymentLookUp.Found}. */
+  public static final String PAYMENT = "ledger.payment";
+
   /** Reads only: takes {@link Queries.OfAccount} and returns {@link Queries.Statement}. */
   public static final String ACCOUNT = "ledger.account";
 
@@ -128,6 +135,11 @@ public final class Ledger implements Application {
   }
 
   @Override
+  public RecordIndexer recordIndexer() {
+    return new EntryIndexer();
+  }
+
+  @Override
   public List<Procedure<?>> procedures() {
     List<Procedure<?>> batchable =
         List.of(
@@ -149,6 +161,8 @@ public final class Ledger implements Application {
             write(BATCH, Batch.class, (tx, batch) -> batch.run(tx, batchable)),
             write(CLOSE, Close.class, Cycles::close),
             Procedure.query(CYCLE, Cycles.Query.class, Cycles::closed),
+            Procedure.query(CYCLES, Cycles.PageQuery.class, Cycles::page),
+            Procedure.query(PAYMENT, PaymentLookUp.Query.class, PaymentLookUp::find),
             new Procedure<>(CHECK_OPEN, Open.class, Accounts::check),
             Procedure.query(ACCOUNT, Queries.OfAccount.class, Queries::account),
             Procedure.query(POSITIONS, Queries.OfBank.class, Queries::positions),

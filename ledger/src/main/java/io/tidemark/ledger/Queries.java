@@ -289,7 +289,7 @@ public final class Queries {
     return prefix;
   }
 
-  private static boolean reads(Transaction tx, ReadRule rule, Bytes prefix) {
+  static boolean reads(Transaction tx, ReadRule rule, Bytes prefix) {
     return tx.caller().readsEverything() || rule.allows(tx.caller(), prefix, tx);
   }
 }

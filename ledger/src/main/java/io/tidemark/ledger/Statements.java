@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The statement of an account or a bank over a span, a page at a time. No balance is stored with an
- * entry, since a payment reads none. So the pages go on past the span to the present, adding up
- * what they pass, and the last one counts back from the present balance.
+ * entry, since a payment reads none. So the last page counts back from the present balance, by the
+ * sum of all later entries. The node's index has that sum but for the newest, which are read.
  */
 public final class Statements {
   /** A page looks at no more entries than this, however few of them are asked for. */
@@ -212,12 +212,12 @@ public final class Statements {
 
   static Page page(Transaction tx, Query query) {
     Map<String, Long> balances = balances(tx, query);
-    var records = new BankRecords(tx, query.owner());
+    var records = new BankRecords(tx, query, balances.keySet());
     Place place = query.cursor() == null ? start(tx, query, records) : resume(query);
     if (query.cycle() != null && place.end != null) {
       Listing.requireVersion(tx, Tables.CYCLES, Bytes.utf8(query.cycle()), place.end, row -> true);
     }
-    records.seek(place.position, place.seal);
+    records.seek(place.position, place.seal, hasEdgeOutOfOrder(tx, query, place));
     Part part = place.part;
     List<Entry> entries = new ArrayList<>();
     int limit = Objects.requireNonNullElse(query.limit(), DEFAULT_LIMIT);
@@ -230,6 +230,9 @@ public final class Statements {
       Entry entry = records.peek();
       // Any of the bank's entries can end a part, so its accounts' statements add up to its own.
       part = partOf(entry, part, query, place.end, place.untilAfter);
+      if (part == Part.AFTER && records.skipIndexed(place.after)) {
+        continue;
+      }
       boolean folded = place.foldsOpenings && entry.opensAccount();
       if (part == Part.WITHIN && !folded && isAskedFor(entry, query)) {
         room -= Json.write(entry).length() + 1;
@@ -262,6 +265,17 @@ public final class Statements {
     }
     Map<String, Long> closing = less(balances, place.after);
     return new Page(entries, next, false, less(closing, place.within), closing, provisional);
+  }
+
+  /**
+   * Whether an edge that lies ahead is among the dates of an earlier release. Another account's
+   * entry can then decide on which side of it this account's fall.
+   */
+  private static boolean hasEdgeOutOfOrder(Transaction tx, Query query, Place place) {
+    LedgerTime.Start start = LedgerTime.start(tx);
+    Instant edge =
+        place.part == Part.BEFORE && query.since() != null ? query.since() : query.until();
+    return place.part != Part.AFTER && edge != null && !Edges.isInOrder(start, millis(edge));
   }
 
   /** Until every node has been upgraded from 0.2.0, a later entry or seal also ends a span. */

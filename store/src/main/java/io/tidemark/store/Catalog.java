@@ -167,6 +167,11 @@ public final class Catalog implements Catalogs {
     return owner == null ? isPlain(table) : owner.equals(procedureOwners.get(procedure));
   }
 
+  /** Those that this node runs. */
+  public List<Application> applications() {
+    return List.copyOf(applications.values());
+  }
+
   public List<Sweep> sweeps() {
     return Collections.unmodifiableList(sweeps);
   }

@@ -9,6 +9,8 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.window.Window;
 import io.tidemark.store.window.WindowLimits;
 import io.tidemark.store.window.WindowView;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public final class Store {
   private volatile UndrainedBatches backlog;
   private volatile StoredDate storedDate;
   private volatile long windowBytes;
+  private final List<CommitQueue> followers = new CopyOnWriteArrayList<>();
 
   /** How much of the window is in use, for status, metrics and admission. */
   public record Usage(long pendingVersions, long versions, long bytes, WindowLimits limits) {
@@ -51,6 +54,13 @@ public final class Store {
     this.backlog = new UndrainedBatches();
     this.storedDate = new StoredDate(engine);
     storedDate.tryToRead();
+  }
+
+  /** A queue of the batches that are committed from now on, for as long as the store is used. */
+  public CommitQueue followCommits() {
+    var queue = new CommitQueue(committed().seqno());
+    followers.add(queue);
+    return queue;
   }
 
   /** Writer: applies a batch from the log. An empty payload has no writes. Never refuses. */
@@ -80,7 +90,7 @@ public final class Store {
   public void commit(TxId position) {
     if (position.seqno() > committed().seqno()) {
       window.commit(position);
-      backlog.commit(position.seqno());
+      backlog.commit(position.seqno(), followers);
     }
   }
 
@@ -108,6 +118,7 @@ public final class Store {
     backlog = new UndrainedBatches();
     storedDate = new StoredDate(engine);
     windowBytes = 0;
+    followers.forEach(queue -> queue.stateReplaced(committed().seqno()));
   }
 
   /**

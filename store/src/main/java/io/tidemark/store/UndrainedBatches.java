@@ -39,9 +39,12 @@ final class UndrainedBatches {
     bytes.addAndGet(sizeOf(batch));
   }
 
-  void commit(long seqno) {
+  void commit(long seqno, List<CommitQueue> followers) {
     List<Pending> settled = pending.subList(0, countUpTo(seqno));
-    settled.forEach(each -> committed.add(each.batch));
+    for (Pending each : settled) {
+      committed.add(each.batch);
+      followers.forEach(queue -> queue.add(each.batch));
+    }
     settled.clear();
   }
 
@@ -93,7 +96,7 @@ final class UndrainedBatches {
     return found >= 0 ? found : pending.size();
   }
 
-  private static long sizeOf(TxBatch batch) {
+  static long sizeOf(TxBatch batch) {
     return (long) batch.payload().length + BATCH_OVERHEAD_BYTES;
   }
 }

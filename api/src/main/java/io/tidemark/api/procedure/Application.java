@@ -3,6 +3,7 @@ package io.tidemark.api.procedure;
 import io.tidemark.api.Row;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of tables and the procedures that alone may write them. A node finds applications in its
@@ -23,6 +24,11 @@ public interface Application {
   /** What callers follow at {@code /v1/NAME/events}. Each of its tables has one type at most. */
   default List<EventType> events() {
     return List.of();
+  }
+
+  /** What each node puts into its {@link RecordIndex} of the record tables; null for no index. */
+  default @Nullable RecordIndexer recordIndexer() {
+    return null;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tidemark.api.procedure;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
+import io.tidemark.api.TxId;
 import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,20 @@ public interface Transaction extends Reader {
    */
   default boolean reaches(Instant time) {
     return false;
+  }
+
+  /**
+   * Refuses the request as {@code UNAVAILABLE} if this version is from before a transaction. Call
+   * it before saying that the transaction did not do something.
+   */
+  default void requireReached(TxId id) {}
+
+  /**
+   * The index of the application that declares a record table. It is null unless this is a query on
+   * a node, and while that node has indexed nothing, so be ready to scan the rows instead.
+   */
+  default @Nullable RecordIndex recordIndex(Table table) {
+    return null;
   }
 
   void put(Table table, Bytes key, Bytes value);

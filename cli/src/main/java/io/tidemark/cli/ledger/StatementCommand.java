@@ -2,37 +2,25 @@ package io.tidemark.cli.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.KeyRange;
-import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.api.procedure.Table;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
 import io.tidemark.client.Answer;
-import io.tidemark.client.Rows;
 import io.tidemark.client.Snapshot;
 import io.tidemark.client.View;
-import io.tidemark.ledger.Account;
 import io.tidemark.ledger.Declines;
-import io.tidemark.ledger.Entries;
 import io.tidemark.ledger.Entry;
-import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Ledger;
-import io.tidemark.ledger.Queries;
 import io.tidemark.ledger.Statements;
-import io.tidemark.ledger.Tables;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -40,18 +28,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
-/**
- * Lists entries. A span, a bank or a statement that is followed comes from the ledger's query,
- * after any part that is only in the archive. An account's whole life is read straight from the
- * tables.
- */
+/** Lists entries. They come from the ledger's query, after any part that is only in the archive. */
 @Command(
     name = "statement",
     description = "List an account's or a bank's entries in commit order, with its balances.")
 final class StatementCommand extends ClientCommand {
-  /** There is a scan for each paying bank, and each waits for a round trip at least. */
-  private static final int SCANS_AT_ONCE = 4;
-
   private static final Duration POLL = Duration.ofMillis(500);
 
   @Parameters(paramLabel = "ACCOUNT|BANK", description = "Such as north/settlement, or north.")
@@ -95,8 +76,6 @@ final class StatementCommand extends ClientCommand {
     }
   }
 
-  private record Source(Table table, Bytes prefix) {}
-
   @Override
   protected Exit run() throws IOException, InterruptedException {
     if (csv && printsJson()) {
@@ -119,10 +98,6 @@ final class StatementCommand extends ClientCommand {
     var printer = new StatementPrinter(out(), ofAccount, csv, printsJson());
     boolean ended = at == null && until != null && awaitEnd(query);
     TxId version = at == null ? client().version(View.LINEARIZABLE) : at;
-    if (ofAccount && cycle == null && since == null && until == null && !follow) {
-      printWholeLife(version, printer);
-      return Exit.OK;
-    }
     // At one version, the pages need not catch up with a busy bank. The pin keeps it readable.
     try (Snapshot pinned = client().pin(version)) {
       query = printSpan(query, pinned, ended, printer);
@@ -217,55 +192,6 @@ final class StatementCommand extends ClientCommand {
           : absent();
     }
     return answer.result(Statements.Page.class);
-  }
-
-  private void printWholeLife(TxId version, StatementPrinter printer)
-      throws IOException, InterruptedException {
-    Account account;
-    var entries = new Entries(name);
-    TxId archived;
-    try (Snapshot snapshot = client().pin(version)) {
-      account =
-          Account.decode(
-              snapshot
-                  .get(Tables.ACCOUNTS.name(), Bytes.utf8(name))
-                  .orElseThrow(this::absent)
-                  .value());
-      archived =
-          sources(version, Keys.bankOf(name)).stream()
-              .gather(Gatherers.mapConcurrent(SCANS_AT_ONCE, one -> read(snapshot, one, entries)))
-              .toList()
-              .getFirst();
-    }
-    if (!archived.equals(TxId.ZERO)) {
-      var progress = progress("Reading the archive", archived.seqno());
-      var _ = RetiredRows.read(client(), Entry.TABLES, TxId.ZERO, archived, progress, entries::add);
-    }
-    printer.opening(Map.of(account.currency(), account.openingBalance()));
-    entries.inOrder().forEach(printer::entry);
-    printer.closing(printer.balances());
-  }
-
-  /** Payments lie under their payer's bank, so incoming ones are read payer by payer. */
-  private List<Source> sources(TxId version, String bank) throws IOException {
-    List<Source> sources = new ArrayList<>();
-    Entry.TABLES.forEach(table -> sources.add(new Source(table, Keys.bank(bank))));
-    Answer banks = client().query(Ledger.BANKS, new Queries.All(), View.at(version));
-    for (String payer : banks.result(Queries.BankList.class).banks()) {
-      if (!payer.equals(bank)) {
-        sources.add(new Source(Tables.PAYMENTS, Keys.payments(payer, bank)));
-      }
-    }
-    return sources;
-  }
-
-  /** Returns up to which transaction the rows are only in the archive. */
-  private static TxId read(Snapshot snapshot, Source source, Entries entries) {
-    Rows rows = snapshot.scanUnarchived(source.table.name(), KeyRange.prefix(source.prefix));
-    for (Row row : rows) {
-      entries.add(source.table, row);
-    }
-    return rows.archivedThrough();
   }
 
   private TidemarkException absent() {

@@ -3,6 +3,8 @@ package io.tidemark.replica.tail;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.store.CommitQueue;
+import io.tidemark.store.data.TxBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +39,9 @@ public final class CommittedTail {
       CompletableFuture<FeedPosition> resume) {}
 
   private final LogReader log;
+  private final CommitQueue commits;
   private final Deque<DecodedSpan> spans = new ArrayDeque<>();
+  private final ReplayedSpans replayed = new ReplayedSpans();
   private final List<Waiter> waiters = new ArrayList<>();
 
   /** Where the spans end; nothing concerns a waiter up to here. Null while the cursor rests. */
@@ -50,14 +54,15 @@ public final class CommittedTail {
 
   private long heartbeatAtNanos;
 
-  public CommittedTail(LogReader log, long nowNanos) {
+  public CommittedTail(LogReader log, CommitQueue commits, long nowNanos) {
+    this.commits = commits;
     this.log = log;
     heartbeatAtNanos = nowNanos + HEARTBEAT.toNanos();
   }
 
   /**
    * All the spans from a place up to the cursor; the first may start before that place. Null if the
-   * tail lacks any of that, so that the reader must turn to the log.
+   * tail lacks any of that, so that the reader must {@link #replay} it.
    */
   public synchronized @Nullable List<DecodedSpan> after(FeedPosition position, Selection wanted) {
     long seqno = position.passedSeqno();
@@ -76,6 +81,22 @@ public final class CommittedTail {
       }
     }
     return later;
+  }
+
+  /**
+   * For a reader that is behind: the next span of this node's log, which may start before the
+   * place. It reads the disk on the caller's thread, unless another such reader just has.
+   */
+  public @Nullable DecodedSpan replay(
+      FeedPosition position, Selection wanted, ReplicaStatus status) {
+    DecodedSpan span = replayed.after(position.passedSeqno(), wanted);
+    if (span == null) {
+      span = DecodedSpan.read(log, position.passedSeqno(), status, wanted);
+      if (span != null) {
+        replayed.add(span);
+      }
+    }
+    return span;
   }
 
   /**
@@ -125,7 +146,32 @@ public final class CommittedTail {
       from = cursor;
       selection = decoded;
     }
-    return from == null ? null : DecodedSpan.read(log, from.passedSeqno(), status, selection);
+    if (from == null || commits.isStale()) {
+      commits.clear();
+    }
+    if (from == null || from.passedSeqno() >= commits.committedSeqno()) {
+      return null;
+    }
+    List<TxBatch> inMemory = queuedAfter(from.passedSeqno());
+    return inMemory.isEmpty()
+        ? DecodedSpan.read(log, from.passedSeqno(), status, selection)
+        : DecodedSpan.of(inMemory, from.passedSeqno(), status, selection);
+  }
+
+  /** About a span of the batches that follow without a gap. The log is not in the page cache. */
+  private List<TxBatch> queuedAfter(long seqno) {
+    List<TxBatch> batches = new ArrayList<>();
+    long through = seqno;
+    long bytes = 0;
+    for (TxBatch batch : commits.after(seqno)) {
+      if (batch.firstSeqno() > through + 1 || bytes >= DecodedSpan.BYTES) {
+        break;
+      }
+      batches.add(batch);
+      through = batch.lastSeqno();
+      bytes += batch.payload().length;
+    }
+    return batches;
   }
 
   private void ask(Selection wanted) {
@@ -151,6 +197,7 @@ public final class CommittedTail {
 
   /** Every reader that is still there asks again, so what the others wanted lapses. */
   private synchronized List<Runnable> beat() {
+    replayed.clear();
     decoded = askedLately;
     askedLately = Selection.NOTHING;
     return decoded.equals(Selection.NOTHING) ? rest() : release(_ -> true);

@@ -5,12 +5,12 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogReader;
 import io.tidemark.replica.Batches;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.batch.BatchReader;
 import java.util.ArrayList;
@@ -46,14 +46,14 @@ public final class DecodedSpan {
   private final Map<Table, Routed<LoggedRow>> routedRows = new ConcurrentHashMap<>();
   private final Map<EventType, Routed<LoggedEvent>> routedEvents = new ConcurrentHashMap<>();
 
-  private DecodedSpan(long afterSeqno, List<LogEntry> entries, Selection selection) {
+  private DecodedSpan(long afterSeqno, List<TxBatch> batches, Selection selection) {
     this.afterSeqno = afterSeqno;
-    this.through = entries.getLast().lastId();
+    this.through = batches.getLast().last();
     this.selection = selection;
-    this.logBytes = entries.stream().mapToLong(entry -> entry.payload().length).sum();
-    var batch = new BatchReader();
-    for (LogEntry entry : entries) {
-      decode(batch.open(Batches.of(entry)), entry.term());
+    this.logBytes = batches.stream().mapToLong(batch -> batch.payload().length).sum();
+    var reader = new BatchReader();
+    for (TxBatch batch : batches) {
+      decode(reader.open(batch), batch.term());
     }
   }
 
@@ -66,15 +66,25 @@ public final class DecodedSpan {
     if (afterSeqno >= status.committed().seqno()) {
       return null;
     }
+    return of(
+        log.read(afterSeqno, BYTES).stream().map(Batches::of).toList(),
+        afterSeqno,
+        status,
+        selection);
+  }
+
+  /** The same, from consecutive batches. */
+  static @Nullable DecodedSpan of(
+      List<TxBatch> batches, long afterSeqno, ReplicaStatus status, Selection selection) {
     // The disk may still hold a deposed leader's entry where a committed one now belongs.
-    List<LogEntry> entries =
-        log.read(afterSeqno, BYTES).stream()
+    List<TxBatch> committed =
+        batches.stream()
             .takeWhile(
-                entry ->
-                    entry.lastSeqno() <= status.committed().seqno()
-                        && status.terms().termAt(entry.lastSeqno()) == entry.term())
+                batch ->
+                    batch.lastSeqno() <= status.committed().seqno()
+                        && status.terms().termAt(batch.lastSeqno()) == batch.term())
             .toList();
-    return entries.isEmpty() ? null : new DecodedSpan(afterSeqno, entries, selection);
+    return committed.isEmpty() ? null : new DecodedSpan(afterSeqno, committed, selection);
   }
 
   /** The last transaction that the span covers. */

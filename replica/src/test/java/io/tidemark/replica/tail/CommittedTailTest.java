@@ -21,9 +21,13 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.Batches;
 import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.store.Store;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.batch.BatchWriter;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,12 +50,13 @@ class CommittedTailTest {
   private static final Selection WANTED = Selection.rowsOf(Set.of(PAYMENTS.name()));
   private static final FeedPosition START = FeedPosition.after(TxId.ZERO);
 
+  private final Store store = new Store(new MemoryEngine(), WindowLimits.defaults());
   private final FakeLog log = new FakeLog();
   private final Grants grants = new Grants();
-  private final CommittedTail tail = new CommittedTail(log, 0);
+  private final CommittedTail tail = new CommittedTail(log, store.followCommits(), 0);
 
   @Test
-  void oneReadOfTheLogServesEveryBankExactlyTheRowsThatItsRuleAllows() {
+  void everyBankGetsExactlyTheRowsThatItsRuleAllowsWithNoReadOfTheDisk() {
     var random = new Random(1);
     grants.given.addAll(Set.of("b1/b2", "b3/b2", "b2/b1"));
     List<String> keys = new ArrayList<>();
@@ -73,7 +78,7 @@ class CommittedTailTest {
     }
     assertThat(seenBy(new Viewer(new Principal("b1", Role.OPERATOR)), START))
         .allMatch(key -> key.contains("b2/"));
-    assertThat(log.reads).isOne();
+    assertThat(log.reads).isZero();
   }
 
   @Test
@@ -119,6 +124,17 @@ class CommittedTailTest {
   }
 
   @Test
+  void readersThatFellBehindTogetherShareOneReadOfTheLog() {
+    FeedPosition first = commit(PAYMENTS, "north/south/1");
+    ReplicaStatus status = status(commit(PAYMENTS, "north/south/2").id());
+
+    assertThat(tail.replay(START, WANTED, status))
+        .isNotNull()
+        .isSameAs(tail.replay(first, WANTED, status));
+    assertThat(log.reads).isOne();
+  }
+
+  @Test
   void spansThatWereDecodedWithoutATableAreNotGivenToItsReader() {
     var _ = tail.await(START, WANTED, Set.of());
     var _ = commit(NOTES, "north/a");
@@ -146,11 +162,22 @@ class CommittedTailTest {
     advance(2 * CommittedTail.HEARTBEAT.toNanos());
 
     var _ = commit(PAYMENTS, "north/south/1");
-    assertThat(log.reads).isZero();
+    assertThat(tail.after(START, WANTED)).isNull();
+  }
+
+  @Test
+  void whatCommittedWhileTheCursorRestedComesFromTheLog() {
+    var _ = commit(PAYMENTS, "north/south/1");
+    var _ = tail.await(START, WANTED, Set.of());
+    var _ = commit(PAYMENTS, "north/south/2");
+
+    assertThat(seenBy(new Viewer(new Principal("south", Role.MEMBER)), START))
+        .containsExactly("north/south/1", "north/south/2");
   }
 
   @Test
   void aTrimmedLogWakesReadersWhereTheyWere() {
+    var _ = commit(PAYMENTS, "north/south/0");
     var resume = tail.await(START, WANTED, Set.of());
     log.trimmed = true;
     var _ = commit(PAYMENTS, "north/south/1");
@@ -200,8 +227,8 @@ class CommittedTailTest {
         .toList();
   }
 
-  /** Each entry is one transaction. */
-  private static final class FakeLog implements LogReader {
+  /** Each entry is one transaction, which the store commits at once. */
+  private final class FakeLog implements LogReader {
     final List<LogEntry> entries = new ArrayList<>();
     int reads;
     boolean trimmed;
@@ -215,6 +242,8 @@ class CommittedTailTest {
       batch.endTransaction();
       entries.add(
           new LogEntry(term, entries.size() + 1, 1, LogEntry.Kind.DATA, batch.seal().payload()));
+      store.apply(Batches.of(entries.getLast()));
+      store.commit(store.head());
     }
 
     @Override

@@ -84,7 +84,7 @@ public final class Front implements AutoCloseable {
     NodeConfig.Listen listen = parts.config().get().listen();
     var tally = new RequestCounts(parts.registry());
     replica = parts.sources().replica();
-    feedTicker = new FeedTicker(parts.sources().log(), replica::replicaStatus);
+    feedTicker = new FeedTicker(parts.sources());
     admission = new Admission(replica.writeFlow());
     admission.bindTo(parts.registry());
     loops = Loops.start();

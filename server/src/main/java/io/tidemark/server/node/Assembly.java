@@ -130,11 +130,13 @@ final class Assembly implements AutoCloseable {
       own(new Timekeeper(config.name(), () -> members, clock, peers, onFailure));
       var running = new RunningClock(System::nanoTime);
       own(new DutyLoop("running-clock", running::tick, onFailure)).start();
+      var indexing = own(new RecordIndexing(storage, store, catalog, onFailure));
       var options =
           TransactionOptions.DEFAULT
               .withRequestRetention(config.budget().requestRetention())
               .withClocks(clock, running::nowNanos)
-              .withWallClockDoubt(clock::doubt);
+              .withWallClockDoubt(clock::doubt)
+              .withRecordIndexes(indexing.indexes()::viewOf);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       var signer = new HeadSigner(config.name(), tls::credential);
       archive =

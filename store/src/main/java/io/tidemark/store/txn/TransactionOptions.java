@@ -1,25 +1,37 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.RecordIndex;
+import io.tidemark.store.Snapshot;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The times that a {@link io.tidemark.store.txn.execute.Preparer} goes by.
+ * The times that a {@link io.tidemark.store.txn.execute.Preparer} goes by, and its indexes.
  *
  * @param requestRetention how old a dated request ID, or a stated first attempt, may be
  * @param timeLimit how long one run of a procedure may take
  * @param wallClock dates transactions and request IDs
  * @param wallClockDoubt how far the wall clock may be off, while clocks disagree
  * @param nanoClock times procedures
+ * @param recordIndexes serves queries
  */
 public record TransactionOptions(
     Duration requestRetention,
     Duration timeLimit,
     InstantSource wallClock,
     Supplier<Duration> wallClockDoubt,
-    LongSupplier nanoClock) {
+    LongSupplier nanoClock,
+    IndexFinder recordIndexes) {
+
+  /** Finds an application's index of its record, for a query on one version. */
+  @FunctionalInterface
+  public interface IndexFinder {
+    @Nullable RecordIndex find(Application application, Snapshot version);
+  }
 
   public static final TransactionOptions DEFAULT =
       new TransactionOptions(
@@ -27,17 +39,26 @@ public record TransactionOptions(
           Duration.ofSeconds(5),
           InstantSource.system(),
           () -> Duration.ZERO,
-          System::nanoTime);
+          System::nanoTime,
+          (_, _) -> null);
 
   public TransactionOptions withRequestRetention(Duration retention) {
-    return new TransactionOptions(retention, timeLimit, wallClock, wallClockDoubt, nanoClock);
+    return new TransactionOptions(
+        retention, timeLimit, wallClock, wallClockDoubt, nanoClock, recordIndexes);
   }
 
   public TransactionOptions withClocks(InstantSource wall, LongSupplier nanos) {
-    return new TransactionOptions(requestRetention, timeLimit, wall, wallClockDoubt, nanos);
+    return new TransactionOptions(
+        requestRetention, timeLimit, wall, wallClockDoubt, nanos, recordIndexes);
   }
 
   public TransactionOptions withWallClockDoubt(Supplier<Duration> doubt) {
-    return new TransactionOptions(requestRetention, timeLimit, wallClock, doubt, nanoClock);
+    return new TransactionOptions(
+        requestRetention, timeLimit, wallClock, doubt, nanoClock, recordIndexes);
+  }
+
+  public TransactionOptions withRecordIndexes(IndexFinder indexes) {
+    return new TransactionOptions(
+        requestRetention, timeLimit, wallClock, wallClockDoubt, nanoClock, indexes);
   }
 }

@@ -15,6 +15,7 @@ import io.tidemark.server.front.admission.IdentityBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a feed's next spans: in the shared tail, else in this node's log, else in the archive. Each
@@ -87,7 +88,7 @@ final class FeedLog {
       throw new ArchiveNeeded();
     }
     try {
-      return from(sources.log(), after, selection);
+      return ownRead(status -> tail.replay(after, selection, status));
     } catch (TrimmedException _) {
       throw new ArchiveNeeded();
     }
@@ -95,7 +96,8 @@ final class FeedLog {
 
   private Found fromArchive(FeedPosition after, Selection selection) {
     try {
-      return from(withArchive, after, selection);
+      return ownRead(
+          status -> DecodedSpan.read(withArchive, after.passedSeqno(), status, selection));
     } catch (TrimmedException _) {
       TxId oldest = withArchive.base();
       throw TidemarkException.about(
@@ -106,10 +108,10 @@ final class FeedLog {
     }
   }
 
-  private Found from(LogReader log, FeedPosition after, Selection selection) {
+  private Found ownRead(Function<ReplicaStatus, @Nullable DecodedSpan> read) {
     ReplicaStatus status = sources.replica().replicaStatus();
     status.requireServing();
-    DecodedSpan span = DecodedSpan.read(log, after.passedSeqno(), status, selection);
+    DecodedSpan span = read.apply(status);
     return unlessPaused(
         new Found(Origin.OWN_READ, span == null ? List.of() : List.of(span), status.committed()));
   }

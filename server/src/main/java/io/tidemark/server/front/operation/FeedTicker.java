@@ -1,7 +1,6 @@
 package io.tidemark.server.front.operation;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.log.LogReader;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.tail.CommittedTail;
 import java.time.Duration;
@@ -28,9 +27,10 @@ public final class FeedTicker implements AutoCloseable {
   private final Thread thread = Thread.ofPlatform().daemon().name("tail").unstarted(this::run);
   private volatile boolean closed;
 
-  public FeedTicker(LogReader log, Supplier<ReplicaStatus> status) {
-    this.tail = new CommittedTail(log, System.nanoTime());
-    this.status = status;
+  public FeedTicker(Sources sources) {
+    this.tail =
+        new CommittedTail(sources.log(), sources.store().followCommits(), System.nanoTime());
+    this.status = sources.replica()::replicaStatus;
   }
 
   public void start() {

@@ -10,12 +10,15 @@ import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.api.json.JsonDocument;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
@@ -250,6 +253,21 @@ final class TransactionContext implements StoredTransaction {
       earliestMillis = time.plusNanos(999_999).toEpochMilli(); // Rounded up.
     }
     return true;
+  }
+
+  @Override
+  public void requireReached(TxId id) {
+    if (snapshot.version().compareTo(id) < 0) {
+      throw failed(TidemarkException.about(ErrorCode.UNAVAILABLE, id, id + " is not here yet"));
+    }
+  }
+
+  /** A call gets none, so that its stored result does not depend on the node that ran it. */
+  @Override
+  public @Nullable RecordIndex recordIndex(Table table) {
+    requireUsable();
+    Application owner = reach == null ? null : catalog().applicationOf(table.name()).orElse(null);
+    return owner == null ? null : options.recordIndexes().find(owner, snapshot);
   }
 
   /** The earliest date with which the run holds. */

@@ -49,6 +49,11 @@ abstract class Scenario implements Callable<Integer> {
       description = "Do not compare the replicas' whole state, which is slow on a large one.")
   boolean skipDigest;
 
+  @Option(
+      names = "--full",
+      description = "Have every bank follow its events, and give a local cluster an archive.")
+  boolean full;
+
   /** Whether the traffic is drawn from the hardest shapes, on links that the scenario sets. */
   boolean contended;
 
@@ -121,6 +126,11 @@ abstract class Scenario implements Callable<Integer> {
     Traffic.within("--warm-up", warmUpSeconds, 0, 3600);
     Traffic.within("--connections", connections, 1, 100_000);
     validate();
+    if (full && traffic.application != Traffic.ApplicationName.LEDGER) {
+      throw new IllegalArgumentException(
+          "--full follows the ledger's events, so it needs --application ledger");
+    }
+    venue.needsArchive = full;
 
     PrintWriter err = spec.commandLine().getErr();
     Consumer<String> progress = err::println;
@@ -136,6 +146,9 @@ abstract class Scenario implements Callable<Integer> {
       try (var meter = new Meter(load, cluster.local());
           var session = new Session(load, meter, report, progress)) {
         session.prepare();
+        if (full) {
+          session.followEvents();
+        }
         play(session);
         session.check(!skipDigest);
       }

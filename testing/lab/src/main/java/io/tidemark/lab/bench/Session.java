@@ -5,12 +5,15 @@ import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.lab.load.BankEvents;
 import io.tidemark.lab.load.Load;
+import io.tidemark.lab.load.check.EventTally;
 import io.tidemark.lab.load.check.Violations;
 import io.tidemark.lab.load.drive.Drive;
 import io.tidemark.lab.load.drive.Schedule;
 import io.tidemark.lab.load.drive.Source;
 import io.tidemark.lab.load.measure.Tally;
+import io.tidemark.lab.load.measure.Waits;
 import io.tidemark.lab.load.report.Figures;
 import io.tidemark.lab.load.report.Report;
 import java.time.Duration;
@@ -18,6 +21,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One driver's part in a run: preparing the cluster, playing rounds in step, and checking. */
 final class Session implements AutoCloseable {
@@ -38,6 +42,7 @@ final class Session implements AutoCloseable {
   /** The same for the rounds since the books were last checked. */
   private Tally unchecked;
 
+  private @Nullable BankEvents events;
   private long leaderChanges;
   private boolean finished;
 
@@ -114,6 +119,11 @@ final class Session implements AutoCloseable {
     load.watch().listen(meter::record);
   }
 
+  /** Has every bank follow its events from now on. */
+  void followEvents() {
+    events = new BankEvents(load);
+  }
+
   /** Plays the run's traffic on a schedule. Long phases are also reported in parts. */
   Round play(Schedule schedule) {
     Schedule parts = schedule.inParts();
@@ -135,8 +145,13 @@ final class Session implements AutoCloseable {
     long proposal = Instant.now().plus(notice).toEpochMilli();
     long start = drivers.exchange(proposal, Long.class).stream().reduce(proposal, Math::max);
     Duration delay = Duration.between(Instant.now(), Instant.ofEpochMilli(start));
-    Drive drive = load.start(sources, delay, _ -> {});
+    Drive drive = load.start(sources, delay, events == null ? _ -> {} : events::expect);
     long originNanos = System.nanoTime() - drive.elapsedNanos();
+    if (events != null) {
+      for (Schedule.Phase phase : schedule.phases()) {
+        events.beginPhaseAt(originNanos + phase.startNanos());
+      }
+    }
     showProgress(drive, schedule);
     var tally = new Tally(schedule.phases().size(), load.shared().traffic().banks);
     drivers.exchange(drive.await(), Tally.class).forEach(tally::add);
@@ -176,6 +191,18 @@ final class Session implements AutoCloseable {
   void headline(Round round, int phase) {
     summary().remove(List.of("limited_by", "recovery_s"));
     summary().setAll(round.figures(phase));
+    if (events != null) {
+      Schedule.Phase span = round.schedule().phases().get(phase);
+      Waits own =
+          events.delaysBetween(
+              round.originNanos() + span.startNanos(), round.originNanos() + span.endNanos());
+      Waits delays = Waits.coarse();
+      drivers.exchange(own, Waits.class).forEach(delays::add);
+      summary()
+          .put("events", delays.count())
+          .put("event_delay_p50_ms", delays.millisAt(50))
+          .put("event_delay_p99_ms", delays.millisAt(99));
+    }
     report.details().set("timeline", Figures.timeline(round.tally(), round.schedule().endNanos()));
     report
         .details()
@@ -195,6 +222,12 @@ final class Session implements AutoCloseable {
   void check(boolean compareReplicas) {
     summary().set("counts", Figures.counts(total).put("leader_changes", leaderChanges));
     load.checkRevisions();
+    if (events != null) {
+      var unheard = drivers.exchange(events.unheard(), EventTally.Unheard.class);
+      if (isFirst()) {
+        EventTally.errors(unheard).forEach(load.violations()::add);
+      }
+    }
     int compared = 0;
     if (isFirst()) {
       progress.accept("Checking the books");
@@ -217,6 +250,9 @@ final class Session implements AutoCloseable {
 
   @Override
   public void close() {
+    if (events != null) {
+      events.close();
+    }
     if (!finished) {
       drivers.abandon();
     }

@@ -102,6 +102,9 @@ final class Venue {
   /** If set, a local cluster has an archive, and keeps nothing for longer than this. */
   @Nullable Duration retention;
 
+  /** Whether a local cluster has an archive, whatever its retention. */
+  boolean needsArchive;
+
   /** Whether a local cluster gets the example jar, whatever the traffic. */
   boolean needsExampleJar;
 
@@ -188,6 +191,8 @@ final class Venue {
     }
     if (retention != null) {
       budget = budget.withRetentions(retention, retention, retention).withLogDisk(256L << 20);
+    }
+    if (retention != null || needsArchive) {
       options.archiveInFolder(retention);
     }
     options.budget(budget);

@@ -92,6 +92,10 @@ final class Banks implements Target, AutoCloseable {
     return opened;
   }
 
+  TidemarkClient firstClientOf(int bank) {
+    return byBank.get(bank).getFirst();
+  }
+
   int clients() {
     return all.size();
   }

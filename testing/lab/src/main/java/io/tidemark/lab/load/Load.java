@@ -283,6 +283,14 @@ public final class Load implements AutoCloseable {
     return shared.population().region(myBanks.getFirst());
   }
 
+  /** One of the clients of a bank that this driver speaks for. */
+  TidemarkClient clientOf(int bank) {
+    if (banks == null) {
+      connectBanks();
+    }
+    return Objects.requireNonNull(banks).firstClientOf(bank);
+  }
+
   public Clients clients() {
     return clients;
   }

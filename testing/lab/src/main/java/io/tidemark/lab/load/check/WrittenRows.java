@@ -87,7 +87,7 @@ public final class WrittenRows {
     hashes[owner.bank()] += mix(mix(mix(id.seqno()) + owner.id()) + content);
   }
 
-  private static long mix(long number) {
+  static long mix(long number) {
     return new SplittableRandom(number).nextLong();
   }
 

@@ -1,0 +1,32 @@
+package io.tidemark.api.procedure;
+
+import io.tidemark.api.Bytes;
+
+/**
+ * Says what goes into an application's {@link RecordIndex}. Each node calls it for every row that
+ * is appended to the application's record tables, shortly after the commit. It must depend on the
+ * row alone.
+ */
+public interface RecordIndexer {
+  int KEY_BYTES = 255;
+
+  /** Change it whenever a row would be posted otherwise. Every node then rebuilds its index. */
+  int version();
+
+  void index(Table table, Bytes key, Bytes value, Postings postings);
+
+  /** Takes what one row adds to the index. Keys have 1 to {@link #KEY_BYTES} bytes. */
+  interface Postings {
+    /** Lists the row under a key, such as an account, and adds the amount to the key's sum. */
+    void list(Bytes key, long amount);
+
+    /**
+     * Only adds to the key's sum, which takes far less room for a key that is in many rows, such as
+     * a bank. Never use one key in both ways.
+     */
+    void add(Bytes key, long amount);
+
+    /** Gives the row's date, for {@link RecordIndex#markBefore}. */
+    void date(long millis);
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.ledger;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.RecordIndexer;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Table;
+
+/**
+ * Indexes each {@link Entry} for statements. It is listed under its account's name, and added to
+ * the sum under its bank's {@link #bankKey}.
+ */
+final class EntryIndexer implements RecordIndexer {
+  /** {@code BANK,CURRENCY}. No account's name has a comma. */
+  static Bytes bankKey(String bank, String currency) {
+    return Bytes.utf8(bank + ',' + currency);
+  }
+
+  @Override
+  public int version() {
+    return 1;
+  }
+
+  @Override
+  public void index(Table table, Bytes key, Bytes value, Postings postings) {
+    if (table.name().equals(Tables.PAYMENTS.name())) {
+      indexPayment(key.array(), value, postings);
+    } else if (Entry.TABLES.contains(table)) {
+      for (Entry entry : Entry.in(table, new Row(key, value, TxId.ZERO))) {
+        postings.date(entry.atMs());
+        postings.list(Bytes.utf8(entry.account()), entry.amount());
+        postings.add(bankKey(Keys.bankOf(entry.account()), entry.currency()), entry.amount());
+      }
+    } else {
+      postings.date(Origin.decoder(value).number());
+    }
+  }
+
+  /** Every node does this for every payment, so it reads {@link Payment}'s bytes in place. */
+  private static void indexPayment(byte[] key, Bytes value, Postings postings) {
+    Decoder in = Origin.decoder(value);
+    postings.date(in.number());
+    in.skipName(); // The sender.
+    in.skipName(); // The request's ID.
+    int from = in.skipName();
+    int to = in.skipName();
+    long amount = in.number();
+    int currency = in.skipName();
+
+    int payee = 1;
+    while (key[payee - 1] != '/') {
+      payee++;
+    }
+    int end = key.length - RecordKey.STAMP_BYTES;
+    byte[] names = value.array();
+    postings.list(join(key, 0, payee, '/', names, from), -amount);
+    postings.list(join(key, payee, end, '/', names, to), amount);
+    postings.add(join(key, 0, payee, ',', names, currency), -amount);
+    postings.add(join(key, payee, end, ',', names, currency), amount);
+  }
+
+  /** A {@code BANK/} of the key with another separator, and the name at a place in the value. */
+  private static Bytes join(
+      byte[] key, int start, int end, char separator, byte[] value, int name) {
+    int bankLength = end - start;
+    int nameLength = Byte.toUnsignedInt(value[name]);
+    byte[] joined = new byte[bankLength + nameLength];
+    System.arraycopy(key, start, joined, 0, bankLength);
+    joined[bankLength - 1] = (byte) separator;
+    System.arraycopy(value, name + 1, joined, bankLength, nameLength);
+    return Bytes.wrap(joined);
+  }
+}

@@ -1,0 +1,229 @@
+package io.tidemark.store.posting;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.RecordIndex;
+import io.tidemark.api.procedure.RecordIndexer;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.engine.AppendedRows;
+import io.tidemark.store.engine.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One application's runs. One thread changes them, and any may ask for a {@link #view}. */
+final class ApplicationIndex implements AutoCloseable {
+  private static final int MOST_REBUILT_TRANSACTIONS = 1 << 18;
+  private static final int MOST_REBUILT_BYTES = 32 << 20;
+
+  private record Runs(List<RunFile> files, OpenRun open) {}
+
+  private record Indexed(Table table, Space space) {}
+
+  private final Application application;
+  private final RecordIndexer indexer;
+  private final List<Indexed> tables;
+  private final Path folder;
+  private final int postingsInRun;
+  private final Consumer<RunFile> closeLater;
+  private volatile Runs runs;
+  private @Nullable RunMerge merge;
+
+  /** Every transaction up to this one has been looked at. */
+  private long examined;
+
+  /** Takes up the folder's files. Those that it no longer needs go to {@code closeLater}. */
+  ApplicationIndex(
+      Application application,
+      RecordIndexer indexer,
+      Path folder,
+      int postingsInRun,
+      View state,
+      Consumer<RunFile> closeLater)
+      throws IOException {
+    this.application = application;
+    this.indexer = indexer;
+    this.folder = folder;
+    this.postingsInRun = postingsInRun;
+    this.closeLater = closeLater;
+    tables =
+        application.tables().stream()
+            .filter(table -> table.layout() == Table.Layout.RECORD)
+            .map(table -> new Indexed(table, Space.of(table)))
+            .toList();
+    long retired = retiredSeqno(state);
+    List<RunFile> files = RunFolder.openSound(folder, indexer.version(), state, retired);
+    examined = files.isEmpty() ? retired : files.getLast().through();
+    runs = new Runs(files, new OpenRun(examined, indexer));
+  }
+
+  Application application() {
+    return application;
+  }
+
+  long examined() {
+    return examined;
+  }
+
+  /** The index for a version, or null if it has nothing of that, or lacks its oldest rows. */
+  @Nullable RecordIndex view(long retiredSeqno, long committedSeqno) {
+    Runs now = runs;
+    List<PostingRun> all = new ArrayList<>(now.files);
+    all.add(now.open);
+    return all.getFirst().after() > retiredSeqno ? null : RunsView.upTo(all, committedSeqno);
+  }
+
+  /** Adds what is new in these batches, as far as they follow without a gap. */
+  void add(List<TxBatch> batches) throws IOException {
+    var reader = new BatchReader();
+    for (TxBatch batch : batches) {
+      if (batch.firstSeqno() <= examined + 1 && batch.lastSeqno() > examined) {
+        add(reader.open(batch), batch.term());
+        examined = batch.lastSeqno();
+        sealIfFull();
+      }
+    }
+    runs.open.mark();
+  }
+
+  private void add(BatchReader batch, long term) {
+    OpenRun open = runs.open;
+    while (batch.nextTransaction()) {
+      batch.skipDerivedRows();
+      while (batch.seqno() > examined && batch.nextWrite()) {
+        byte[] stored = batch.keyArray();
+        Table table = tableOf(stored);
+        byte[] value = table == null ? null : batch.copyValue();
+        if (table != null && value != null) {
+          byte[] key = Arrays.copyOfRange(stored, Space.prefixLength(stored, 0), batch.keyLength());
+          open.add(table, Bytes.wrap(key), Bytes.wrap(value), term);
+        }
+      }
+    }
+  }
+
+  /** Adds the next stretch of the state's record, and says whether there was any. */
+  boolean rebuildFrom(View state) throws IOException {
+    long limit = Math.min(state.position().seqno(), examined + MOST_REBUILT_TRANSACTIONS);
+    if (limit <= examined) {
+      return false;
+    }
+    AppendedRows stretch = AppendedRows.read(state, examined, limit, MOST_REBUILT_BYTES);
+    for (AppendedRows.Appended row : stretch.rows()) {
+      Table table = tableOf(row.key());
+      if (table != null) {
+        runs.open.add(table, Space.userKey(row.key()), row.stored().bytes(), row.stored().term());
+      }
+    }
+    examined = stretch.through();
+    sealIfFull();
+    runs.open.mark();
+    return true;
+  }
+
+  /**
+   * Deletes the files whose rows have retired, and begins a merge if one is due. If a file is
+   * damaged, it throws, after which the index must be opened again.
+   *
+   * @param flushedSeqno files beyond it stay small, since a crash of the engine costs them
+   */
+  void maintain(View state, long flushedSeqno) throws IOException {
+    long retired = retiredSeqno(state);
+    for (RunFile file : runs.files) {
+      if (file.damage() != null) {
+        throw new IOException(file.path() + " is damaged", file.damage());
+      }
+    }
+    if (merge == null) {
+      replace(runs.files.stream().filter(file -> file.through() <= retired).toList(), List.of());
+      List<RunFile> safe =
+          runs.files.stream().filter(file -> file.through() <= flushedSeqno).toList();
+      merge = RunMerge.beginDue(safe, folder);
+    }
+  }
+
+  /** Whether rows have retired before they were indexed, so that it must be opened again. */
+  boolean isOvertakenIn(View state) {
+    return retiredSeqno(state) > examined;
+  }
+
+  /** Does a slice of the merge that is under way, and says whether there was one. */
+  boolean mergeSlice() throws IOException {
+    RunMerge running = merge;
+    RunFile merged = running == null ? null : running.step();
+    if (running != null && merged != null) {
+      merge = null;
+      running.close();
+      replace(running.inputs(), List.of(merged));
+    }
+    return running != null;
+  }
+
+  /** Also deletes the files that were found damaged. */
+  @Override
+  public void close() throws IOException {
+    runs.files.forEach(closeLater);
+    try (var _ = merge) {
+      for (RunFile file : runs.files) {
+        if (file.damage() != null) {
+          Files.deleteIfExists(file.path());
+        }
+      }
+    }
+  }
+
+  private void sealIfFull() throws IOException {
+    OpenRun open = runs.open;
+    if (open.size() < postingsInRun) {
+      return;
+    }
+    open.mark();
+    var trailer =
+        new RunPages.Trailer(indexer.version(), open.after(), open.through(), 0, open.anchor());
+    try (var out = new RunWriter(folder, trailer)) {
+      open.writeTo(out);
+      List<RunFile> files = new ArrayList<>(runs.files);
+      files.add(out.finish());
+      runs = new Runs(files, new OpenRun(open.through(), indexer));
+    }
+  }
+
+  private void replace(List<RunFile> old, List<RunFile> replacements) throws IOException {
+    if (old.isEmpty()) {
+      return;
+    }
+    List<RunFile> files = new ArrayList<>(runs.files);
+    files.addAll(files.indexOf(old.getFirst()), replacements);
+    files.removeAll(old);
+    runs = new Runs(files, runs.open);
+    old.forEach(closeLater);
+    for (RunFile file : old) {
+      Files.deleteIfExists(file.path());
+    }
+  }
+
+  private @Nullable Table tableOf(byte[] storedKey) {
+    if (storedKey[0] == Family.RECORD.code()) {
+      for (Indexed indexed : tables) {
+        if (indexed.space.contains(storedKey)) {
+          return indexed.table;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static long retiredSeqno(View state) {
+    return Horizon.read(state::get).retiredThrough().seqno();
+  }
+}

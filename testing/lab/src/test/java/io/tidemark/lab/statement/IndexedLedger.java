@@ -1,0 +1,139 @@
+package io.tidemark.lab.statement;
+
+import io.tidemark.api.Json;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.ledger.Entry;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.Statements;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.posting.RecordIndexes;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.sequence.Sequencer;
+import io.tidemark.store.window.WindowLimits;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** The ledger on a real store with its index, all on the caller's thread and clock. */
+final class IndexedLedger implements Sequencer.Output<Boolean>, AutoCloseable {
+  private static final Principal AUDITOR = new Principal("auditor", Role.AUDITOR);
+
+  record Whole(List<Entry> entries, Map<String, Long> opening, Map<String, Long> closing) {}
+
+  final Store store;
+  Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
+  int pagesOfLastStatement;
+  RecordIndexes indexes;
+
+  private final Catalog catalog = Catalog.of(List.of(new Ledger()));
+  private final Engine engine;
+  private final Path folder;
+  private final int postingsInRun;
+  private final Sequencer<Boolean> sequencer;
+  private final Preparer scanning;
+  private final Preparer indexed;
+  private long nanos;
+
+  IndexedLedger(Engine engine, Path folder, int postingsInRun) {
+    this.engine = engine;
+    this.folder = folder;
+    this.postingsInRun = postingsInRun;
+    store = new Store(engine, WindowLimits.defaults());
+    sequencer = new Sequencer<>(store, 1, this);
+    var options = TransactionOptions.DEFAULT.withClocks(() -> now, () -> 0);
+    scanning = new Preparer(catalog, options);
+    indexed =
+        new Preparer(
+            catalog, options.withRecordIndexes((app, version) -> indexes.viewOf(app, version)));
+    openIndex();
+  }
+
+  /** As at the start of a node. */
+  void openIndex() {
+    indexes =
+        new RecordIndexes(
+            folder, engine, store.followCommits(), catalog, () -> nanos, postingsInRun);
+  }
+
+  TxId call(Principal caller, String procedure, Object arguments) {
+    return commit(caller, new Operation.Call(procedure, Json.write(arguments)));
+  }
+
+  TxId commit(Principal caller, Operation operation) {
+    try (Snapshot snapshot = store.snapshot()) {
+      sequencer.submit(scanning.prepare(snapshot, Request.of(caller, operation), true));
+    }
+    sequencer.flush(nanos);
+    store.commit(store.head());
+    return store.head();
+  }
+
+  /** Drains the store, and lets the index do all that is due. */
+  void index() {
+    while (store.drain()) {
+      // More is waiting.
+    }
+    var _ = engine.flush();
+    do {
+      nanos += Duration.ofMinutes(1).toNanos();
+    } while (indexes.step());
+  }
+
+  /** All the pages of a statement. Each is read with the index, or without it, as told. */
+  Whole statement(Statements.Query first, TxId version, BooleanSupplier withIndex) {
+    List<Entry> entries = new ArrayList<>();
+    pagesOfLastStatement = 1;
+    for (Statements.Query query = first; ; pagesOfLastStatement++) {
+      Statements.Page page = page(query, version, withIndex.getAsBoolean());
+      entries.addAll(page.entries());
+      if (!page.more()) {
+        return new Whole(entries, page.opening(), page.closing());
+      }
+      query = query.at(page.next());
+    }
+  }
+
+  Statements.Page page(Statements.Query query, TxId version, boolean withIndex) {
+    try (Snapshot snapshot = store.snapshotAt(version)) {
+      var call = new Operation.Call(Ledger.STATEMENT, Json.write(query));
+      var result = (withIndex ? indexed : scanning).query(snapshot, snapshot, AUDITOR, call);
+      return Json.read(result.json(), Statements.Page.class);
+    }
+  }
+
+  @Override
+  public void append(TxBatch batch) {}
+
+  @Override
+  public void outcome(Boolean token, Outcome outcome) {
+    if (outcome instanceof Outcome.Refused(var error)) {
+      throw new AssertionError(error);
+    }
+  }
+
+  @Override
+  public void rerun(Rerun<Boolean> rerun) {
+    throw new AssertionError("nothing races here");
+  }
+
+  @Override
+  public void close() {
+    indexes.close();
+    engine.close();
+  }
+}

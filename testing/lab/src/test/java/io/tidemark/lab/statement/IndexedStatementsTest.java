@@ -1,0 +1,284 @@
+package io.tidemark.lab.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.Json;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.ledger.Batch;
+import io.tidemark.ledger.Capture;
+import io.tidemark.ledger.Close;
+import io.tidemark.ledger.Fund;
+import io.tidemark.ledger.Hold;
+import io.tidemark.ledger.Keys;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.Limit;
+import io.tidemark.ledger.Netting;
+import io.tidemark.ledger.Open;
+import io.tidemark.ledger.Statements;
+import io.tidemark.ledger.Transfer;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.txn.Mutation;
+import io.tidemark.store.txn.Operation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement must be the same whether its rows are found by the index or by scanning them all. */
+class IndexedStatementsTest {
+  private static final Principal OPERATOR = new Principal("operator", Role.OPERATOR);
+  private static final List<String> BANKS = List.of("a", "bb", "c");
+  private static final List<String> CURRENCIES = List.of("EUR", "USD");
+  private static final int ACCOUNTS = 6;
+
+  @TempDir Path folder;
+  private IndexedLedger ledger;
+  private Random random;
+  private Instant begin;
+  private int cycles;
+  private int holds;
+
+  @AfterEach
+  void close() {
+    ledger.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 300, 100_000})
+  void anyStatementIsTheSameAtAnyVersionThoughTheIndexLagsOrRestarts(int postingsInRun) {
+    start(postingsInRun, postingsInRun);
+    List<TxId> versions = new ArrayList<>();
+    for (int round = 0; round < 25; round++) {
+      trade(60);
+      versions.add(ledger.store.head());
+      if (random.nextInt(5) == 0) {
+        ledger.indexes.close();
+        ledger.openIndex();
+      }
+      if (random.nextInt(4) > 0) {
+        ledger.index();
+      }
+      for (int i = 0; i < 10; i++) {
+        assertSame(anyQuery(), i % 2 == 0 ? versions.getLast() : pick(versions));
+      }
+    }
+  }
+
+  @Test
+  void aLastPagesCursorGoesOnRightlyWithOrWithoutTheIndex() {
+    start(1, 100);
+    for (int round = 0; round < 40; round++) {
+      Statements.Query query = anyQuery();
+      Statements.Page page = ledger.page(query, ledger.store.head(), true);
+      int listed = page.entries().size();
+      for (; page.more(); listed += page.entries().size()) {
+        page = ledger.page(query.at(page.next()), ledger.store.head(), true);
+      }
+      trade(30);
+      ledger.index();
+
+      var all = ledger.statement(query, ledger.store.head(), () -> false);
+      var rest = ledger.statement(query.at(page.next()), ledger.store.head(), random::nextBoolean);
+      assertThat(rest)
+          .isEqualTo(
+              new IndexedLedger.Whole(
+                  all.entries().subList(listed, all.entries().size()),
+                  all.opening(),
+                  all.closing()));
+    }
+  }
+
+  @Test
+  void aClosedCycleTakesOnePageHoweverManyPaymentsFollowedIt() {
+    start(2, 5_000);
+    for (int i = 0; i < 25; i++) {
+      var busy = new Batch.Call(Ledger.TRANSFER, new Transfer("a/EUR0", "c/EUR0", 1, "EUR", null));
+      var _ = ledger.call(member("a/"), Ledger.BATCH, new Batch(Collections.nCopies(1000, busy)));
+    }
+    ledger.index();
+
+    for (String name : List.of("a/EUR0", "a/EUR1", "a")) {
+      Statements.Query query = query(name, "0", null, null, 100);
+      var scanned = ledger.statement(query, ledger.store.head(), () -> false);
+      assertThat(ledger.pagesOfLastStatement).isGreaterThan(1);
+      assertThat(ledger.statement(query, ledger.store.head(), () -> true)).isEqualTo(scanned);
+      assertThat(ledger.pagesOfLastStatement).isOne();
+    }
+  }
+
+  @Test
+  void aDamagedFileGivesNoAnswerAndIsMadeAgain() throws IOException {
+    start(3, 300);
+    trade(300);
+    ledger.index();
+    for (Path file : MoreFiles.listFiles(folder.resolve(Ledger.NAME))) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[100]++;
+      Files.write(file, bytes);
+    }
+    Statements.Query query = query("a/EUR0", "0", null, null, 100);
+    assertThatThrownBy(() -> ledger.page(query, ledger.store.head(), true))
+        .hasMessageContaining("could not read its index");
+
+    ledger.index(); // This notices the damage, and the next opens the index again.
+    ledger.index();
+    assertSame(query, ledger.store.head());
+    assertThat(folder.resolve(Ledger.NAME)).isNotEmptyDirectory();
+  }
+
+  @Test
+  void theFilesOfAnotherHistoryAreNotUsed() {
+    start(4, 100);
+    trade(300);
+    ledger.index();
+    ledger.close();
+
+    start(5, 100);
+    trade(600);
+    ledger.index();
+    for (int i = 0; i < 30; i++) {
+      assertSame(anyQuery(), ledger.store.head());
+    }
+  }
+
+  @Test
+  void filesAreMergedAsTheyAgeAndLeaveWithTheirRows() throws IOException {
+    start(6, 8);
+    for (int i = 0; i < 60; i++) {
+      trade(15);
+      ledger.index();
+    }
+    List<Path> files = MoreFiles.listFiles(folder.resolve(Ledger.NAME));
+    assertThat(files).hasSizeBetween(1, 35);
+
+    var horizon =
+        new Horizon(1, 0, 0, 1, ledger.store.head(), ledger.now.toEpochMilli(), 0, 0, List.of());
+    var retire = new Mutation.Put(Horizon.TABLE.name(), Horizon.KEY, Json.write(horizon));
+    var _ =
+        ledger.commit(new Principal("node", Role.NODE), new Operation.ServerWrite(List.of(retire)));
+    Instant since = ledger.now.plusSeconds(30);
+    trade(100);
+    ledger.index();
+
+    assertThat(MoreFiles.listFiles(folder.resolve(Ledger.NAME))).doesNotContainAnyElementsOf(files);
+    assertSame(query("a/EUR0", null, since, since.plusSeconds(30), 100), ledger.store.head());
+  }
+
+  private void assertSame(Statements.Query query, TxId version) {
+    // A later cycle does not exist at an earlier version.
+    TxId at = query.cycle() == null ? version : ledger.store.head();
+    var scanned = ledger.statement(query, at, () -> false);
+    assertThat(ledger.statement(query, at, () -> true)).as("%s", query).isEqualTo(scanned);
+    assertThat(ledger.statement(query, at, random::nextBoolean)).as("%s", query).isEqualTo(scanned);
+  }
+
+  private void start(int seed, int postingsInRun) {
+    random = new Random(seed);
+    ledger = new IndexedLedger(new MemoryEngine(), folder, postingsInRun);
+    ledger.now = ledger.now.plusMillis(seed);
+    begin = ledger.now;
+    List<Open.NewAccount> accounts = new ArrayList<>();
+    for (String bank : BANKS) {
+      for (String currency : CURRENCIES) {
+        for (int i = 0; i < ACCOUNTS; i++) {
+          accounts.add(
+              new Open.NewAccount(
+                  bank + "/" + currency + i, currency, i == 4 ? 0 : 1_000_000, null));
+        }
+      }
+    }
+    var _ = ledger.call(OPERATOR, Ledger.OPEN, new Open(accounts));
+    var _ = ledger.call(OPERATOR, Ledger.CLOSE, new Close("0"));
+    cycles = 1;
+  }
+
+  private void trade(int steps) {
+    for (int i = 0; i < steps; i++) {
+      ledger.now = ledger.now.plusSeconds(random.nextInt(3));
+      String currency = pick(CURRENCIES);
+      String from = anyAccount(currency);
+      String to =
+          Stream.generate(() -> anyAccount(currency))
+              .filter(other -> !other.equals(from))
+              .findFirst()
+              .orElseThrow();
+      var transfer = new Transfer(from, to, 1 + random.nextInt(500), currency, null);
+      var _ =
+          switch (random.nextInt(30)) {
+            case 0 -> ledger.call(OPERATOR, Ledger.CLOSE, new Close("" + cycles++));
+            case 1 -> ledger.call(OPERATOR, Ledger.FUND, new Fund(from, 70, currency, null));
+            case 2 -> ledger.call(OPERATOR, Ledger.LIMIT, new Limit(from, random.nextInt(100)));
+            case 3 -> {
+              var legs = new ArrayList<>(Collections.nCopies(70, new Netting.Leg(to, 1)));
+              legs.add(new Netting.Leg(from, -70));
+              yield ledger.call(OPERATOR, Ledger.NET, new Netting(currency, legs, null));
+            }
+            case 4, 5 -> {
+              var calls = Collections.nCopies(3, new Batch.Call(Ledger.TRANSFER, transfer));
+              yield ledger.call(member(from), Ledger.BATCH, new Batch(calls));
+            }
+            case 6, 7 -> {
+              String hold = Keys.bankOf(from) + "/" + holds++;
+              var _ =
+                  ledger.call(
+                      member(from), Ledger.HOLD, new Hold(hold, from, to, 9, currency, null, null));
+              yield ledger.call(
+                  member(to), Ledger.CAPTURE, new Capture(hold, 4L, random.nextBoolean(), null));
+            }
+            default -> ledger.call(member(from), Ledger.TRANSFER, transfer);
+          };
+    }
+  }
+
+  private Statements.Query anyQuery() {
+    String name = random.nextInt(3) == 0 ? pick(BANKS) : anyAccount(pick(CURRENCIES));
+    int limit = pick(List.of(17, 200, 10_000));
+    if (random.nextInt(3) == 0) {
+      return query(name, "" + random.nextInt(cycles), null, null, limit);
+    }
+    long seconds = begin.until(ledger.now).toSeconds();
+    Instant since = begin.plusSeconds(random.nextInt(5) == 0 ? 2 : random.nextLong(seconds + 20));
+    Instant until = since.plusSeconds(random.nextInt(200));
+    return query(
+        name,
+        null,
+        random.nextInt(4) == 0 ? null : since,
+        random.nextInt(4) == 0 ? null : until,
+        limit);
+  }
+
+  private static Statements.Query query(
+      String name, String cycle, Instant since, Instant until, int limit) {
+    boolean isAccount = name.contains("/");
+    return new Statements.Query(
+        isAccount ? name : null, isAccount ? null : name, cycle, since, until, null, limit);
+  }
+
+  /** The first accounts are busy, and the last ones quiet. */
+  private String anyAccount(String currency) {
+    return pick(BANKS) + "/" + currency + random.nextInt(1 + random.nextInt(ACCOUNTS));
+  }
+
+  private static Principal member(String account) {
+    return new Principal(Keys.bankOf(account), Role.MEMBER);
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
