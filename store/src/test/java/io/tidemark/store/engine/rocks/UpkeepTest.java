@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
@@ -21,6 +23,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -124,6 +127,32 @@ class UpkeepTest {
         .hasSizeLessThan(40)
         .allMatch(file -> file.size() < rig.freeBytes);
     assertReadsAsTheModel();
+  }
+
+  /** Long rows stand in for many. Without merges by slices, they end up in over a dozen runs. */
+  @Test
+  void undatedIdsThatFarOutgrowTheFreeDiskStayInFewRuns() {
+    rig.freeBytes = 64 << 20;
+    List<byte[]> keys = new ArrayList<>();
+    for (int flush = 0; flush < 120; flush++) {
+      BatchWriter writer = new BatchWriter();
+      writer.begin(1, flush + 1, 0);
+      for (int i = 0; i < 200; i++) {
+        keys.add(RequestKeys.of("north", RequestId.pack(Bytes.utf8("id-" + keys.size()))));
+        writer.insert(keys.getLast(), new byte[12_000]);
+      }
+      writer.endTransaction();
+      rig.engine.apply(List.of(writer.seal()));
+      rig.settle();
+    }
+
+    var levels = new ColumnFiles(rig.engine.state().database(), Column.UNDATED).levels();
+    assertThat(levels.getFirst()).hasSizeLessThan(5);
+    assertThat(levels.stream().flatMap(List::stream)).allMatch(file -> file.size() < 48 << 20);
+    rig.restart();
+    try (View view = rig.engine.view()) {
+      assertThat(keys).allMatch(key -> view.get(key) != null);
+    }
   }
 
   /** The merge of a tier may last for hours, and its files stay in level 0 until it ends. */

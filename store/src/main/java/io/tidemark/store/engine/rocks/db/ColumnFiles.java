@@ -41,12 +41,16 @@ public record ColumnFiles(Database database, Column column) {
     database.run(db -> db.setOptions(database.handle(column), options.build()));
   }
 
-  /** Merges neighbouring files of one level into one file there, and says whether it could. */
-  public boolean join(List<SstFileMetaData> files, int level) {
+  /**
+   * Merges neighbouring files of one level, with all that they overlap down to {@code level}, into
+   * files of about {@code fileBytes} there. Says whether it could.
+   */
+  public boolean join(List<SstFileMetaData> files, int level, long fileBytes) {
     List<String> names = files.stream().map(SstFileMetaData::fileName).toList();
     return database.call(
         db -> {
           try (CompactionOptions options = new CompactionOptions()) {
+            options.setOutputFileSizeLimit(fileBytes);
             db.compactFiles(options, database.handle(column), names, level, 0, null);
             return true;
           } catch (RocksDBException e) {

@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.upkeep;
 
+import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,9 @@ final class Merger {
 
   /** Other chores wait for a merge, so none is larger than this. */
   private static final long MOST_MERGE_BYTES = 8L << 30;
+
+  /** A size of file that no merge reaches. */
+  private static final long ONE_FILE = 1L << 50;
 
   private final ColumnFiles files;
   private final LongSupplier freeBytes;
@@ -47,14 +51,33 @@ final class Merger {
   /** Makes one merge, and says whether there was any to make. */
   boolean step() {
     List<List<SstFileMetaData>> levels = files.levels();
-    for (int level = 0; level < levels.size(); level++) {
+    // Merges by slices need the small files that they make.
+    int joinedLevels = mergesBySlices() ? 1 : levels.size();
+    for (int level = 0; level < joinedLevels; level++) {
       List<SstFileMetaData> chosen =
           level > 0 ? smallNeighbours(levels.get(level)) : likeRuns(levels.get(level));
-      if (!chosen.isEmpty() && files.join(chosen, level)) {
+      if (!chosen.isEmpty() && files.join(chosen, level, ONE_FILE)) {
         return true;
       }
     }
-    return false;
+    return mergesBySlices()
+        && hasOutgrownRun(levels.getFirst())
+        && new SliceMerges(files, levels, mostMergeBytes(), freeBytes.getAsLong() / 2).step();
+  }
+
+  /** Each new undated request ID is looked for in every run, so those must not pile up. */
+  private boolean mergesBySlices() {
+    return cramped && files.column() == Column.UNDATED;
+  }
+
+  /** Whether a run is too large for any more merges within level 0. */
+  private boolean hasOutgrownRun(List<SstFileMetaData> level0) {
+    long mostBytes = mostMergeBytes() / LEAST_RUNS;
+    return level0.stream().anyMatch(run -> run.size() > mostBytes);
+  }
+
+  private long mostMergeBytes() {
+    return Math.min(freeBytes.getAsLong() / 2, MOST_MERGE_BYTES);
   }
 
   /** RocksDB never merges a file that overlaps no other, as each does when keys only ascend. */
@@ -80,7 +103,7 @@ final class Merger {
 
   /** Consecutive runs that fit, of which none is much larger than the newer ones together. */
   private List<SstFileMetaData> likeRuns(List<SstFileMetaData> newestFirst) {
-    long mostBytes = Math.min(freeBytes.getAsLong() / 2, MOST_MERGE_BYTES);
+    long mostBytes = mostMergeBytes();
     for (int first = 0; cramped && first < newestFirst.size(); first++) {
       int end = first;
       long bytes = 0;
