@@ -30,8 +30,11 @@ import org.slf4j.LoggerFactory;
 public final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-  /** A pass over 400 GB takes 13 hours. */
-  private static final long BYTES_PER_SECOND = 8 << 20;
+  /** At this pace a pass over 400 GB takes 13 hours. A larger state is read faster. */
+  private static final long LEAST_BYTES_PER_SECOND = 8 << 20;
+
+  /** The pauses of a pass take no longer, which leaves the rest of a day for the reading. */
+  private static final Duration LONGEST_PAUSES = Duration.ofHours(16);
 
   /** A younger file was checked as it was written, and is probably still in the page cache. */
   private static final Duration COLD = Duration.ofHours(1);
@@ -142,19 +145,26 @@ public final class Scrubber implements AutoCloseable {
   private void checkAll() {
     List<Map.Entry<String, OptionalInt>> files = new ArrayList<>(database.files().entrySet());
     Collections.shuffle(files);
+    long bytesPerSecond =
+        bytesPerSecond(database.sum("live-sst-files-size") + database.sum("live-blob-file-size"));
     for (Map.Entry<String, OptionalInt> file : files) {
       if (Thread.currentThread().isInterrupted() || database.damage().isPresent()) {
         return;
       }
-      check(file.getKey(), file.getValue());
+      check(file.getKey(), file.getValue(), bytesPerSecond);
     }
   }
 
-  private void check(String name, OptionalInt checksum) {
+  /** The pace of a pass over a state of this size. */
+  private static long bytesPerSecond(long stateBytes) {
+    return Math.max(LEAST_BYTES_PER_SECOND, stateBytes / LONGEST_PAUSES.toSeconds());
+  }
+
+  private void check(String name, OptionalInt checksum, long bytesPerSecond) {
     Path path = database.folder().resolve(name);
     try {
       if (path.toFile().lastModified() < clock.instant().minus(COLD).toEpochMilli()) {
-        DataFiles.check(path, checksum, this::pace);
+        DataFiles.check(path, checksum, bytes -> pace(bytes, bytesPerSecond));
       }
     } catch (EngineException e) {
       // A file that compaction has replaced meanwhile is cut down as it is deleted.
@@ -165,10 +175,10 @@ public final class Scrubber implements AutoCloseable {
     }
   }
 
-  private void pace(long bytes) {
+  private void pace(long bytes, long bytesPerSecond) {
     checkedBytes.add(bytes);
     try {
-      Thread.sleep(Duration.ofSeconds(bytes).dividedBy(BYTES_PER_SECOND));
+      Thread.sleep(Duration.ofSeconds(bytes).dividedBy(bytesPerSecond));
     } catch (InterruptedException closing) {
       // The next read from the file fails for it.
       Thread.currentThread().interrupt();
