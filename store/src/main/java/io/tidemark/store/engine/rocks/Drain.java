@@ -9,6 +9,7 @@ import io.tidemark.store.engine.rocks.buffer.Coalescer;
 import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.cache.HotCache;
+import io.tidemark.store.engine.rocks.cache.LargeValueCache;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
@@ -29,12 +30,14 @@ final class Drain implements AutoCloseable {
   private final Priors priors = new Priors();
   private final Coalescer coalescer = new Coalescer();
   private final HotCache hot;
+  private final LargeValueCache large;
   private final Frontiers frontiers;
   private final DeadBytes deadBytes;
 
-  Drain(HotCache hot, Frontiers frontiers, DeadBytes deadBytes) {
+  Drain(HotCache hot, LargeValueCache large, Frontiers frontiers, DeadBytes deadBytes) {
     this.deadBytes = deadBytes;
     this.hot = hot;
+    this.large = large;
     this.frontiers = frontiers;
   }
 
@@ -61,7 +64,10 @@ final class Drain implements AutoCloseable {
    * swell, as short writes to a table with a long name do.
    */
   List<TxBatch> take(List<TxBatch> piece, long mostBytes) {
-    return piece.subList(0, coalescer.fill(piece, mostBytes));
+    List<TxBatch> taken = piece.subList(0, coalescer.fill(piece, mostBytes));
+    // Now, or the cache would take in each value that the piece is about to replace.
+    large.advance(taken.getLast().lastSeqno());
+    return taken;
   }
 
   /**
@@ -116,6 +122,8 @@ final class Drain implements AutoCloseable {
       frontiers.raise(table, layer);
       if (table.column() == Column.SMALL) {
         hot.putAll(table);
+      } else if (table.column() == Column.LARGE) {
+        large.putAll(table);
       }
     }
   }

@@ -15,6 +15,7 @@ import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
+import io.tidemark.store.engine.rocks.cache.LargeValueCache;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.StateHeader;
@@ -24,6 +25,7 @@ import io.tidemark.store.engine.rocks.flush.StagedFiles;
 import io.tidemark.store.engine.rocks.read.PastSlices;
 import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.read.ReadStates;
+import io.tidemark.store.engine.rocks.read.ReadWork;
 import io.tidemark.store.engine.rocks.read.RocksView;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.record.Expiry;
@@ -57,6 +59,7 @@ final class OpenState implements AutoCloseable {
   private final LongSupplier freeBytes;
   private final InstantSource clock;
   private final HotCache hot;
+  private final LargeValueCache large;
   private final KeySurvey survey;
   private final Retention retention;
   private final Expiry expiry;
@@ -94,19 +97,29 @@ final class OpenState implements AutoCloseable {
     undated = new UndatedFilter(Tuning.undatedFilterBytes(options.memoryBytes()));
     frontiers = new Frontiers(database.live(), undated);
     retention = new Retention(options, pinned, head.oldest());
-    RecordSegments segments = new RecordSegments(database.live(), bufferBytes);
+    RecordSegments segments = new RecordSegments(database.live(), lastFlush, bufferBytes);
     expiry = new Expiry(database, segments);
 
     hot = new HotCache(Tuning.hotCacheBytes(options.memoryBytes()), head.position().seqno());
+    large =
+        new LargeValueCache(
+            Tuning.largeValueCacheBytes(options.memoryBytes()), head.position().seqno());
     survey = new KeySurvey(database.live(), hot);
     upkeep = new Upkeep(database, freeBytes);
     scrubber = new Scrubber(database, clock);
     scrubber.noteMissingFiles();
     diskUse = new DiskUse(database, clock);
-    drain = new Drain(hot, frontiers, new DeadBytes(database));
+    drain = new Drain(hot, large, frontiers, new DeadBytes(database));
     states =
         new ReadStates(
-            database, hot, frontiers, segments, head.position(), upkeep::noteCrowded, shortcuts);
+            database,
+            hot,
+            large,
+            frontiers,
+            segments,
+            head.position(),
+            upkeep::noteCrowded,
+            shortcuts);
     flusher = new Flusher(database, lastFlush, states, segments, this::head, clock, bufferBytes);
     seeHorizon();
     survey.start();
@@ -135,6 +148,10 @@ final class OpenState implements AutoCloseable {
 
   Flusher flusher() {
     return flusher;
+  }
+
+  ReadWork work() {
+    return states.work();
   }
 
   TxId position() {
@@ -225,7 +242,11 @@ final class OpenState implements AutoCloseable {
     return new EngineStats(
         diskBytes,
         historyBytes,
-        database.cachedBytes() + hot.sizeBytes() + undated.sizeBytes() + flusher.bytes(),
+        database.cachedBytes()
+            + hot.sizeBytes()
+            + large.sizeBytes()
+            + undated.sizeBytes()
+            + flusher.bytes(),
         database.sum("estimate-pending-compaction-bytes"),
         upkeep.isHoldingWrites(),
         upkeep.level0Files(),
@@ -258,6 +279,7 @@ final class OpenState implements AutoCloseable {
       flusher.close();
       database.close();
       hot.close();
+      large.close();
     }
   }
 

@@ -18,6 +18,10 @@ public enum MetaKey {
   LATEST_DATES('d'),
   /** One segment of the record, under its number. */
   SEGMENT('r'),
+  /** A piece of the filter of the owners in a group of segments, under the number that ends it. */
+  OWNERS('O'),
+  /** The last flush that kept those filters, and the first segment for which they speak. */
+  OWNERS_COVERED('o'),
   /** The bytes of big values that writes have ever replaced, under a column's name. */
   DEAD_BYTES('x'),
   /** The same count as it was when the last compaction of that whole column began. */

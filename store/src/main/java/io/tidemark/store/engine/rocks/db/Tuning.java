@@ -18,7 +18,6 @@ import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Options;
-import org.rocksdb.PrepopulateBlobCache;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 
@@ -41,14 +40,14 @@ public final class Tuning implements AutoCloseable {
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final long writeBufferBytes;
-  private final long largeValueCacheBytes;
+  private final long blobCacheBytes;
   private final Cache blockCache;
   private final SstFileManager deletes = own(pacedDeletes());
   private final Preloader preloader = own(new Preloader());
 
   public Tuning(long memoryBytes) {
     writeBufferBytes = writeBufferBytes(memoryBytes);
-    largeValueCacheBytes = largeValueCacheBytes(memoryBytes);
+    blobCacheBytes = blobCacheBytes(memoryBytes);
     long cacheBytes = remainingBytes(memoryBytes) - undatedFilterBytes(memoryBytes);
     blockCache = own(new HyperClockCache(cacheBytes, 0, -1, false));
   }
@@ -68,14 +67,20 @@ public final class Tuning implements AutoCloseable {
     return remainingBytes(memoryBytes) / 4;
   }
 
-  private static long largeValueCacheBytes(long memoryBytes) {
-    return memoryBytes / 6;
+  public static long largeValueCacheBytes(long memoryBytes) {
+    return memoryBytes / 7;
+  }
+
+  /** RocksDB's own cache of separated values, which short scans need. */
+  private static long blobCacheBytes(long memoryBytes) {
+    return memoryBytes / 42;
   }
 
   private static long remainingBytes(long memoryBytes) {
     return memoryBytes
         - writeBufferBytes(memoryBytes)
         - largeValueCacheBytes(memoryBytes)
+        - blobCacheBytes(memoryBytes)
         - hotCacheBytes(memoryBytes);
   }
 
@@ -166,6 +171,9 @@ public final class Tuning implements AutoCloseable {
           options
               .setCompressionType(CompressionType.NO_COMPRESSION)
               .setLevel0FileNumCompactionTrigger(4)
+              // Every flush spans all its keys, so the first level must be small to spare the rest.
+              .setMaxBytesForLevelBase(4 * MIB)
+              .setTargetFileSizeBase(8 * MIB)
               .setTableFormatConfig(table(4096));
       case SMALL -> options.setTableFormatConfig(filteredTable(4096));
       case REQUESTS -> tiered(options, 100).setTableFormatConfig(filteredTable(4096));
@@ -216,7 +224,7 @@ public final class Tuning implements AutoCloseable {
     // Or the cache would fill up with blocks of files that compaction has removed.
     settings.put("uncache_aggressiveness", "300");
     if (column == Column.LARGE) {
-      settings.put("blob_cache", Long.toString(largeValueCacheBytes));
+      settings.put("blob_cache", Long.toString(blobCacheBytes));
     }
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(settings));
   }
@@ -255,7 +263,7 @@ public final class Tuning implements AutoCloseable {
         // Its levels hold little but keys, so the first must be small to spare the last.
         .setMaxBytesForLevelBase(8 * MIB)
         .setTargetFileSizeBase(16 * MIB)
-        .setPrepopulateBlobCache(PrepopulateBlobCache.PREPOPULATE_BLOB_FLUSH_ONLY)
+
         // A compaction keeps such a buffer for each file that it meets, and it meets thousands.
         .setBlobCompactionReadaheadSize(0)
         .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);

@@ -105,7 +105,7 @@ final class Flush {
   /** Sorts each column once, for its file or for the write, and for the undo run. */
   private void stage(AtomicWrites writes) {
     UndoMerge undo = new UndoMerge(sealed.runs(), writes);
-    var segment = new SegmentTally(segments.next(number, Horizon.read(sealed::get).period()));
+    SegmentTally segment = segments.next(number, Horizon.read(sealed::get).period());
     StagedFiles staged =
         StagedFiles.write(
             database,

@@ -12,6 +12,7 @@ import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.buffer.Layers;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
 import io.tidemark.store.engine.rocks.cache.HotCache;
+import io.tidemark.store.engine.rocks.cache.LargeValueCache;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.RecordReader;
@@ -51,6 +52,7 @@ public final class ReadState implements RecordSource {
   record Shared(
       Set<Shortcut> shortcuts,
       HotCache hot,
+      LargeValueCache large,
       Frontiers frontiers,
       ReadWork work,
       BiConsumer<ReadState, List<Gaps.Gap>> gapsFound,
@@ -113,6 +115,9 @@ public final class ReadState implements RecordSource {
     if (column == Column.SMALL && takes(Shortcut.HOT_CACHE)) {
       return getSmall(key);
     }
+    if (column == Column.LARGE && takes(Shortcut.LARGE_VALUE_CACHE)) {
+      return getLarge(key);
+    }
     if (Frontiers.covers(column) && takes(Shortcut.FRONTIERS) && frontiers.provesAbsent(key)) {
       return null;
     }
@@ -138,6 +143,8 @@ public final class ReadState implements RecordSource {
     try {
       if (column.hasDeletes() && takes(Shortcut.GAPS) && !range.isEmpty()) {
         scanOverGaps(column, range, cache, visitor);
+      } else if (column == Column.RECORD) {
+        scanRecord(range, -1, Long.MAX_VALUE, cache, visitor);
       } else {
         layers.scan(storedOf(column), column, range, cache, visitor);
       }
@@ -150,8 +157,7 @@ public final class ReadState implements RecordSource {
   void scanAppended(ScanRange range, long after, long through, RecordSource.Visitor visitor) {
     retainForRead();
     try {
-      Layers recent = through <= storedSeqno ? Layers.NONE : layers;
-      recent.scan(segments.in(snapshot, after, through), Column.RECORD, range, false, visitor);
+      scanRecord(range, after, through, false, visitor);
     } finally {
       release();
     }
@@ -196,13 +202,32 @@ public final class ReadState implements RecordSource {
     }
   }
 
+  private void scanRecord(
+      ScanRange range, long after, long through, boolean cache, RecordSource.Visitor visitor) {
+    boolean isFlushed = through <= storedSeqno || RecordSegments.endsBy(range, storedSeqno);
+    RecordSource counted =
+        (column, part, caches, rows) -> {
+          shared.work.segmentSeeks.increment();
+          snapshot.scan(column, part, caches, rows);
+        };
+    Layers recent = isFlushed ? Layers.NONE : layers;
+    recent.scan(segments.in(counted, after, through), Column.RECORD, range, cache, visitor);
+  }
+
   private RecordSource storedOf(Column column) {
-    return switch (column) {
-      case RECORD -> segments.in(snapshot);
-      // Undo blocks never change, and a spilled run may be newer than the snapshot.
-      case UNDO -> snapshot.live();
-      default -> snapshot;
-    };
+    // Undo blocks never change, and a spilled run may be newer than the snapshot.
+    return column == Column.UNDO ? snapshot.live() : snapshot;
+  }
+
+  private @Nullable Versioned getLarge(byte[] key) {
+    long hash = KeyHash.of(key);
+    Versioned cached = shared.large.get(key, hash, position.seqno());
+    byte[] stored = cached == null ? read(Column.LARGE, key) : null;
+    if (stored == null) {
+      return cached;
+    }
+    shared.large.fill(key, hash, stored, position.seqno());
+    return StoredValue.decode(stored);
   }
 
   private @Nullable Versioned getSmall(byte[] key) {

@@ -7,6 +7,7 @@ import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.buffer.Layers;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.cache.HotCache;
+import io.tidemark.store.engine.rocks.cache.LargeValueCache;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
@@ -35,6 +36,7 @@ public final class ReadStates {
   public ReadStates(
       Database database,
       HotCache hot,
+      LargeValueCache large,
       Frontiers frontiers,
       RecordSegments segments,
       TxId position,
@@ -42,7 +44,8 @@ public final class ReadStates {
       Set<Shortcut> shortcuts) {
     this.database = database;
     this.shared =
-        new ReadState.Shared(shortcuts, hot, frontiers, new ReadWork(), this::handOn, crowded);
+        new ReadState.Shared(
+            shortcuts, hot, large, frontiers, new ReadWork(), this::handOn, crowded);
     this.stored = ReadState.Stored.of(database, segments, position.seqno());
     this.current =
         new ReadState(

@@ -6,6 +6,12 @@ import java.util.concurrent.atomic.LongAdder;
 public final class ReadWork {
   final LongAdder skippedDeletes = new LongAdder();
   final LongAdder undoBytes = new LongAdder();
+  final LongAdder segmentSeeks = new LongAdder();
+
+  /** How often scans of the record have sought in a segment. */
+  public long segmentSeeks() {
+    return segmentSeeks.sum();
+  }
 
   /** The deleted keys that scans have passed over. */
   public long skippedDeletes() {

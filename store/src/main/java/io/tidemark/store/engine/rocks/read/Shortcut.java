@@ -11,6 +11,8 @@ import java.util.Set;
 public enum Shortcut {
   /** Small values, and that a small key is absent, come from the hot cache. */
   HOT_CACHE,
+  /** Large values that were lately used come from their cache. */
+  LARGE_VALUE_CACHE,
   /** A key beyond its owner's greatest is absent. */
   FRONTIERS,
   /** A scan jumps over ranges that it knows to hold only deletes. */

@@ -83,7 +83,7 @@ public final class Expiry {
           segments.removeThrough(passed.retiredThrough().seqno(), passed.period());
       if (!retired.isEmpty()) {
         deleteFiles(Column.RECORD, Bytes.ofLong(retired.getLast().number() + 1).array());
-        retired.forEach(one -> writes.delete(Column.META, MetaKey.SEGMENT.key(one.number())));
+        segments.forget(retired, writes);
       }
       waiting.remove();
     }

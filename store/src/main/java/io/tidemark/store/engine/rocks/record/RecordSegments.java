@@ -4,6 +4,8 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
@@ -23,23 +25,25 @@ public final class RecordSegments {
   private static final long MOST_SHARED_BYTES = 32 << 20;
 
   private final long sharedBytes;
-  private volatile List<RecordSegment> oldestFirst;
+  private final OwnerFilters filters;
+  private volatile SegmentList segments;
 
-  public RecordSegments(RecordReader stored, long bufferBytes) {
-    this(listed(stored), bufferBytes);
+  public RecordSegments(RecordReader stored, long lastFlush, long bufferBytes) {
+    this(listed(stored), OwnerFilters.open(stored, lastFlush), bufferBytes);
   }
 
-  private RecordSegments(List<RecordSegment> found, long bufferBytes) {
-    this.oldestFirst = List.copyOf(found);
+  private RecordSegments(List<RecordSegment> found, OwnerFilters filters, long bufferBytes) {
+    this.segments = new SegmentList(found);
+    this.filters = filters;
     this.sharedBytes = Math.min(MOST_SHARED_BYTES, bufferBytes / 8);
   }
 
   /** For reading. If the list is damaged, any segment is taken to hold rows of any time. */
   public static RecordSegments salvaged(RecordReader stored) {
     try {
-      return new RecordSegments(stored, 0);
+      return new RecordSegments(listed(stored), OwnerFilters.unused(stored), 0);
     } catch (EngineException _) {
-      return new RecordSegments(sought(stored), 0);
+      return new RecordSegments(sought(stored), OwnerFilters.unused(stored), 0);
     }
   }
 
@@ -66,52 +70,83 @@ public final class RecordSegments {
     return found;
   }
 
-  /** The segment that the next flush adds to. Segments are never merged across periods. */
-  public RecordSegment next(long flushNumber, long period) {
-    List<RecordSegment> all = oldestFirst;
+  /** Chooses the segment that a flush adds to. Segments are never merged across periods. */
+  public SegmentTally next(long flushNumber, long period) {
+    List<RecordSegment> all = segments.all();
     boolean joins =
         !all.isEmpty() && all.getLast().period() == period && all.getLast().bytes() < sharedBytes;
-    return joins ? all.getLast() : RecordSegment.empty(flushNumber, period);
+    RecordSegment segment = joins ? all.getLast() : RecordSegment.empty(flushNumber, period);
+    return new SegmentTally(flushNumber, segment, filters);
   }
 
   /** Takes a segment that a flush has begun or added to. */
   public synchronized void flushed(RecordSegment segment) {
-    List<RecordSegment> before = oldestFirst;
+    List<RecordSegment> before = segments.all();
     boolean known = !before.isEmpty() && before.getLast().number() == segment.number();
-    oldestFirst =
-        ImmutableList.<RecordSegment>builder()
-            .addAll(known ? before.subList(0, before.size() - 1) : before)
-            .add(segment)
-            .build();
+    segments =
+        new SegmentList(
+            ImmutableList.<RecordSegment>builder()
+                .addAll(known ? before.subList(0, before.size() - 1) : before)
+                .add(segment)
+                .build());
   }
 
   public byte @Nullable [] get(RecordReader snapshot, byte[] key) {
     long seqno = Stamp.seqno(key, key.length);
-    for (RecordSegment segment : oldestFirst.reversed()) {
-      if (segment.leastSeqno() <= seqno && seqno <= segment.greatestSeqno()) {
-        byte[] value = snapshot.get(Column.RECORD, segment.place(key));
-        if (value != null) {
-          return value;
-        }
+    for (RecordSegment segment : touching(seqno, seqno).reversed()) {
+      byte[] value = snapshot.get(Column.RECORD, segment.place(key));
+      if (value != null) {
+        return value;
       }
     }
     return null;
   }
 
-  /** The rows of all segments in a snapshot, as if they were one column. */
-  public RecordSource in(RecordReader snapshot) {
-    return (_, range, cache, visitor) ->
-        new SegmentMerge(snapshot, range, cache, visitor).run(oldestFirst);
+  /** Whether a range lies within one owner's rows, and has none after a sequence number. */
+  public static boolean endsBy(ScanRange range, long seqno) {
+    OwnerRange owner = OwnerRange.startOf(range);
+    return owner != null
+        && range.compare(owner.range().end(), range.end()) == 0
+        && owner.greatestSeqno() <= seqno;
   }
 
-  /** The same for the segments that hold rows from a span of sequence numbers. */
+  /**
+   * The rows of a snapshot's segments, as if they were one column. It leaves out the segments that
+   * hold nothing after one sequence number and up to another.
+   */
   public RecordSource in(RecordSource snapshot, long after, long through) {
-    List<RecordSegment> touched =
-        oldestFirst.stream()
-            .filter(one -> one.greatestSeqno() > after && one.leastSeqno() <= through)
-            .toList();
-    return (_, range, cache, visitor) ->
-        new SegmentMerge(snapshot, range, cache, visitor).run(touched);
+    return (_, range, cache, visitor) -> {
+      if (after >= through || range.isEmpty()) {
+        return;
+      }
+      ScanRange rest = range;
+      OwnerRange owner = OwnerRange.startOf(range);
+      if (owner != null) {
+        var walk = new OwnerWalk(segments, filters, owner, after + 1, through);
+        if (!new SegmentMerge(snapshot, owner.range(), cache, visitor).runWithinOwner(walk)) {
+          return;
+        }
+        rest = range.between(owner.range().end(), range.end());
+      }
+      if (!rest.isEmpty()) {
+        new SegmentMerge(snapshot, rest, cache, visitor).run(touching(after + 1, through));
+      }
+    };
+  }
+
+  /** The segments whose spans meet a span of sequence numbers, ends included. */
+  private List<RecordSegment> touching(long least, long greatest) {
+    SegmentList list = segments;
+    int from = list.firstReaching(least);
+    return list.all().subList(from, Math.max(from, list.firstAfter(greatest))).stream()
+        .filter(one -> one.greatestSeqno() >= least && one.leastSeqno() <= greatest)
+        .toList();
+  }
+
+  /** Gathers deletes of all that describes segments which have left the list. */
+  void forget(List<RecordSegment> retired, AtomicWrites writes) {
+    retired.forEach(one -> writes.delete(Column.META, MetaKey.SEGMENT.key(one.number())));
+    filters.deleteBefore(retired.getLast().number() + 1, writes);
   }
 
   /**
@@ -119,14 +154,14 @@ public final class RecordSegments {
    * One of the open period stays, because a flush may be adding to it.
    */
   synchronized List<RecordSegment> removeThrough(long seqno, long openPeriod) {
-    List<RecordSegment> all = oldestFirst;
+    List<RecordSegment> all = segments.all();
     int count = 0;
     while (count < all.size()
         && all.get(count).greatestSeqno() <= seqno
         && all.get(count).period() < openPeriod) {
       count++;
     }
-    oldestFirst = List.copyOf(all.subList(count, all.size()));
+    segments = new SegmentList(all.subList(count, all.size()));
     return all.subList(0, count);
   }
 }

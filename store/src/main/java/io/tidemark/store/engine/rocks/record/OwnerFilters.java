@@ -1,0 +1,159 @@
+package io.tidemark.store.engine.rocks.record;
+
+import com.google.common.hash.Hashing;
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.engine.rocks.db.AtomicWrites;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.MetaKey;
+import io.tidemark.store.engine.rocks.db.RecordReader;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which groups of segments have no row of an owner, so that a scan of a quiet owner need not
+ * seek in each. A group is 16 consecutive segment numbers, or 256, and so on. Each has a Bloom
+ * filter of 64 KiB, stored in pieces of which an owner needs one. A piece with no bit set is left
+ * out. With 32,000 owners, one look in two hundred finds an owner that is not there.
+ *
+ * <p>Invariant: the write that lists a flush's rows also adds their owners to every group of their
+ * segment. Release 0.2.0 ignores the filters, so they speak only for segments that were begun after
+ * its last flush.
+ */
+final class OwnerFilters {
+  /** The segment numbers from {@code first} up to but not including {@code end}. */
+  record Numbers(long first, long end) {}
+
+  // All of these, and the hash, are part of the stored format.
+  private static final int LEVELS = 5;
+  private static final int LEVEL_BITS = 4;
+  private static final int PIECES = 64;
+  private static final int PIECE_ADDRESS_BITS = 13;
+  private static final int PROBES = 3;
+
+  private final RecordReader stored;
+  private final long firstCovered;
+
+  /** The owners that one flush adds. */
+  static final class Owners {
+    private final Map<Integer, BitSet> pieces = new HashMap<>();
+
+    /** Takes the start of a stored key, up to and with its mark. */
+    void add(byte[] key, int length) {
+      long hash = hashOf(key, length);
+      BitSet piece = pieces.computeIfAbsent(pieceOf(hash), _ -> new BitSet());
+      for (int probe = 0; probe < PROBES; probe++) {
+        piece.set(bitOf(hash, probe));
+      }
+    }
+  }
+
+  private OwnerFilters(RecordReader stored, long firstCovered) {
+    this.stored = stored;
+    this.firstCovered = firstCovered;
+  }
+
+  static OwnerFilters open(RecordReader stored, long lastFlush) {
+    byte[] coverage = stored.get(Column.META, MetaKey.OWNERS_COVERED.key());
+    if (coverage != null) {
+      ByteReader in = new ByteReader(coverage);
+      if (in.getNumber() == lastFlush) {
+        return new OwnerFilters(stored, in.getNumber());
+      }
+    }
+    return new OwnerFilters(stored, lastFlush + 1);
+  }
+
+  /** Filters that speak for no segment. */
+  static OwnerFilters unused(RecordReader stored) {
+    return new OwnerFilters(stored, Long.MAX_VALUE);
+  }
+
+  /** Gathers what a flush changes. Every flush must call it, also one with no appended row. */
+  void put(long flush, long segment, Owners owners, AtomicWrites writes) {
+    for (int level = 1; level <= LEVELS; level++) {
+      for (Map.Entry<Integer, BitSet> added : owners.pieces.entrySet()) {
+        byte[] key = keyOf(segment, level, added.getKey());
+        BitSet piece = read(key);
+        int before = piece.cardinality();
+        piece.or(added.getValue());
+        if (piece.cardinality() > before) {
+          byte[] bytes = piece.toByteArray();
+          writes.put(Column.META, key, new ByteWriter(bytes.length).put(bytes, 0, bytes.length));
+        }
+      }
+    }
+    ByteWriter coverage = new ByteWriter(20).putNumber(flush).putNumber(firstCovered);
+    writes.put(Column.META, MetaKey.OWNERS_COVERED.key(), coverage);
+  }
+
+  /** The largest group around a segment that surely lacks an owner, if there is one. */
+  @Nullable Numbers lacking(byte[] marked, long segment) {
+    long hash = hashOf(marked, marked.length);
+    Numbers found = null;
+    for (int level = 1; segment >= firstCovered && level <= LEVELS; level++) {
+      if (mayHold(read(keyOf(segment, level, pieceOf(hash))), hash)) {
+        break;
+      }
+      Numbers group = groupOf(segment, level);
+      found = new Numbers(Math.max(group.first, firstCovered), group.end);
+    }
+    return found;
+  }
+
+  /** Whether {@link #lacking} says the same of two segments. */
+  static boolean shareGroup(long segment, long other) {
+    return segment >> LEVEL_BITS == other >> LEVEL_BITS;
+  }
+
+  /** Gathers deletes of the filters that speak only for segments below a number. */
+  void deleteBefore(long segment, AtomicWrites writes) {
+    stored.scan(
+        Column.META,
+        MetaKey.OWNERS.key(),
+        MetaKey.OWNERS.key(segment + 1),
+        false,
+        (key, _) -> {
+          writes.delete(Column.META, key);
+          return true;
+        });
+  }
+
+  private BitSet read(byte[] key) {
+    byte[] piece = stored.get(Column.META, key);
+    return BitSet.valueOf(piece == null ? new byte[0] : piece);
+  }
+
+  private static boolean mayHold(BitSet piece, long hash) {
+    boolean all = true;
+    for (int probe = 0; probe < PROBES; probe++) {
+      all &= piece.get(bitOf(hash, probe));
+    }
+    return all;
+  }
+
+  private static Numbers groupOf(long segment, int level) {
+    long size = 1L << (level * LEVEL_BITS);
+    return new Numbers(segment & -size, (segment & -size) + size);
+  }
+
+  private static byte[] keyOf(long segment, int level, int piece) {
+    ByteBuffer suffix = ByteBuffer.allocate(Long.BYTES + 2).putLong(groupOf(segment, level).end);
+    return MetaKey.OWNERS.key(suffix.put((byte) level).put((byte) piece).array());
+  }
+
+  private static long hashOf(byte[] key, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(key, 0, length).asLong();
+  }
+
+  private static int pieceOf(long hash) {
+    return (int) (hash >>> (PROBES * PIECE_ADDRESS_BITS)) & (PIECES - 1);
+  }
+
+  private static int bitOf(long hash, int probe) {
+    return (int) (hash >>> (probe * PIECE_ADDRESS_BITS)) & ((1 << PIECE_ADDRESS_BITS) - 1);
+  }
+}
