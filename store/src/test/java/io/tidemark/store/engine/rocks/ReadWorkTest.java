@@ -190,6 +190,22 @@ class ReadWorkTest {
     assertThat(work().undoBytesRead()).isPositive().isEqualTo(afterFirstPages);
   }
 
+  /** Values of 300 bytes are too long for the hot cache. */
+  @Test
+  void oneBatchFindsKeysInTheCacheTheWriteBufferAndTheFiles() {
+    write(IntStream.range(0, 40), new byte[300]);
+    rig.engine.flush();
+    write(IntStream.range(0, 10), new byte[301]);
+    write(IntStream.range(10, 20), null);
+    write(IntStream.range(20, 30), new byte[8]);
+    byte[][] keys = new Random(1).ints(64, 0, 50).mapToObj(ReadWorkTest::keyOf).toArray(byte[][]::new);
+
+    try (View real = rig.engine.view();
+        View model = rig.model.view()) {
+      assertThat(real.getAll(keys)).isEqualTo(model.getAll(keys));
+    }
+  }
+
   @Test
   void aKeysWholeHistoryIsReadAboutOnce() {
     byte[] key = keyOf(1);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +119,9 @@ class RocksModelTest {
   private static void compare(Rig rig, TxId version, Random random, int keys) {
     try (View real = rig.engine.viewAt(version);
         View model = rig.model.viewAt(version)) {
+      var forBatch = new Random(version.seqno());
+      byte[][] batch = Stream.generate(() -> anyKey(forBatch, keys)).limit(40).toArray(byte[][]::new);
+      assertThat(real.getAll(batch)).isEqualTo(model.getAll(batch));
       for (int i = 0; i < 20; i++) {
         byte[] key = anyKey(random, keys);
         assertThat(real.get(key))

@@ -119,6 +119,29 @@ public final class HotCache implements AutoCloseable {
   }
 
   /**
+   * Starts fetching these keys' entries from memory, so that their gets do not wait one after the
+   * other. Any thread may call it.
+   */
+  public void prefetch(long[] hashes) {
+    long[] places = new long[hashes.length];
+    for (int i = 0; i < places.length; i++) {
+      places[i] = bucketOf(hashes[i]);
+    }
+    try {
+      int sum = buckets.touch(places, places.length, CACHE_LINE_BYTES);
+      for (int i = 0; i < places.length; i++) {
+        places[i] = buckets.likelyEntry(places[i], hashes[i]);
+      }
+      sum += buckets.touch(places, places.length, CACHE_LINE_BYTES / 2);
+      if (sum == Integer.MIN_VALUE) { // Hardly ever, as all readers would contend for the field.
+        prefetchSink = sum;
+      }
+    } catch (IllegalStateException arenaClosed) {
+      throw Refusals.closed();
+    }
+  }
+
+  /**
    * Offers a row from the files. A key that was written since this cache was made has an entry or
    * is in the filter, so for any other key the row is still the newest.
    */

@@ -2,6 +2,8 @@ package io.tidemark.store.engine.rocks.db;
 
 import io.tidemark.store.engine.ScanRange;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.PerfContext;
@@ -24,6 +26,15 @@ public final class RecordReader implements RecordSource {
 
   public byte @Nullable [] get(Column column, byte[] key) {
     return database.<byte @Nullable []>call(db -> db.get(database.handle(column), options, key));
+  }
+
+  /** The value of each key. RocksDB sorts them, and visits each file once for all. */
+  public List<byte @Nullable []> getAll(Column column, List<byte[]> keys) {
+    if (keys.size() < 2) {
+      return keys.isEmpty() ? List.of() : Collections.singletonList(get(column, keys.getFirst()));
+    }
+    var columns = Collections.nCopies(keys.size(), database.handle(column));
+    return database.call(db -> db.multiGetAsList(options, columns, keys));
   }
 
   @Override

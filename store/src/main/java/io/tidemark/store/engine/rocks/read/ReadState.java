@@ -23,6 +23,8 @@ import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
+import com.google.common.collect.Lists;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -147,6 +149,64 @@ public final class ReadState implements RecordSource {
         scanRecord(range, -1, Long.MAX_VALUE, cache, visitor);
       } else {
         layers.scan(storedOf(column), column, range, cache, visitor);
+      }
+    } finally {
+      release();
+    }
+  }
+
+  /** Like a {@link #get} of each key. Small keys that the hot cache lacks are read as one batch. */
+  @Nullable Versioned[] getAll(byte[][] keys) {
+    long[] hashes = new long[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      hashes[i] = KeyHash.of(keys[i]);
+    }
+    hot.prefetch(hashes);
+    var values = new @Nullable Versioned[keys.length];
+    List<Integer> cold = new ArrayList<>();
+    for (int i = 0; i < keys.length; i++) {
+      if (Column.ofKey(keys[i]) != Column.SMALL || !takes(Shortcut.HOT_CACHE)) {
+        values[i] = get(keys[i]);
+        continue;
+      }
+      Versioned cached = hot.get(keys[i], hashes[i], position.seqno());
+      if (cached == null) {
+        cold.add(i);
+      } else if (cached.seqno() != HotCache.ABSENT.seqno()) {
+        values[i] = cached;
+      }
+    }
+    if (!cold.isEmpty()) {
+      readSmall(
+          keys,
+          cold,
+          (stored, i) -> {
+            hot.fill(keys[i], hashes[i], stored, position.seqno());
+            values[i] = StoredValue.decode(stored);
+          });
+    }
+    return values;
+  }
+
+  /** Gives the stored value and the index of each wanted key that exists. */
+  private void readSmall(byte[][] keys, List<Integer> wanted, ObjIntConsumer<byte[]> found) {
+    List<Integer> inFiles = new ArrayList<>();
+    retainForRead();
+    try {
+      for (int i : wanted) {
+        BufferedRow recent = layers.find(Column.SMALL, keys[i]);
+        if (recent == null) {
+          inFiles.add(i);
+        } else if (!recent.isDelete()) {
+          found.accept(recent.copyValue(), i);
+        }
+      }
+      var stored = snapshot.getAll(Column.SMALL, Lists.transform(inFiles, i -> keys[i]));
+      for (int at = 0; at < stored.size(); at++) {
+        byte[] value = stored.get(at);
+        if (value != null) {
+          found.accept(value, inFiles.get(at));
+        }
       }
     } finally {
       release();

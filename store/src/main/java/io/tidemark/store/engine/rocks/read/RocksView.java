@@ -63,6 +63,11 @@ public final class RocksView implements View {
   }
 
   @Override
+  public @Nullable Versioned[] getAll(byte[][] keys) {
+    return isPast || keys.length < 2 ? View.super.getAll(keys) : state.getAll(keys);
+  }
+
+  @Override
   public Cursor scan(ScanRange range) {
     return FilteredRows.kept(
         this,
