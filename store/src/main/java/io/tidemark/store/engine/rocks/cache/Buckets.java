@@ -31,6 +31,7 @@ final class Buckets {
   static final int BYTES = 1024;
   static final int FILTER_BITS = 512;
   static final int NOWHERE = -1;
+  static final int CACHE_LINE_BYTES = 64;
 
   private static final int FILTER_PROBES = 3;
   private static final int PROBE_BITS = 9;
@@ -64,6 +65,20 @@ final class Buckets {
   /** What the entries of all buckets take. */
   long usedBytes() {
     return usedBytes.sum();
+  }
+
+  /**
+   * Starts fetching the cache lines after a bucket's first. Until the cache is at its full size,
+   * they hold most entries, so a look-up waits for memory once and not twice.
+   */
+  void fetchFirstEntries(long bucket) {
+    long bits = 0;
+    for (int line = 1; line < 4; line++) {
+      bits ^= memory.get(JAVA_LONG_UNALIGNED, bucket + (long) line * CACHE_LINE_BYTES);
+    }
+    if (bits == Long.MIN_VALUE + 1) {
+      Thread.onSpinWait(); // Harmless, and keeps the compiler from dropping the reads.
+    }
   }
 
   /** The place of the key's entry, or {@link #NOWHERE}. */

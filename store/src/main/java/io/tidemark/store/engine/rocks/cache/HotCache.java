@@ -38,7 +38,6 @@ public final class HotCache implements AutoCloseable {
   public static final Versioned ABSENT = new Versioned(0, 0, new byte[0]);
 
   private static final int STRIPES = 256;
-  private static final int CACHE_LINE_BYTES = 64;
   private static final int PREFETCHED_KEYS = 64;
   private static final int PAGE_BYTES = 4096;
   private static final long MOST_FIRST_BYTES = 256 << 20;
@@ -128,11 +127,11 @@ public final class HotCache implements AutoCloseable {
       places[i] = bucketOf(hashes[i]);
     }
     try {
-      int sum = buckets.touch(places, places.length, CACHE_LINE_BYTES);
+      int sum = buckets.touch(places, places.length, Buckets.CACHE_LINE_BYTES);
       for (int i = 0; i < places.length; i++) {
         places[i] = buckets.likelyEntry(places[i], hashes[i]);
       }
-      sum += buckets.touch(places, places.length, CACHE_LINE_BYTES / 2);
+      sum += buckets.touch(places, places.length, Buckets.CACHE_LINE_BYTES / 2);
       if (sum == Integer.MIN_VALUE) { // Hardly ever, as all readers would contend for the field.
         prefetchSink = sum;
       }
@@ -246,11 +245,11 @@ public final class HotCache implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       prefetched[i] = bucketOf(table.hash(from + i));
     }
-    prefetchSink += buckets.touch(prefetched, count, CACHE_LINE_BYTES);
+    prefetchSink += buckets.touch(prefetched, count, Buckets.CACHE_LINE_BYTES);
     for (int i = 0; i < count; i++) {
       prefetched[i] = buckets.likelyEntry(prefetched[i], table.hash(from + i));
     }
-    prefetchSink += buckets.touch(prefetched, count, CACHE_LINE_BYTES / 2);
+    prefetchSink += buckets.touch(prefetched, count, Buckets.CACHE_LINE_BYTES / 2);
   }
 
   private void putEach(TableWrites table, int from, int to) {
@@ -265,6 +264,7 @@ public final class HotCache implements AutoCloseable {
 
   private @Nullable Versioned lookUp(byte[] key, long hash, long viewSeqno) {
     long bucket = bucketOf(hash);
+    buckets.fetchFirstEntries(bucket);
     int place = buckets.find(bucket, key, hash);
     if (place == Buckets.NOWHERE) {
       boolean absent =
