@@ -198,7 +198,8 @@ class ReadWorkTest {
     write(IntStream.range(0, 10), new byte[301]);
     write(IntStream.range(10, 20), null);
     write(IntStream.range(20, 30), new byte[8]);
-    byte[][] keys = new Random(1).ints(64, 0, 50).mapToObj(ReadWorkTest::keyOf).toArray(byte[][]::new);
+    byte[][] keys =
+        new Random(1).ints(64, 0, 50).mapToObj(ReadWorkTest::keyOf).toArray(byte[][]::new);
 
     try (View real = rig.engine.view();
         View model = rig.model.view()) {

@@ -17,8 +17,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,7 +120,8 @@ class RocksModelTest {
     try (View real = rig.engine.viewAt(version);
         View model = rig.model.viewAt(version)) {
       var forBatch = new Random(version.seqno());
-      byte[][] batch = Stream.generate(() -> anyKey(forBatch, keys)).limit(40).toArray(byte[][]::new);
+      byte[][] batch =
+          Stream.generate(() -> anyKey(forBatch, keys)).limit(40).toArray(byte[][]::new);
       assertThat(real.getAll(batch)).isEqualTo(model.getAll(batch));
       for (int i = 0; i < 20; i++) {
         byte[] key = anyKey(random, keys);

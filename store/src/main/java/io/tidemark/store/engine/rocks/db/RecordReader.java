@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.db;
 
 import io.tidemark.store.engine.ScanRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -34,7 +35,8 @@ public final class RecordReader implements RecordSource {
       return keys.isEmpty() ? List.of() : Collections.singletonList(get(column, keys.getFirst()));
     }
     var columns = Collections.nCopies(keys.size(), database.handle(column));
-    return database.call(db -> db.multiGetAsList(options, columns, keys));
+    List<byte[]> values = database.call(db -> db.multiGetAsList(options, columns, keys));
+    return new ArrayList<byte @Nullable []>(values);
   }
 
   @Override

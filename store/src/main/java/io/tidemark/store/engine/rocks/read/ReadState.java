@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.read;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.KeyHash;
@@ -23,12 +24,11 @@ import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
-import com.google.common.collect.Lists;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
