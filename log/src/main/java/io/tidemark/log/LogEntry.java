@@ -109,7 +109,7 @@ public final class LogEntry {
 
   /**
    * The payload as it is stored and sent. An entry is packed once in the whole cluster, by the
-   * first of the leader's threads to ask, which should not be the core.
+   * first of the leader's threads to ask.
    */
   public byte[] packed() {
     byte[] known = packed;

@@ -143,7 +143,7 @@ final class Assembly implements AutoCloseable {
           own(
               ArchiveService.of(
                   config, storage.engine(), storage.log().reader(), signer, BootClock::nowNanos));
-      var core = new CoreThread(onFailure);
+      var core = new CoreThread(peers.loop(), onFailure);
       var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());
       var transfers =
           own(

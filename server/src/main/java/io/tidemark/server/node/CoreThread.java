@@ -2,24 +2,43 @@ package io.tidemark.server.node;
 
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.service.Core;
-import io.tidemark.store.os.Scheduler;
+import io.tidemark.server.peer.PeerLoop;
+import io.tidemark.server.peer.PeerLoop.Duty;
+import io.tidemark.server.peer.PeerLoop.Pause;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** The thread that owns the replica. Tasks may be posted before it starts. */
+/**
+ * Steps the replica on the thread that owns the write path's sockets. Tasks may be posted before it
+ * starts, and whoever posts them bounds their number.
+ */
 final class CoreThread implements Core, AutoCloseable {
+  /** A sleep longer than this is cut short by {@link #wakeIfIdle}. */
+  private static final long IDLE_NANOS = 2_000_000;
+
+  /** So that a flood of tasks cannot keep the replica from being stepped. */
+  private static final int TASKS_PER_STEP = 512;
+
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> preludes = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
-  private final DutyLoop loop;
+  private final PeerLoop loop;
+  private final Consumer<Throwable> onFailure;
   private boolean started;
   private volatile boolean takesClients;
+  private volatile boolean nudged;
+  private volatile boolean idle;
 
-  CoreThread(Consumer<Throwable> onFailure) {
-    loop = new DutyLoop("core", this::step, onFailure);
+  /** {@code onFailure} gets whatever a task or a step throws, after which there are no more. */
+  CoreThread(PeerLoop loop, Consumer<Throwable> onFailure) {
+    this.loop = loop;
+    this.onFailure = onFailure;
   }
 
   void attach(Replica owned) {
@@ -30,12 +49,11 @@ final class CoreThread implements Core, AutoCloseable {
   void start() {
     if (!started) {
       started = true;
-      loop.execute(Scheduler::takeShortTurns);
-      loop.start();
+      loop.assign(this::turn);
     }
   }
 
-  /** Starts the thread if it does not run yet. */
+  /** Starts to step the replica, if that has not begun yet. */
   void onClientPortOpen() {
     takesClients = true;
     start();
@@ -46,12 +64,13 @@ final class CoreThread implements Core, AutoCloseable {
   }
 
   void post(Consumer<Replica> task) {
-    loop.execute(() -> task.accept(replica.join()));
+    execute(() -> task.accept(replica.join()));
   }
 
   /** Like {@link #post}, but it wakes the thread only if no step is due within two milliseconds. */
   void postSoon(Consumer<Replica> task) {
-    loop.executeSoon(() -> task.accept(replica.join()));
+    tasks.add(() -> task.accept(replica.join()));
+    wakeIfIdle();
   }
 
   /** Like {@link #post}, with a result. An exception still stops the node. */
@@ -67,12 +86,16 @@ final class CoreThread implements Core, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    loop.execute(task);
+    tasks.add(task);
+    loop.wake();
   }
 
   @Override
   public void wakeIfIdle() {
-    loop.wakeIfIdle();
+    nudged = true;
+    if (idle) {
+      loop.wake();
+    }
   }
 
   /** Runs the listener on this thread, between the tasks that were posted and each step. */
@@ -87,13 +110,34 @@ final class CoreThread implements Core, AutoCloseable {
 
   @Override
   public void close() {
-    loop.close();
+    loop.assign(Duty.NONE);
   }
 
-  private long step() {
+  private Pause turn() {
+    try {
+      return step();
+    } catch (RuntimeException | Error failure) {
+      close();
+      onFailure.accept(failure);
+      return Duty.NONE.turn();
+    }
+  }
+
+  private Pause step() {
+    idle = false;
+    nudged = false;
+    Runnable task;
+    for (int i = 0; i < TASKS_PER_STEP && (task = tasks.poll()) != null; i++) {
+      task.run();
+    }
+    boolean tasksAreLeft = !tasks.isEmpty();
     preludes.forEach(Runnable::run);
     long sleepNanos = replica.join().step();
     listeners.forEach(Runnable::run);
-    return sleepNanos;
+    idle = sleepNanos > IDLE_NANOS;
+    if (tasksAreLeft || (idle && nudged)) {
+      return Pause.untilInput(0);
+    }
+    return Pause.untilInput(sleepNanos);
   }
 }

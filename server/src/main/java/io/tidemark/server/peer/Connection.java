@@ -139,6 +139,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return room == 0 ? Double.MAX_VALUE : SendWindow.of(channel).load(queued + moreBytes);
   }
 
+  /** While a connection is not read, TCP holds its sender back. */
+  void setReading(boolean reading) {
+    channel.config().setAutoRead(reading);
+  }
+
   void useSystemsCongestionControl() {
     Congestion.leaveToSystem(channel);
   }
@@ -209,6 +214,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  /** Closes the connection because of an error on it, or in a message from it. */
+  void fail(Throwable cause) {
     if (cause instanceof IOException && !(cause instanceof InvalidProtocolBufferException)) {
       LOG.debug("Lost the {} connection with {}", open.lane(), peer(), cause);
     } else {

@@ -3,8 +3,10 @@ package io.tidemark.server.peer;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
+import io.tidemark.log.LogEntry;
 import io.tidemark.wire.v1.Peer;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -32,9 +34,13 @@ public final class ConsensusLanes {
     control.send(to, MessageCodec.encode(message));
   }
 
-  /** Packs and encodes the message once, off the calling thread, and starts it on its route. */
+  /** Packs and encodes the message once, and starts it on its route. */
   public void sendBulk(Route route, Message.Bulk message) {
-    peers.lane(Lane.BULK).loop().execute(() -> encodeAndSend(route, message));
+    long bytes = 0;
+    for (LogEntry entry : message.entries()) {
+      bytes += entry.payload().length;
+    }
+    peers.packer().pack(bytes, () -> encodeAndSend(route, message));
   }
 
   private void encodeAndSend(Route route, Message.Bulk message) {
@@ -54,21 +60,23 @@ public final class ConsensusLanes {
     receiver.accept(MessageCodec.decode(message));
   }
 
-  /** Passes the frame on before unpacking it, and without waiting for the core thread. */
+  /** Passes the frame on before unpacking it. */
   private void receiveBulk(Connection connection, ByteBuf frame) throws IOException {
-    CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame.nioBuffer()).newCodedInput();
+    byte[] bytes = ByteBufUtil.getBytes(frame);
+    CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
     in.enableAliasing(true);
     Peer.Routed routed = Peer.Routed.parseFrom(in);
     var route =
         new Route(
             routed.getHopsList().stream().map(h -> new Route.Hop(h.getFrom(), h.getTo())).toList());
     Peer.Consensus message = routed.getMessage();
-    if (message.hasAppend() && route.hops().contains(new Route.Hop(connection.peer(), self))) {
+    boolean onRoute =
+        message.hasAppend() && route.hops().contains(new Route.Hop(connection.peer(), self));
+    if (onRoute) {
       passOn(route, frame);
-      receive(route.author(), message);
-    } else {
-      receive(connection.peer(), message);
     }
+    String author = onRoute ? route.author() : connection.peer();
+    peers.packer().unpack(connection, bytes.length, () -> receive(author, message));
   }
 
   private void passOn(Route route, ByteBuf frame) {

@@ -177,8 +177,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     }
     Lane lane = connection.lane();
     channel.pipeline().remove(this);
-    // Entries are batches already, and a relay's copy must leave before its own is unpacked.
-    if (lane != Lane.BULK) {
+    // The write path's messages are batches already, and must not wait for the end of a step.
+    if (lane == Lane.CALLS) {
       channel.pipeline().addLast(new FlushConsolidationHandler(MAX_UNFLUSHED_MESSAGES, true));
     }
     channel.pipeline().addLast(connection);

@@ -3,9 +3,9 @@ package io.tidemark.server.peer;
 import io.tidemark.log.LogEntry;
 
 /**
- * A kind of traffic with connections and a thread of its own, so that no other can hold it up. Each
- * has several streams: a lost packet stalls its own for a round trip, and one cannot fill a long
- * link. The name is sent in the handshake.
+ * A kind of traffic with connections of its own, so that it never queues behind another. Each has
+ * several streams: a lost packet stalls its own for a round trip, and one cannot fill a long link.
+ * The name is sent in the handshake.
  */
 public enum Lane {
   /** Small and urgent messages. */

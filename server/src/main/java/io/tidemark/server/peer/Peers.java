@@ -8,7 +8,9 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.log.Compression;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.server.config.NodeConfig;
@@ -21,7 +23,6 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -35,7 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's links to the other members. Each topic is opened once, by the part of the node that
- * serves it. Receivers are called on their lane's thread, and must not block.
+ * serves it. Receivers are called on their lane's thread or the {@link Packer}'s, and must not
+ * block.
  */
 public final class Peers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
@@ -44,6 +46,7 @@ public final class Peers implements AutoCloseable {
   private static final long REFUSAL_LOG_GAP_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Sockets sockets = new Sockets();
+  private final Packer packer = new Packer(sockets.core(), sockets.newLoop("packer"));
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Map<Lane, OpenLane> lanes = new EnumMap<>(Lane.class);
   private final Set<NodeId> unlistedCallers = ConcurrentHashMap.newKeySet();
@@ -71,7 +74,8 @@ public final class Peers implements AutoCloseable {
     this.config = config;
     this.tls = tls;
     for (Lane lane : Lane.values()) {
-      lanes.put(lane, new OpenLane(lane, sockets.newLoop(lane.name().toLowerCase(Locale.ROOT))));
+      EventLoop loop = lane == Lane.CALLS ? sockets.newLoop("calls") : loop().eventLoop();
+      lanes.put(lane, new OpenLane(lane, loop));
     }
     for (Topic topic : Topic.values()) {
       if (topic.lane() == Lane.CALLS) {
@@ -91,7 +95,12 @@ public final class Peers implements AutoCloseable {
     var _ = sockets.setUpLoop().scheduleWithFixedDelay(this::tick, 0, tickMillis, MILLISECONDS);
   }
 
-  /** Opens the topics of consensus. The receiver is called on two threads. */
+  /** The thread that owns every lane but {@link Lane#CALLS}. */
+  public PeerLoop loop() {
+    return sockets.core();
+  }
+
+  /** Opens the topics of consensus. */
   public ConsensusLanes openConsensus(Consumer<Message> receiver) {
     return new ConsensusLanes(this, config.name(), receiver);
   }
@@ -117,9 +126,15 @@ public final class Peers implements AutoCloseable {
             topic,
             (connection, frame) -> {
               Link link = links.get(connection.peer());
-              byte[] message = link == null ? null : link.redundancy().receive(connection, frame);
-              if (message != null) {
-                receiver.accept(connection.peer(), parser.parseFrom(message));
+              byte[] packed = link == null ? null : link.redundancy().receive(connection, frame);
+              if (packed != null) {
+                packer.unpack(
+                    connection,
+                    packed.length,
+                    () -> {
+                      byte[] message = Compression.unpack(packed, Lane.FORWARD.maxMessageBytes());
+                      receiver.accept(connection.peer(), parser.parseFrom(message));
+                    });
               }
             });
     return (peer, message) -> {
@@ -167,6 +182,10 @@ public final class Peers implements AutoCloseable {
   /** All bytes sent to peers, on all lanes. */
   public long sentBytes() {
     return lanes.values().stream().map(OpenLane::traffic).mapToLong(Traffic::sentBytes).sum();
+  }
+
+  Packer packer() {
+    return packer;
   }
 
   OpenLane lane(Lane lane) {

@@ -39,7 +39,10 @@ final class Redundancy {
     frame.release();
   }
 
-  /** The message in a frame, or null if it is known to have come before. The lane's thread only. */
+  /**
+   * The packed message in a frame, or null if it is known to have come before. The lane's thread
+   * only.
+   */
   byte @Nullable [] receive(Connection connection, ByteBuf frame) {
     if (connection.process() != process) {
       process = connection.process();
@@ -47,8 +50,6 @@ final class Redundancy {
     }
     long number = frame.readLong();
     twiceWanted = frame.readBoolean();
-    return arrivals.add(number, System.nanoTime())
-        ? Compression.unpack(ByteBufUtil.getBytes(frame), Lane.FORWARD.maxMessageBytes())
-        : null;
+    return arrivals.add(number, System.nanoTime()) ? ByteBufUtil.getBytes(frame) : null;
   }
 }

@@ -11,7 +11,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -42,8 +44,21 @@ final class Sockets implements AutoCloseable {
   /** Keeps a backlog out of the kernel, where it could not be seen when choosing a stream. */
   private static final long MAX_UNSENT_IN_KERNEL_BYTES = 256 << 10;
 
+  /** A turn reads at most 256 KiB of one stream, so that a flood of entries delays no heartbeat. */
+  private static final RecvByteBufAllocator READS =
+      new AdaptiveRecvByteBufAllocator(8 << 10, 16 << 10, 64 << 10).maxMessagesPerRead(4);
+
   private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
   private final EventLoop setUpLoop = newLoop("setup");
+  private final PeerLoop core = new PeerLoop(transport());
+
+  private static IoHandlerFactory transport() {
+    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  PeerLoop core() {
+    return core;
+  }
 
   EventLoop setUpLoop() {
     return setUpLoop;
@@ -52,9 +67,7 @@ final class Sockets implements AutoCloseable {
   EventLoop newLoop(String name) {
     var group =
         new MultiThreadIoEventLoopGroup(
-            1,
-            new DefaultThreadFactory("peer-" + name, true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            1, new DefaultThreadFactory("peer-" + name, true), transport());
     groups.add(group);
     group.execute(Scheduler::takeShortTurns);
     return group.next();
@@ -114,7 +127,7 @@ final class Sockets implements AutoCloseable {
       protected void initChannel(Channel channel) {
         var config = channel.config();
         config.setOption(ChannelOption.TCP_NODELAY, true);
-        config.setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 512 << 10));
+        config.setRecvByteBufAllocator(READS);
         if (EPOLL) {
           config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
           config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_IN_KERNEL_BYTES);
@@ -130,5 +143,6 @@ final class Sockets implements AutoCloseable {
     for (EventLoopGroup group : groups) {
       group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(5, SECONDS);
     }
+    core.close();
   }
 }

@@ -6,8 +6,10 @@
  * member of this cluster with a node's certificate gets past the handshake.
  *
  * <p>One set-up thread owns dialling, handshakes and the watch for dead links. A finished
- * connection moves to its lane's thread, where handlers are called and must not block. Any thread
- * may send; sending never waits, and is refused when the link is down or its bounded queue is full.
+ * connection moves to its lane's thread, where handlers are called and must not block. For the
+ * lanes of the write path that is the core thread, in {@link io.tidemark.server.peer.PeerLoop}. Any
+ * thread may send; sending never waits, and is refused when the link is down or its bounded queue
+ * is full.
  */
 @NullMarked
 package io.tidemark.server.peer;
