@@ -120,6 +120,19 @@ public final class Consensus {
     return roles.current() instanceof Leader leader && leader.canPropose(clock.getAsLong());
   }
 
+  /** How long a leader should let writes gather after it has proposed an entry. */
+  public long entrySpacingNanos() {
+    return roles.current() instanceof Leader leader ? leader.entrySpacingNanos() : 0;
+  }
+
+  /**
+   * Whether commits or votes are likely to wait for this node's disk. A leader and its neighbours
+   * have a round trip to spare if the majority needs another region, and may sync less often.
+   */
+  public boolean isSyncUrgent() {
+    return roles.current().isSyncUrgent();
+  }
+
   /** Why this node must serve nothing, if a proved commit is the cause. */
   public @Nullable Stop stop() {
     Stop stop = roles.current().stop();

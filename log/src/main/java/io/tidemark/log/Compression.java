@@ -25,6 +25,10 @@ public final class Compression {
   /** Less than this takes one packet either way. */
   private static final int LEAST_WORTH_PACKING = 512;
 
+  private static final int LEAST_WORTH_SAMPLING = 32 << 10;
+  private static final int SAMPLE_PIECES = 4;
+  private static final int PIECE_BYTES = 1024;
+
   // Contexts hold native memory, so they are reused. There are as many as were ever busy at once.
   private static final Deque<ZstdCompressCtx> PACKERS = new ConcurrentLinkedDeque<>();
   private static final Deque<ZstdDecompressCtx> UNPACKERS = new ConcurrentLinkedDeque<>();
@@ -37,18 +41,35 @@ public final class Compression {
   }
 
   public static byte[] pack(byte[] plain) {
-    if (plain.length >= LEAST_WORTH_PACKING) {
-      int room = (int) Zstd.compressBound(plain.length);
-      var out = ByteBuffer.allocate(HEADER + room);
-      ZstdCompressCtx packer =
-          Objects.requireNonNullElseGet(PACKERS.poll(), Compression::newPacker);
-      int packedBytes = packer.compressByteArray(out.array(), HEADER, room, plain, 0, plain.length);
-      PACKERS.push(packer);
-      if (packedBytes < plain.length) {
-        return Arrays.copyOf(out.putInt(-plain.length).array(), HEADER + packedBytes);
+    if (plain.length >= LEAST_WORTH_PACKING && mayShrink(plain)) {
+      byte[] packed = compress(plain);
+      if (packed.length < HEADER + plain.length) {
+        return packed;
       }
     }
     return ByteBuffer.allocate(HEADER + plain.length).putInt(PLAIN).put(plain).array();
+  }
+
+  /** Tries pieces from all over a large input, which is left alone if it is encrypted or packed. */
+  private static boolean mayShrink(byte[] plain) {
+    if (plain.length < LEAST_WORTH_SAMPLING) {
+      return true;
+    }
+    byte[] sample = new byte[SAMPLE_PIECES * PIECE_BYTES];
+    for (int i = 0; i < SAMPLE_PIECES; i++) {
+      System.arraycopy(
+          plain, i * (plain.length / SAMPLE_PIECES), sample, i * PIECE_BYTES, PIECE_BYTES);
+    }
+    return compress(sample).length < sample.length - sample.length / 16;
+  }
+
+  private static byte[] compress(byte[] plain) {
+    int room = (int) Zstd.compressBound(plain.length);
+    var out = ByteBuffer.allocate(HEADER + room);
+    ZstdCompressCtx packer = Objects.requireNonNullElseGet(PACKERS.poll(), Compression::newPacker);
+    int frameBytes = packer.compressByteArray(out.array(), HEADER, room, plain, 0, plain.length);
+    PACKERS.push(packer);
+    return Arrays.copyOf(out.putInt(-plain.length).array(), HEADER + frameBytes);
   }
 
   /** Throws {@link IllegalArgumentException} unless these are at most {@code maxBytes}, packed. */

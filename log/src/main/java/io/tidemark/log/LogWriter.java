@@ -22,6 +22,14 @@ public interface LogWriter {
   Step step();
 
   /**
+   * Writes a piece of the next segment's file in advance, if that is due. Call it from any one
+   * thread; it does not hold up {@link #step()}.
+   *
+   * @return whether there is more to write
+   */
+  boolean fillSpare();
+
+  /**
    * Trims old segments, keeping a few files for reuse. Call it about once a second, from any one
    * thread; it does not hold up {@link #step()}.
    *

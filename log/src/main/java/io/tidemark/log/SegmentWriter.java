@@ -31,6 +31,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private final SegmentChain chain;
   private final Queue<String> spares;
   private final Trimmer trimmer;
+  private final SpareFiller filler;
   private final NewestMark mark;
   private final ProvisionalCut cut;
   private final ByteBuffer buffer;
@@ -38,6 +39,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private final Queue<Change> submitted = new ConcurrentLinkedQueue<>();
   private final Queue<Change> taken = new ArrayDeque<>();
   private volatile Synced synced;
+  private volatile int newestSegmentBytes;
 
   /** Null until the first change: a start never appends to a file that may end in torn records. */
   private @Nullable SegmentAppender appender;
@@ -52,6 +54,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     this.chain = recovered.chain;
     this.spares = new ConcurrentLinkedQueue<>(recovered.spares);
     this.trimmer = new Trimmer(disk, options, recovered, spares);
+    this.filler = new SpareFiller(disk, options.segmentBytes(), spares);
     this.cut = recovered.cut;
     this.mark = recovered.mark;
     this.nextNumber = recovered.highestNumber + 1;
@@ -153,6 +156,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
       }
     }
     target.append(run);
+    newestSegmentBytes = target.size();
     chain.requireNewest(disk); // Only now, since a deleted file takes writes and syncs too.
     synced = new Synced(run.getLast().ticket(), run.getLast().end(), before.vote(), appendedBytes);
   }
@@ -169,9 +173,10 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     }
     disk.rename(draft, segment.fileName());
     disk.syncFolder();
+    newestSegmentBytes = 0;
     spares.remove(draft);
     nextNumber++;
-    close();
+    closeAppender();
     chain.add(segment);
     appender = new SegmentAppender(segment, disk.openUncached(segment.fileName()), buffer);
     return appender;
@@ -193,7 +198,17 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   }
 
   @Override
+  public boolean fillSpare() {
+    return filler.fillPiece(newestSegmentBytes);
+  }
+
+  @Override
   public void close() {
+    filler.close();
+    closeAppender();
+  }
+
+  private void closeAppender() {
     if (appender != null) {
       appender.close();
       appender = null;

@@ -25,6 +25,18 @@ class CompressionTest {
   }
 
   @Test
+  void aLargeInputShrinksThoughOnlyItsSecondHalfIsText() {
+    byte[] plain = new byte[200_000];
+    new Random(1).nextBytes(plain);
+    Arrays.fill(plain, plain.length / 2, plain.length, (byte) 'a');
+
+    byte[] packed = Compression.pack(plain);
+
+    assertThat(packed.length).isLessThan(110_000);
+    assertThat(Compression.unpack(packed, plain.length)).isEqualTo(plain);
+  }
+
+  @Test
   void whatIsCutShortOrTooLongIsRefusedAndDoesNotSpoilTheNext() {
     byte[] packed = Compression.pack(TEXT);
 

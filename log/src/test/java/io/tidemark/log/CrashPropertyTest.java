@@ -75,6 +75,7 @@ class CrashPropertyTest {
         case 6, 7 -> {
           flushed = Math.max(flushed, Math.min(log.released(), log.durable().seqno()));
           opened.writer().maintain(flushed, Long.MAX_VALUE);
+          var _ = opened.writer().fillSpare();
         }
         case 8 -> disk.setFull(random.nextInt(3) == 0);
         case 9 -> disk.failAfter(random.nextInt(12));

@@ -37,6 +37,33 @@ class SegmentedLogTest {
   }
 
   @Test
+  void theNextSegmentIsFilledInAdvanceSoThatItsFileDoesNotGrow() {
+    var opened = SegmentedLog.open(disk, TINY, random, 0);
+    List<LogEntry> written = new ArrayList<>();
+    String second = Segment.fileName(2, Segment.SUFFIX);
+    while (disk.lacks(second)) {
+      var _ = opened.writer().fillSpare();
+      written.addAll(Entries.fill(opened, 1, 1, random));
+    }
+
+    try (var file = disk.open(second)) {
+      assertThat(file.size()).isEqualTo(TINY.segmentBytes());
+    }
+    var reopened = SegmentedLog.open(disk, TINY, random, 0);
+    assertThat(reopened.damage()).isEmpty();
+    assertThat(Entries.readAll(reopened.reader())).isEqualTo(written);
+  }
+
+  @Test
+  void aLogThatIsNotWrittenGetsNoSpareSegment() {
+    var opened = SegmentedLog.open(disk, TINY, random, 0);
+
+    assertThat(opened.writer().fillSpare()).isFalse();
+
+    assertThat(disk.list()).noneMatch(name -> name.endsWith(Trimmer.SPARE_SUFFIX));
+  }
+
+  @Test
   void aFailedSyncIsNeverRetried() {
     var opened = SegmentedLog.open(disk, TINY, random, 0);
     LogEntry first = Entries.fill(opened, 1, 1, random).getFirst();

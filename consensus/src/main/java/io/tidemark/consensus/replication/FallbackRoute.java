@@ -15,6 +15,7 @@ import io.tidemark.consensus.replication.Routes.Part;
 final class FallbackRoute {
   private final Timing timing;
   private Part part = Part.RELAY;
+  private boolean straightFailed;
   private long lackedThrough;
   private long length;
   private long until = NEVER;
@@ -33,6 +34,7 @@ final class FallbackRoute {
       length =
           now - until < relapse ? Math.min(4 * length, timing.probation()) : timing.heartbeat();
     }
+    straightFailed &= instead == Part.LEAF;
     part = instead;
     lackedThrough = sent;
     until = now + length;
@@ -44,6 +46,16 @@ final class FallbackRoute {
     } else if (now >= until) {
       part = Part.RELAY;
     }
+  }
+
+  /** Takes note that the late copy had been sent past the hubs, only to save their hop. */
+  void onStraightCopyLate() {
+    straightFailed = true;
+  }
+
+  /** Whether hubs are the path to try, since no relay has been late after such a copy. */
+  boolean wantsRelay() {
+    return part == Part.LEAF && straightFailed;
   }
 
   Part part() {

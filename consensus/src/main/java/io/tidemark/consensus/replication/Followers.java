@@ -24,6 +24,7 @@ public final class Followers {
 
   private List<Progress> all = List.of();
   private int quorum;
+  private long commitTrip;
   private long[] scratch = new long[0];
 
   public Followers(
@@ -77,6 +78,20 @@ public final class Followers {
       }
     }
     return null;
+  }
+
+  /** Works out again how long a commit takes on idle links, and whose answers come last in it. */
+  void findDecisive(long now) {
+    commitTrip = majorityTrip(_ -> true, now);
+    for (Progress follower : all) {
+      long slack = Math.abs(follower.contact().roundTrip(now) - commitTrip);
+      follower.setDecisive(follower.isVoter() && slack < settings.timing().ackSlack());
+    }
+  }
+
+  /** The round trip to the nearest majority, as of the last round of heartbeats. */
+  public long commitTrip() {
+    return commitTrip;
   }
 
   /** The round trip to the nearest majority that can be made of these followers. */

@@ -118,7 +118,7 @@ public final class Heartbeats {
     onAnnounced(now);
     state.promise(now); // The leader is one of its own majority.
     count();
-    long commitTrip = followers.majorityTrip(_ -> true, now);
+    followers.findDecisive(now);
     // Whoever hears of a commit so hears who holds it, and can tell one that is set back.
     for (Progress follower : followers.all()) {
       if (follower.confirmed()) {
@@ -138,11 +138,7 @@ public final class Heartbeats {
               log.anchorFor(follower.anchorTerm()),
               log.base(),
               roster.rank(follower.name(), follower.contact().distance(now), now),
-              follower.grant(
-                  leaseUntil(),
-                  follower.isVoter()
-                      && Math.abs(follower.contact().roundTrip(now) - commitTrip)
-                          < timing.ackSlack()),
+              follower.grant(leaseUntil()),
               sightings,
               proofs);
       host.send(follower.name(), heartbeat);

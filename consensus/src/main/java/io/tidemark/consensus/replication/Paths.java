@@ -9,10 +9,12 @@ import io.tidemark.consensus.message.Route;
 import io.tidemark.consensus.replication.Inflights.Flight;
 import io.tidemark.consensus.replication.Routes.Part;
 import io.tidemark.consensus.replication.Routes.Recipient;
+import io.tidemark.log.LogEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,7 @@ final class Paths {
   private final Followers followers;
   private final Routes routes;
   private long turn;
+  private long straightThrough;
   private @Nullable Progress lastSlow;
   private long lastSlowAt = NEVER;
   private long congestedUntil = NEVER;
@@ -54,10 +57,36 @@ final class Paths {
   }
 
   /** The route for the next message to these followers. */
-  Route to(List<Progress> recipients, long now) {
-    if (recipients.size() == 1) {
-      return Route.direct(routes.leader(), recipients.getFirst().name());
+  Route to(List<Progress> recipients, List<LogEntry> entries, long now) {
+    List<Recipient> planned = describe(recipients, now);
+    if (recipients.stream().allMatch(follower -> follower.fallback().wantsRelay())) {
+      hubThatHas(entries.getLast().lastSeqno(), now).ifPresent(planned::add);
     }
+    return planned.size() == 1
+        ? Route.direct(routes.leader(), recipients.getFirst().name())
+        : routes.plan(planned, followers.quorum(), turn++);
+  }
+
+  /**
+   * A neighbour that has been sent an entry already. It can still carry a copy to followers whom
+   * the leader's own did not reach in time.
+   */
+  private Optional<Recipient> hubThatHas(long seqno, long now) {
+    List<Progress> ahead =
+        followers.all().stream().filter(each -> each.inflights().sent() >= seqno).toList();
+    return describe(ahead, now).stream()
+        .filter(each -> each.relays() && each.region().equals(routes.region()))
+        .findFirst();
+  }
+
+  /** The same without a hub, for voters that complete the majority. */
+  Route straightTo(List<Progress> voters, List<LogEntry> entries, long now) {
+    straightThrough = Math.max(straightThrough, entries.getLast().lastSeqno());
+    return routes.planStraight(describe(voters, now));
+  }
+
+  private List<Recipient> describe(List<Progress> recipients, long now) {
+
     boolean congested = now < congestedUntil;
     var planned = new ArrayList<Recipient>(recipients.size());
     for (Progress follower : recipients) {
@@ -72,7 +101,7 @@ final class Paths {
               answers && follower.isVoter(),
               !answers ? Part.LEAF : congested && part == Part.LEAF ? Part.RELAY : part));
     }
-    return routes.plan(planned, followers.quorum(), turn++);
+    return planned;
   }
 
   /** Whether it has answered heartbeats lately. Nothing is sent again to one that has not. */
@@ -132,6 +161,9 @@ final class Paths {
     String sender = flight.route().senderTo(late);
     Progress relay = followers.named(sender);
     boolean blamed = relay == null || !lacks(relay, flight);
+    if (relay == null && flight.after < straightThrough) {
+      follower.fallback().onStraightCopyLate();
+    }
     if (blamed) {
       long relapse = now - flight.sentAt() + timing.heartbeat();
       follower

@@ -42,6 +42,7 @@ public final class Progress {
   private long durable;
   private long bootEntry;
   private long anchorTerm;
+  private boolean decisive = true;
 
   /** Starts from the guess that the follower holds exactly what the new leader does. */
   Progress(Contact contact, ConsensusSettings settings, long term, ReplicatedLog log, long now) {
@@ -97,7 +98,7 @@ public final class Progress {
   }
 
   /** The part of a heartbeat that is for this boot, given when the leader's lease ends. */
-  @Nullable Grant grant(long leaseUntil, boolean decisive) {
+  @Nullable Grant grant(long leaseUntil) {
     if (latest == null) {
       return null;
     }
@@ -128,6 +129,15 @@ public final class Progress {
 
   void setSuffrage(Suffrage listed) {
     suffrage = listed;
+  }
+
+  /** Whether commits are likely to be waiting for its acknowledgements. */
+  boolean isDecisive() {
+    return decisive;
+  }
+
+  void setDecisive(boolean waitedFor) {
+    decisive = waitedFor;
   }
 
   public boolean isVoter() {

@@ -25,6 +25,17 @@ import java.util.TreeMap;
  * <p>While commits go on without a follower, it catches up on a {@link CatchUpLimit}.
  */
 public final class Replicator {
+  /** The followers that may share a message. There are two groups while {@link Cadence} says so. */
+  private enum Group {
+    ALL,
+    DECISIVE,
+    OTHERS;
+
+    boolean has(Progress follower) {
+      return this == ALL || follower.isDecisive() == (this == DECISIVE);
+    }
+  }
+
   private final Timing timing;
   private final HardState state;
   private final ReplicatedLog log;
@@ -32,6 +43,12 @@ public final class Replicator {
   private final Host host;
   private final Followers followers;
   private final Paths paths;
+  private final Cadence cadence;
+
+  /** The followers that no commit waits for may be sent the log through this entry. */
+  private long batchedThrough;
+
+  private long batchedAt = Timing.NEVER;
   private long newestSent;
   private long writtenBytes;
   private long committed;
@@ -51,6 +68,11 @@ public final class Replicator {
     this.host = host;
     this.followers = followers;
     paths = new Paths(settings, followers);
+    cadence = new Cadence(timing);
+  }
+
+  public long entrySpacingNanos() {
+    return cadence.spacingNanos();
   }
 
   /** Sends what there is room for, and says whether that included the newest entry. */
@@ -60,10 +82,29 @@ public final class Replicator {
       committedAt = now;
     }
     repeat(paths.overdue(now), now);
+    cadence.observeLog(log.last().seqno(), writtenBytes, now);
+    cadence.observeCommit(committed, followers.commitTrip(), now);
+    boolean split = cadence.isSplit(now);
+    if (!split || now - batchedAt >= Cadence.LONGEST_SPACING_NANOS) {
+      batchedThrough = log.last().seqno();
+      batchedAt = now;
+    }
+    // Copies leave in order, so those that a commit waits for go first.
+    boolean newest = sendTo(split ? Group.DECISIVE : Group.ALL, log.last().seqno(), now);
+    if (split) {
+      sendTo(Group.OTHERS, batchedThrough, now);
+    }
+    return newest;
+  }
+
+  private boolean sendTo(Group group, long through, long now) {
     boolean newest = false;
     for (Progress follower : followers.all()) {
       Inflights inflights = follower.inflights();
-      while (inflights.hasRoom() && inflights.sent() < log.last().seqno() && isDue(follower, now)) {
+      while (group.has(follower)
+          && inflights.hasRoom()
+          && inflights.sent() < through
+          && isDue(follower, now)) {
         if (inflights.sent() >= newestSent && majorityIsBusy()) {
           break;
         }
@@ -71,7 +112,7 @@ public final class Replicator {
           readFromDisk(follower, inflights.sent(), now);
           break;
         }
-        sendToAllAt(inflights.sent(), now);
+        sendToAllAt(group, inflights.sent(), now);
         newest |= inflights.sent() == log.last().seqno();
       }
     }
@@ -121,18 +162,22 @@ public final class Replicator {
     }
   }
 
-  private void sendToAllAt(long seqno, long now) {
+  private void sendToAllAt(Group group, long seqno, long now) {
     var to = new ArrayList<Progress>(followers.all().size());
     for (Progress follower : followers.all()) {
-      if (follower.inflights().hasRoom() && follower.inflights().sent() == seqno) {
+      if (group.has(follower)
+          && follower.inflights().hasRoom()
+          && follower.inflights().sent() == seqno) {
         to.add(follower);
       }
     }
-    sendNew(to, log.messageAfter(seqno), now);
+    List<LogEntry> entries = log.messageAfter(seqno);
+    Route route =
+        group == Group.DECISIVE ? paths.straightTo(to, entries, now) : paths.to(to, entries, now);
+    sendNew(to, route, entries, now);
   }
 
-  private void sendNew(List<Progress> to, List<LogEntry> entries, long now) {
-    Route route = paths.to(to, now);
+  private void sendNew(List<Progress> to, Route route, List<LogEntry> entries, long now) {
     for (Progress follower : to) {
       noteSent(follower, entries, route, now);
     }
@@ -143,12 +188,12 @@ public final class Replicator {
     Inflights inflights = follower.inflights();
     long after = entries.getFirst().firstSeqno() - 1;
     if (after == inflights.sent() && inflights.hasRoom()) {
-      sendNew(List.of(follower), entries, now);
+      sendNew(List.of(follower), paths.to(List.of(follower), entries, now), entries, now);
     } else if (after < inflights.sent() && after >= inflights.received()) {
       List<LogEntry> again = through(inflights.sent(), entries);
       // Unless later entries have overtaken these, the first copy may only be queued.
       if (inflights.wasOvertakenAfter(after) || inflights.tryRepeat(Inflights.weight(again), now)) {
-        Route route = paths.to(List.of(follower), now);
+        Route route = paths.to(List.of(follower), again, now);
         inflights.onCopy(after, again.getLast().lastSeqno(), route, now);
         ship(route, again);
       }
@@ -198,10 +243,11 @@ public final class Replicator {
               .entrySet()
               .removeIf(e -> !e.getKey().inflights().tryRepeat(e.getValue().bytes, now));
           if (!flights.isEmpty()) {
-            Route route = paths.to(List.copyOf(flights.keySet()), now);
-            flights.forEach((follower, flight) -> follower.inflights().onCopy(flight, route, now));
             long end = flights.values().stream().mapToLong(f -> f.through).min().orElseThrow();
-            ship(route, through(end, log.messageAfter(after)));
+            List<LogEntry> again = through(end, log.messageAfter(after));
+            Route route = paths.to(List.copyOf(flights.keySet()), again, now);
+            flights.forEach((follower, flight) -> follower.inflights().onCopy(flight, route, now));
+            ship(route, again);
           }
         });
   }

@@ -81,6 +81,11 @@ record Routes(String leader, String region, long slackNanos, boolean hubs) {
     return new Route(hops);
   }
 
+  /** A route without a hub, on which the farthest region gets two copies. */
+  Route planStraight(List<Recipient> recipients) {
+    return new Routes(leader, region, slackNanos, false).plan(recipients, 1 + votes(recipients), 0);
+  }
+
   /** The neighbour whose turn it is, if any may relay. */
   private List<Recipient> hub(List<Recipient> neighbours, long turn) {
     List<Recipient> relays = neighbours.stream().filter(Recipient::relays).toList();

@@ -292,6 +292,11 @@ public final class Follower implements RaftRole {
   }
 
   @Override
+  public boolean isSyncUrgent() {
+    return decisive;
+  }
+
+  @Override
   public String leader() {
     return leader;
   }

@@ -266,6 +266,15 @@ public final class Leader implements RaftRole {
   }
 
   @Override
+  public boolean isSyncUrgent() {
+    return followers.commitTrip() < timing.ackSlack();
+  }
+
+  public long entrySpacingNanos() {
+    return replicator.entrySpacingNanos();
+  }
+
+  @Override
   public String leader() {
     return settings.self().name();
   }

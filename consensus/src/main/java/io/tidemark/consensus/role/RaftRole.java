@@ -13,6 +13,11 @@ public sealed interface RaftRole permits Unattached, RollCall, Candidate, Leader
   /** The name that {@code status} shows. */
   String name();
 
+  /** See {@link io.tidemark.consensus.Consensus#isSyncUrgent}. */
+  default boolean isSyncUrgent() {
+    return true;
+  }
+
   /** What keeps the member from taking its full part, if anything does. */
   @Nullable String waitingFor(long now);
 

@@ -43,15 +43,7 @@ import org.jspecify.annotations.Nullable;
  * outcome, a conflict included, was computed under the lease.
  */
 public final class WritePath {
-  /**
-   * Group commit. Each entry costs every replica a message, a sync and a reply, so about this many
-   * are begun in the time that one takes to commit, and what arrives between two shares the next.
-   */
-  private static final int ENTRIES_PER_COMMIT = 8;
-
-  private static final long LONGEST_SPACING_NANOS = 2_000_000;
-
-  /** Nor does an entry begin while the last is being synced here, unless that takes this long. */
+  /** An entry waits for the last one's sync here if commits do too, but no longer than this. */
   private static final long LONGEST_SYNC_NANOS = 1_000_000;
 
   private static final long TICK_NANOS = 5_000_000;
@@ -179,6 +171,11 @@ public final class WritePath {
     return term.waiting.isEmpty() || store.isFull() ? TICK_NANOS : 0;
   }
 
+  /** Whether an entry has only just been made, so that the next one's writes are gathering. */
+  public boolean isGathering(long nowNanos) {
+    return able && term != null && nowNanos < term.lastEntryNanos + consensus.entrySpacingNanos();
+  }
+
   private void followRole() {
     if (term != null && (!consensus.isLeader() || term.number != consensus.term())) {
       abandon();
@@ -213,11 +210,7 @@ public final class WritePath {
     private long committedSeqno;
     private boolean closed;
     private long lastEntryNanos = Long.MIN_VALUE;
-
-    // One entry at a time is timed until it commits.
-    private long timedSeqno;
-    private long timedNanos;
-    private long commitNanos;
+    private final StageTimer stages = new StageTimer();
 
     Term(long number) {
       this.number = number;
@@ -246,6 +239,7 @@ public final class WritePath {
     }
 
     void sequence(long nowNanos) {
+      stages.onWaiting(waiting.size(), nowNanos);
       // A rerun holds keys that others wait for, so it does not wait for a sync.
       if (nowNanos < nextEntryNanos() && returned.isEmpty() && !sequencer.hasWork()) {
         return;
@@ -268,17 +262,14 @@ public final class WritePath {
       // A step that was cut short goes on at once.
       if (writes > delegated.size() && waiting.isEmpty()) {
         lastEntryNanos = nowNanos;
-        if (timedSeqno == 0 && log.last().seqno() > committedSeqno) {
-          timedSeqno = log.last().seqno();
-          timedNanos = nowNanos;
-        }
+        stages.onSequenced(log.last().seqno(), nowNanos);
       }
     }
 
     long nextEntryNanos() {
-      long spacing = Math.min(commitNanos / ENTRIES_PER_COMMIT, LONGEST_SPACING_NANOS);
-      boolean synced = log.durable().equals(log.last());
-      return lastEntryNanos + (synced ? spacing : Math.max(spacing, LONGEST_SYNC_NANOS));
+      long spacing = consensus.entrySpacingNanos();
+      boolean syncing = consensus.isSyncUrgent() && !log.durable().equals(log.last());
+      return lastEntryNanos + (syncing ? Math.max(spacing, LONGEST_SYNC_NANOS) : spacing);
     }
 
     /** Sequences another node's proposal, and returns how many keys it has. */
@@ -369,10 +360,7 @@ public final class WritePath {
       if (replicaStatus.committed().term() == number) {
         committedSeqno = replicaStatus.committed().seqno();
       }
-      if (timedSeqno > 0 && timedSeqno <= committedSeqno) {
-        timedSeqno = 0;
-        commitNanos = nowNanos - timedNanos;
-      }
+      stages.onCommitted(committedSeqno, nowNanos);
       long credit = credit();
       for (ProposalDeduplicator proposer : proposers.values()) {
         if (closed) {

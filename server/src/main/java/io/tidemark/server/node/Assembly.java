@@ -318,7 +318,7 @@ final class Assembly implements AutoCloseable {
     var service = new LocalReplicaService(replica, store, proposer, core, BootClock::nowNanos);
     proposing.start(proposer, () -> replica.replicaStatus().committedHead());
     core.afterStep(() -> members = replica.membership());
-    disks.start();
+    disks.start(replica.consensus()::isSyncUrgent);
     keepLogbook(replica, core, onFailure);
     own(core).attach(replica);
     // Its peers may need its vote. Any other start waits for the client port, in the constructor.

@@ -21,6 +21,9 @@ final class CoreThread implements Core, AutoCloseable {
   /** A sleep longer than this is cut short by {@link #wakeIfIdle}. */
   private static final long IDLE_NANOS = 2_000_000;
 
+  /** Between entries, a leader reads its sockets this often, and no message wakes it. */
+  private static final long GATHERING_NANOS = 400_000;
+
   /** So that a flood of tasks cannot keep the replica from being stepped. */
   private static final int TASKS_PER_STEP = 512;
 
@@ -137,6 +140,9 @@ final class CoreThread implements Core, AutoCloseable {
     idle = sleepNanos > IDLE_NANOS;
     if (tasksAreLeft || (idle && nudged)) {
       return Pause.untilInput(0);
+    }
+    if (sleepNanos > 0 && replica.join().isGathering()) {
+      return Pause.gathering(sleepNanos / Math.ceilDiv(sleepNanos, GATHERING_NANOS));
     }
     return Pause.untilInput(sleepNanos);
   }

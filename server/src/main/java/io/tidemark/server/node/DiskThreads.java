@@ -2,17 +2,19 @@ package io.tidemark.server.node;
 
 import io.tidemark.log.Log;
 import io.tidemark.replica.Replica;
+import io.tidemark.replica.status.WriteStage;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The threads that write to disk: the log's writer and trimmer, and the drain. */
+/** The threads that write to disk: the log's writer, filler and trimmer, and the drain. */
 final class DiskThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskThreads.class);
 
@@ -22,6 +24,11 @@ final class DiskThreads implements AutoCloseable {
   private static final long UPKEEP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FULL_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A pause after each piece of a spare segment leaves the disk to the log's syncs. */
+  private static final long FILL_GAP_NANOS = Duration.ofMillis(2).toNanos();
+
+  private static final long FILL_CHECK_NANOS = Duration.ofMillis(200).toNanos();
+
   private final Storage storage;
   private final DiskSpaceGuard spaceGuard;
   private final Store store;
@@ -30,9 +37,11 @@ final class DiskThreads implements AutoCloseable {
   private final LongSupplier archiveNeedsAfter;
   private final DutyLoop logWriter;
   private final DutyLoop logTrimmer;
+  private final DutyLoop logFiller;
   private final DutyLoop drain;
 
   private volatile long followersNeedAfter;
+  private volatile boolean syncsAtOnce = true;
   private long wokenTicket;
   private long nextUpkeepNanos = System.nanoTime();
   private boolean engineFull;
@@ -52,16 +61,19 @@ final class DiskThreads implements AutoCloseable {
     this.transfersNeedAfter = transfersNeedAfter;
     logWriter = new DutyLoop("log-writer", this::writeLog, onFailure);
     logTrimmer = new DutyLoop("log-trimmer", this::trimLog, onFailure);
+    logFiller = new DutyLoop("log-filler", this::fillSpare, onFailure);
     drain = new DutyLoop("drain", this::drain, onFailure);
   }
 
-  void start() {
+  /** {@code isSyncUrgent} is asked on the core thread. */
+  void start(BooleanSupplier isSyncUrgent) {
     // A follower's entries are then synced while the step applies them.
-    core.beforeStep(this::wakeWriter);
-    core.afterStep(this::wakeWriter);
+    core.beforeStep(() -> wakeWriter(isSyncUrgent));
+    core.afterStep(() -> wakeWriter(isSyncUrgent));
     logWriter.execute(Scheduler::takeShortTurns);
     logWriter.start();
     logTrimmer.start();
+    logFiller.start();
     drain.start();
   }
 
@@ -73,29 +85,41 @@ final class DiskThreads implements AutoCloseable {
   @Override
   public void close() {
     drain.close();
+    logFiller.close();
     logTrimmer.close();
     logWriter.close();
   }
 
-  private void wakeWriter() {
+  private void wakeWriter(BooleanSupplier isSyncUrgent) {
     Log log = storage.log().log();
     if (log.ticket() != wokenTicket) {
       wokenTicket = log.ticket();
-      logWriter.wake();
+      syncsAtOnce = isSyncUrgent.getAsBoolean();
+      if (syncsAtOnce) {
+        logWriter.wake();
+      } else {
+        logWriter.wakeIfIdle();
+      }
     }
   }
 
   private long writeLog() {
-    if (spaceGuard.isLeftToTheEngine(System.nanoTime())) {
+    long startNanos = System.nanoTime();
+    if (spaceGuard.isLeftToTheEngine(startNanos)) {
       return FULL_RETRY_NANOS;
     }
     return switch (storage.log().writer().step()) {
       case IDLE, DISK_FULL -> FULL_RETRY_NANOS;
       case SYNCED -> {
         core.wake();
-        yield 0;
+        WriteStage.SYNC.record(System.nanoTime() - startNanos);
+        yield syncsAtOnce ? 0 : DutyLoop.SHORT_SLEEP_NANOS;
       }
     };
+  }
+
+  private long fillSpare() {
+    return storage.log().writer().fillSpare() ? FILL_GAP_NANOS : FILL_CHECK_NANOS;
   }
 
   private long trimLog() {

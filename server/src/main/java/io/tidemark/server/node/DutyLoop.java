@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 final class DutyLoop implements Executor, AutoCloseable {
   /** A sleep longer than this is cut short by {@link #wakeIfIdle}. */
-  private static final long IDLE_NANOS = 2_000_000;
+  static final long SHORT_SLEEP_NANOS = 4_000_000;
 
   /** So that a flood of tasks cannot keep the duty from running. */
   private static final int TASKS_PER_TURN = 512;
@@ -52,12 +52,6 @@ final class DutyLoop implements Executor, AutoCloseable {
     wake();
   }
 
-  /** Like {@link #execute}, for a task that can wait for a turn that is about to come. */
-  void executeSoon(Runnable task) {
-    tasks.add(task);
-    wakeIfIdle();
-  }
-
   void wake() {
     LockSupport.unpark(thread);
   }
@@ -87,7 +81,7 @@ final class DutyLoop implements Executor, AutoCloseable {
         task.run();
       }
       long sleepNanos = duty.getAsLong();
-      idle = sleepNanos > IDLE_NANOS;
+      idle = sleepNanos > SHORT_SLEEP_NANOS;
       if (sleepNanos > 0 && tasks.isEmpty() && !(idle && nudged)) {
         LockSupport.parkNanos(sleepNanos);
       }

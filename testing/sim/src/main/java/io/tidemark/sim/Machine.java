@@ -58,6 +58,7 @@ final class Machine {
   private @Nullable Library jars;
   private @Nullable WitnessState outdatedWitness;
   private long syncNanos;
+  private boolean quickDisk;
   private long readNanos;
   private long runNanos;
   private boolean diskStalled;
@@ -390,6 +391,15 @@ final class Machine {
 
   long syncNanos() {
     return syncNanos;
+  }
+
+  /** Has every sync take a fraction of a millisecond, where otherwise one in twenty stalls. */
+  void fitQuickDisk() {
+    quickDisk = true;
+  }
+
+  boolean hasQuickDisk() {
+    return quickDisk;
   }
 
   /** Makes each read of the log take this much longer. */

@@ -154,7 +154,9 @@ final class Storage {
       writing = true;
       long usual = world.chance(0.05) ? world.millis(3, 100) : world.millis(0.3, 3);
       int syncs = log().vote().equals(log().durableVote()) ? 1 : 2;
-      node.later(usual + syncs * machine.syncNanos(), this::write);
+      node.later(
+          (machine.hasQuickDisk() ? World.MS / 4 : usual) + syncs * machine.syncNanos(),
+          this::write);
     }
   }
 

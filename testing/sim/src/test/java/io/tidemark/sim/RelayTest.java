@@ -28,6 +28,10 @@ class RelayTest {
           .withInFlightBytes(ConsensusSettings.DEFAULT_IN_FLIGHT_BYTES)
           .withLog(new LogOptions(1 << 20, 1 << 26, 1 << 30));
 
+  // Ticks between two writes.
+  private static final int SPARSE = 8;
+  private static final int DENSE = 2;
+
   /**
    * The leader's copies of each entry, and how many milliseconds entries took to reach a majority.
    */
@@ -39,21 +43,34 @@ class RelayTest {
 
   private static Figures measure(
       String name, Profile profile, long seed, Consumer<Scenario> fault) {
+    return measure(name, profile, seed, SPARSE, fault);
+  }
+
+  /** Entries are then so close together that the leader splits its replication. */
+  private static Figures measureDense(String name, Consumer<Scenario> fault) {
+    return measure("dense, " + name, SEVEN, 1, DENSE, fault);
+  }
+
+  private static Figures measure(
+      String name, Profile profile, long seed, int ticksPerWrite, Consumer<Scenario> fault) {
     var s = new Scenario(profile, seed);
+    if (ticksPerWrite == DENSE) {
+      s.cluster.machines().forEach(Machine::fitQuickDisk);
+    }
     var moved = s.leader().running().service().transferLeadership("east-1");
     s.await("east leads", moved::isDone);
     Machine leader = s.leader();
-    run(s, leader, ofSeconds(1));
+    run(s, leader, ticksPerWrite, ofSeconds(1));
     fault.accept(s);
-    Figures figures = run(s, leader, ofSeconds(Long.getLong("seconds", 4)));
+    Figures figures = run(s, leader, ticksPerWrite, ofSeconds(Long.getLong("seconds", 4)));
     if (Boolean.getBoolean("figures")) {
       System.out.println(name + ": " + figures);
     }
     return figures;
   }
 
-  /** One write every 2 ms. */
-  private static Figures run(Scenario s, Machine leader, Duration duration) {
+  /** A tick is a quarter of a millisecond. */
+  private static Figures run(Scenario s, Machine leader, int ticksPerWrite, Duration duration) {
     record Sent(long seqno, long at) {}
     var pending = new ArrayDeque<Sent>();
     long[] copies = {0};
@@ -75,7 +92,7 @@ class RelayTest {
     long ticks = duration.toMillis() * 4;
     for (long tick = 0; tick < ticks || !pending.isEmpty(); tick++) {
       assertThat(tick).as("all arrive").isLessThan(4 * ticks);
-      if (tick < ticks && tick % 8 == 0) {
+      if (tick < ticks && tick % ticksPerWrite == 0) {
         s.clients.write(leader.running(), List.of(s.clients.newMove()));
       }
       s.run(ofMillis(1).dividedBy(4));
@@ -116,6 +133,34 @@ class RelayTest {
     assertThat(hubs.copies()).isEqualTo(1);
     assertThat(none.copies()).isEqualTo(3);
     assertThat(hubs.p99()).isLessThan(none.p99() + 2);
+  }
+
+  @Test
+  void denseEntriesGoStraightToTheDecidingRegionAndInBatchesToTheRest() {
+    Figures figures = measureDense("calm", _ -> {});
+
+    assertThat(figures.copies()).isBetween(2.9, 3.1);
+    assertThat(figures.p99()).isLessThan(13);
+  }
+
+  @Test
+  void aRareLossDelaysNoCommitOfDenseEntries() {
+    Figures figures =
+        measureDense("0.05% of messages stall", onLongLinks(link -> link.losePackets(0.0005)));
+
+    assertThat(figures.copies()).isBetween(2.9, 3.1);
+    assertThat(figures.p99()).isLessThan(15);
+  }
+
+  @Test
+  void hubsTakeDenseEntriesOverWhenTheLeadersOwnLongLinksAreSlow() {
+    Figures figures =
+        measureDense(
+            "slow links from the leader", onLinks("east-1", "central", l -> l.throttle(10_000)));
+
+    assertThat(figures.copies()).isLessThan(2);
+    assertThat(figures.median()).isLessThan(15);
+    assertThat(figures.longest()).isLessThan(150);
   }
 
   @Test
