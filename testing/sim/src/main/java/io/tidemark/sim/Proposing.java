@@ -45,6 +45,7 @@ final class Proposing implements Proposer.Host {
   @Override
   public void send(String leader, Proposal proposal) {
     Machine machine = node.machine();
+    world.tally().count("proposal sent");
     if (leader.equals(machine.name())) {
       node.deliver(replica -> replica.receive(leader, proposal));
     } else {

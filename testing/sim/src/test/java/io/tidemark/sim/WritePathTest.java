@@ -233,6 +233,25 @@ class WritePathTest {
   }
 
   @Test
+  void aLoneWriteIsProposedAtOnceAndAStreamOfThemSharesSpacedProposals() {
+    var s = new Scenario(3);
+    Machine follower = follower(s);
+    Duration spacing = Duration.ofNanos(Proposer.SPACING_NANOS);
+    long before = s.count("proposal sent");
+
+    var attempts = new ArrayList<>(write(s, follower, 1, false, Kind.PLAIN));
+    s.run(spacing.dividedBy(5));
+    assertThat(s.count("proposal sent") - before).isEqualTo(1);
+
+    for (int i = 0; i < 5 * 20; i++) {
+      attempts.addAll(write(s, follower, 1, false, Kind.PLAIN));
+      s.run(spacing.dividedBy(5));
+    }
+    assertThat(s.count("proposal sent") - before).isBetween(10L, 1L + 20);
+    commit(s, attempts);
+  }
+
+  @Test
   void writesThatShareABatchWithABlockedCallCommitWithoutItAndRunOnce() {
     var s = new Scenario(3);
     Machine follower = follower(s);
