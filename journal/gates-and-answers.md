@@ -37,5 +37,5 @@ No in-process test ran the code that tells a client Committed, and the simulator
 | `ReadRights` | A right that flips with each move must hold at the watermark and in newer data | `rights-of-pending-data` | 2 |
 | `PendingWrites` | A current read has every write that its node called Pending, or gives a notice | `read-misses-lost-write` | 11 |
 
-A narrower bug, in which only the final status after a Pending reply is wrong, survived 400 seeds. The Java client's writes were undone only 31 times in 200 seeds.
-The simulator revokes nobody, keeps no notices on disk, and does not take the event loop's way for gets. `MemoryReadsTest`, `PooledWritesTest` and the tests on real nodes cover those.
+A narrower bug, in which only the final status after a Pending reply is wrong, survived 400 seeds, so `WriteCallTest` checks that. The Java client's writes were undone only 31 times in 200 seeds.
+The simulator revokes nobody, keeps no notices on disk, and takes the event loop's way for a get only as far as opening its version. `MemoryReadsTest`, `PooledWritesTest` and the tests on real nodes cover those.

@@ -68,8 +68,16 @@ final class Question {
         () -> {
           boolean issued = named == null || history.isIssued(named);
           try {
-            ReadVersions.Choice choice = node.reads().versions().choose(options);
-            then(choice.ready(), _ -> open(choice, options, named), named, issued);
+            ReadVersions versions = node.reads().versions();
+            // An event loop opens the version of a small get at once, if it can.
+            boolean onLoop = !options.hasAt() && world.now() % 2 == 0;
+            Snapshot ready = onLoop ? versions.openIfReady(options) : null;
+            if (ready != null) {
+              opened(ready, options, named);
+            } else {
+              ReadVersions.Choice choice = versions.choose(options);
+              then(choice.ready(), _ -> open(choice, options, named), named, issued);
+            }
           } catch (TidemarkException refused) {
             failed(refused, named, issued);
           }
@@ -136,6 +144,10 @@ final class Question {
       failedInStore(refused);
       return;
     }
+    opened(snapshot, options, after);
+  }
+
+  private void opened(Snapshot snapshot, ReadOptions options, @Nullable TxId after) {
     if (options.getView() == View.VIEW_CURRENT && !options.hasAt()) {
       node.reads().judgeOwnWrites(snapshot.version());
     }
