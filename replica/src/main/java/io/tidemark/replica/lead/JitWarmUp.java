@@ -2,29 +2,19 @@ package io.tidemark.replica.lead;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
-import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.TxId;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
-import io.tidemark.store.data.TxBatch;
-import io.tidemark.store.engine.MemoryEngine;
-import io.tidemark.store.txn.Outcome;
-import io.tidemark.store.txn.Request;
-import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.contention.Rerun;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.execute.Preparer;
-import io.tidemark.store.txn.sequence.ProposedWrites;
-import io.tidemark.store.txn.sequence.Sequencer;
-import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 
 /**
- * Keeps a follower ready to lead. It decodes and sequences a sample of the node's own proposals as
- * a leader would, into a scratch store that is then thrown away. The JVM has so compiled the
- * leader's code, for this very traffic, before a backlog depends on it (journal/failover.md).
+ * Keeps a follower ready to lead. It gives a sample of the node's own proposals to a {@link
+ * ScratchLeader}, which is then thrown away. The JVM has so compiled the leader's code, for this
+ * very traffic, before a backlog depends on it (journal/failover.md).
  *
  * <p>It runs no user code, and nothing that it computes is seen by anyone.
  */
@@ -43,15 +33,11 @@ public final class JitWarmUp {
   private static final int SAMPLED_PROPOSALS = 32;
   private static final int LARGEST_SAMPLE_BYTES = 256 << 10;
 
-  /** The scratch window reaches this far below the head, or it would find every run too old. */
-  private static final int WINDOW_VERSIONS = 500_000;
-
-  private static final WindowLimits SCRATCH = new WindowLimits(1 << 20, 64 << 20, 1 << 12);
-
   private final Store store;
   private final Preparer preparer;
   private final Queue<Proposal> sample =
       Queues.synchronizedQueue(EvictingQueue.create(SAMPLED_PROPOSALS));
+  private long rounds;
   private long rehearsed;
 
   public JitWarmUp(Store store, Preparer preparer) {
@@ -90,49 +76,33 @@ public final class JitWarmUp {
     return rehearsed;
   }
 
-  /** A run carries all that it read, so the scratch store needs the head's position but no rows. */
+  /**
+   * The compiler leaves out the branches that it has not seen taken, and discards its code at the
+   * first that is. So the rounds take turns at all that a new leader meets at once.
+   */
   private void sequence(List<Proposal> proposals, Snapshot head) {
-    long term = head.version().term();
-    int span = Math.clamp(head.version().seqno() - 1, 0, WINDOW_VERSIONS);
-    var floor = new TxId(term, head.version().seqno() - span);
-    var scratch = new Store(MemoryEngine.emptyAt(floor), SCRATCH);
-    if (span > 0) {
-      scratch.apply(term, floor.seqno() + 1, span, new byte[0]);
+    var leader = new ScratchLeader(preparer, head.version());
+    switch ((int) (rounds++ % 3)) {
+      case 0 -> arriveOneByOne(proposals, leader);
+      case 1 -> proposals.forEach(own -> leader.takeOwn(own.flat(), own.count()));
+      default -> arriveAsBacklog(proposals, leader);
     }
-    var discard = new Discard();
-    var sequencer = new Sequencer<>(scratch, term, discard);
+    leader.endStep();
+    rehearsed += leader.sequenced();
+  }
+
+  private static void arriveOneByOne(List<Proposal> proposals, ScratchLeader leader) {
     for (Proposal proposal : proposals) {
-      sequencer.submitAll(
-          new ProposedWrites<>(proposal.flat(), proposal.count(), preparer.wallMillis(), discard),
-          preparer);
-      sequencer.flush(0);
+      leader.takeArrived(proposal.flat(), proposal.count());
+      leader.endStep();
     }
   }
 
-  private final class Discard implements Sequencer.Output<Result>, ProposedWrites.Sender<Result> {
-    @Override
-    public void append(TxBatch batch) {
-      rehearsed += batch.count();
-    }
-
-    @Override
-    public void outcome(Result token, Outcome outcome) {}
-
-    @Override
-    public void rerun(Rerun<Result> rerun) {}
-
-    @Override
-    public void passed(int index, int count, long firstSeqno) {}
-
-    @Override
-    public void unrun(int index, Request request) {}
-
-    @Override
-    public void returned(int index, ProposedWrites.Setback why) {}
-
-    @Override
-    public Result token(int index, Principal caller, Result proposed) {
-      return proposed;
-    }
+  /** All arrive in one large proposal, and some are then sent again, as clients would. */
+  private static void arriveAsBacklog(List<Proposal> proposals, ScratchLeader leader) {
+    var backlog = new ByteWriter(proposals.stream().mapToInt(each -> each.flat().length).sum());
+    proposals.forEach(each -> backlog.put(each.flat(), 0, each.flat().length));
+    leader.takeArrived(backlog.toArray(), proposals.stream().mapToInt(Proposal::count).sum());
+    leader.takeArrived(proposals.getFirst().flat(), proposals.getFirst().count());
   }
 }

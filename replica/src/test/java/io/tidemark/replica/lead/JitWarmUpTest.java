@@ -16,6 +16,7 @@ import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.window.WindowLimits;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,10 +39,27 @@ class JitWarmUpTest {
   }
 
   @Test
-  void itPassesOverRunsOfAnEarlierTerm() {
-    warmUp.observe(proposal(100));
+  void itsRoundsTakeRunsAsArrivedAsItsOwnAndAsABacklogWithAResend() {
+    List<Long> totals = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      warmUp.observe(proposal(1));
+      warmUp.observe(proposal(99));
+      var _ = warmUp.rehearse();
+      totals.add(warmUp.rehearsed());
+    }
+
+    assertThat(totals).containsExactly(100L, 200L, 301L);
+    assertThat(store.head()).isEqualTo(HEAD);
+  }
+
+  @Test
+  void noKindOfRoundTakesRunsOfAnEarlierTerm() {
+    Proposal old = proposal(100);
     store.apply(HEAD.term() + 1, HEAD.seqno() + 1, 1, new byte[0]);
-    var _ = warmUp.rehearse();
+    for (int round = 0; round < 3; round++) {
+      warmUp.observe(old);
+      var _ = warmUp.rehearse();
+    }
 
     assertThat(warmUp.rehearsed()).isZero();
   }
