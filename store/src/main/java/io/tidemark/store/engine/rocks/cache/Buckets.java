@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.tidemark.store.data.KeyHash;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -45,6 +46,8 @@ final class Buckets {
   private static final int DIRECTORY_AT = 12;
   private static final int FILTER_AT = BYTES - FILTER_BITS / Byte.SIZE;
   private static final int SLOT_BYTES = 2;
+  private static final long EACH_SLOT = 0x0001_0001_0001_0001L;
+  private static final ValueLayout.OfLong FOUR_SLOTS = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int HEADER_BYTES = 3;
   private static final int LONGEST_ENTRY = 200;
   private static final int MOST_DROPPED_ZEROS = 7;
@@ -83,14 +86,11 @@ final class Buckets {
 
   /** The place of the key's entry, or {@link #NOWHERE}. */
   int find(long bucket, byte[] key, long hash) {
-    int count = count(bucket);
-    int tag = tagOf(hash);
-    for (int index = 0, at = slotAt(count); index < count; at += length(bucket, index++)) {
-      if (unsigned(bucket + slotAt(index)) == tag && hasKey(bucket + at, key)) {
-        return placeOf(index, at);
-      }
+    int place = nextTagged(bucket, hash, 0);
+    while (place != NOWHERE && !hasKey(bucket + offsetOf(place), key)) {
+      place = nextTagged(bucket, hash, indexOf(place) + 1);
     }
-    return NOWHERE;
+    return place;
   }
 
   /** An entry's value, as it was given. */
@@ -100,10 +100,9 @@ final class Buckets {
     int kept = length(bucket, indexOf(place)) - keyEnd;
     int zeros = header(entry) >>> KeyPrefixes.CODE_BITS;
     byte[] value = new byte[kept + zeros];
-    int gap = value.length - Long.BYTES;
-    for (int i = 0; i < kept; i++) {
-      value[i < gap ? i : i + zeros] = memory.get(JAVA_BYTE, entry + keyEnd + i);
-    }
+    int gap = Math.max(0, value.length - Long.BYTES);
+    MemorySegment.copy(memory, JAVA_BYTE, entry + keyEnd, value, 0, gap);
+    MemorySegment.copy(memory, JAVA_BYTE, entry + keyEnd + gap, value, gap + zeros, kept - gap);
     return value;
   }
 
@@ -211,12 +210,30 @@ final class Buckets {
 
   /** Where the key's entry probably is, or will be. It needs no lock. */
   long likelyEntry(long bucket, long hash) {
+    int place = nextTagged(bucket, hash, 0);
+    return place == NOWHERE ? bucket : bucket + Math.min(offsetOf(place), FILTER_AT);
+  }
+
+  /** The first entry with the hash's tag, from an index on. It takes four slots at a time. */
+  private int nextTagged(long bucket, long hash, int fromIndex) {
     int count = count(bucket);
     int at = slotAt(count);
-    for (int index = 0; index < count && unsigned(bucket + slotAt(index)) != tagOf(hash); index++) {
-      at += length(bucket, index);
+    long tags = tagOf(hash) * EACH_SLOT;
+    for (int first = 0; first < count; first += Long.BYTES / SLOT_BYTES) {
+      long slots = memory.get(FOUR_SLOTS, bucket + slotAt(first));
+      // The product has in each slot the sum of the lengths up to it.
+      long ends = ((slots >>> Byte.SIZE) & (0xFF * EACH_SLOT)) * EACH_SLOT;
+      // 256 less a byte keeps its ninth bit only if the byte is zero.
+      long matches = (256 * EACH_SLOT - ((slots ^ tags) & (0xFF * EACH_SLOT))) & (256 * EACH_SLOT);
+      for (; matches != 0; matches &= matches - 1) {
+        int lane = Long.numberOfTrailingZeros(matches) / Character.SIZE;
+        if (first + lane >= fromIndex && first + lane < count) {
+          return placeOf(first + lane, at + (char) ((ends << Character.SIZE) >>> (lane * Character.SIZE)));
+        }
+      }
+      at += (int) (ends >>> (Long.SIZE - Character.SIZE));
     }
-    return bucket + Math.min(at, FILTER_AT);
+    return NOWHERE;
   }
 
   private boolean hasKey(long entry, byte[] key) {
@@ -227,8 +244,9 @@ final class Buckets {
     }
     long shift = entry + HEADER_BYTES - at;
     long difference = 0;
-    for (; at + Long.BYTES <= key.length; at += Long.BYTES) {
-      difference |= memory.get(JAVA_LONG_UNALIGNED, shift + at) ^ (long) WORD.get(key, at);
+    for (int last = key.length - Long.BYTES; last >= prefix.length && at < key.length; at += Long.BYTES) {
+      int word = Math.min(at, last);
+      difference |= memory.get(JAVA_LONG_UNALIGNED, shift + word) ^ (long) WORD.get(key, word);
     }
     for (; at < key.length; at++) {
       difference |= memory.get(JAVA_BYTE, shift + at) ^ key[at];
@@ -247,10 +265,9 @@ final class Buckets {
   private void putValue(long entry, int code, byte[] value, int length, int zeros) {
     memory.set(JAVA_CHAR_UNALIGNED, entry, (char) (zeros << KeyPrefixes.CODE_BITS | code));
     long start = entry + keyEnd(entry);
-    int gap = length - Long.BYTES;
-    for (int i = 0; i < length - zeros; i++) {
-      memory.set(JAVA_BYTE, start + i, value[i < gap ? i : i + zeros]);
-    }
+    int gap = Math.max(0, length - Long.BYTES);
+    MemorySegment.copy(value, 0, memory, JAVA_BYTE, start, gap);
+    MemorySegment.copy(value, gap + zeros, memory, JAVA_BYTE, start + gap, length - gap - zeros);
   }
 
   private static int zerosOf(byte[] value, int length) {
