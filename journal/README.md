@@ -47,6 +47,7 @@ independent testers are given.
 | [The canonical form](batch-format.md) | Each transaction carries an envelope, and replicas derive its request row from that |
 | [The record](periods.md) | Appended rows lie in segments that are never merged, and retire in whole files, leaving a hash and totals |
 | [The cost of a transaction](executor-cost.md) | Absent keys are proved absent in memory, and the sequencer prefetches |
+| [Parsing once](parsing-once.md) | One scan of the arguments gives the fingerprint and the record, and Jackson gets all that is unusual |
 | [What every replica spends](replica-cost.md) | The store's roofline; chains by hash, a sort by differing bits, and what gained nothing |
 | [The ledger's keys](ledger-layout.md) | A transfer is four adds and a put, and reads nothing |
 | [The operator's day](operators-day.md) | Credit, freezes and cycles add no read to a transfer |

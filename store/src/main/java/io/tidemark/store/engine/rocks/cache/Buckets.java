@@ -47,7 +47,8 @@ final class Buckets {
   private static final int FILTER_AT = BYTES - FILTER_BITS / Byte.SIZE;
   private static final int SLOT_BYTES = 2;
   private static final long EACH_SLOT = 0x0001_0001_0001_0001L;
-  private static final ValueLayout.OfLong FOUR_SLOTS = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfLong FOUR_SLOTS =
+      JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int HEADER_BYTES = 3;
   private static final int LONGEST_ENTRY = 200;
   private static final int MOST_DROPPED_ZEROS = 7;
@@ -228,7 +229,8 @@ final class Buckets {
       for (; matches != 0; matches &= matches - 1) {
         int lane = Long.numberOfTrailingZeros(matches) / Character.SIZE;
         if (first + lane >= fromIndex && first + lane < count) {
-          return placeOf(first + lane, at + (char) ((ends << Character.SIZE) >>> (lane * Character.SIZE)));
+          return placeOf(
+              first + lane, at + (char) ((ends << Character.SIZE) >>> (lane * Character.SIZE)));
         }
       }
       at += (int) (ends >>> (Long.SIZE - Character.SIZE));
@@ -244,7 +246,9 @@ final class Buckets {
     }
     long shift = entry + HEADER_BYTES - at;
     long difference = 0;
-    for (int last = key.length - Long.BYTES; last >= prefix.length && at < key.length; at += Long.BYTES) {
+    for (int last = key.length - Long.BYTES;
+        last >= prefix.length && at < key.length;
+        at += Long.BYTES) {
       int word = Math.min(at, last);
       difference |= memory.get(JAVA_LONG_UNALIGNED, shift + word) ^ (long) WORD.get(key, word);
     }
