@@ -72,6 +72,8 @@ independent testers are given.
 | [A change of leader](failover.md) | Followers rehearse the leader's code, and clients keep their backlog off a saturated node |
 | [Client failover](client-failover.md) | A session with every node, and a resend as soon as any names a new leader |
 | [The client's backlog](client-backlog.md) | Writes wait in order for credit, and a late attempt stays open beside its resend |
+| [The client's cost](client-cost.md) | A reply touches only its own link, and gRPC runs directly on Netty; wake-ups are what is left |
+| [A change of leader](change-of-leader.md) | Clients stay spread, signatures are checked once, and discarded code is what is left |
 | [Rights, feeds and rude clients](front-bounds.md) | Rights are read with the data, a feed is never silent, and a body is charged as it arrives |
 | [Getting to 90,000 a second](market-close.md) | A backlog must not feed itself, and a busy cluster takes writes through its followers |
 | [Shipped runs](shipped-runs.md) | A procedure runs on the follower that forwards it, and the leader only validates |

@@ -2,7 +2,7 @@
 
 **Decided:** followers rehearse the leader's code on a scratch store, and clients keep their backlog off a saturated node. The compiler's flags against deoptimisation are off.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [a later trace](change-of-leader.md), for the rehearsal's reach and for a leader with one neighbour.
 
 ## The problem
 

@@ -68,7 +68,7 @@ These runs did not exercise S3, retired rows, `restore --to TIME`, `advance-time
 - By reading, while an activation is Pending: a query whose new code shows more is refused only if the old code refuses.
 - In the log: A downgrade or a full disk while a cut is pending. A volume that returns over a `log/` which the node has made anew. A header that was unreadable for 3 s raised a false alarm of lost chunks.
 - By reading, of the archive: A node's finding that nothing is ahead dates from its start, so a majority may overrule a later one without looking again. `restored-state/` of a failed restore stays when a backup's restore takes over.
-- `SIGTERM` cuts off a slow call that was sent to the stopping leader itself. With a hand-over every 1.7 s, 50 calls timed out or got `OVERLOADED`; there was no control. An embedded body can begin after its `update` has thrown, and writes nothing.
+- `SIGTERM` cut off a slow call that was sent to the stopping leader itself, which is [since fixed](bugs/stop-cuts-off-a-slow-call.md). With a hand-over every 1.7 s, 50 calls timed out or got `OVERLOADED`; there was no control. An embedded body can begin after its `update` has thrown, and writes nothing.
 - By reading: A quiet poller in the current view, whose cursor names an undone seal, stays `UNAVAILABLE`. A member that is added may have no gauge of its lag until the leader restarts.
 - Seen once, in the embedded store: a run of unthrottled rollbacks did not finish in 100 s.
 - Seen once: with the archive down, a node that returned after `recover` waited for it, so the loss of one other node stopped writes.

@@ -12,6 +12,8 @@
  *   <li>{@code Lateness} says when an answer is overdue.
  * </ul>
  *
+ * <p>On a real network, each link's {@code Session} is a gRPC call on a {@code DirectChannel}.
+ *
  * <p>An unfinished operation is in exactly one place: on a link, in the {@code Backlog}, or among
  * the {@code Retries}. Earlier attempts may still be open on other links, and the first to succeed
  * ends it. A write keeps its request ID wherever it goes, and is reported as refused, or given a
