@@ -78,4 +78,6 @@ the kernel is only a fifth or so. A node therefore gets cheaper for each write a
 ## Wrong guesses
 
 - **"Armeria's streams are a third of a message."** Stack traces showed its frames above a quarter of the samples, but those include the system calls beneath them. Bypassing it saved 13% of the loops' time.
+- **"The simulator runs the batches, since it runs the proposer."** Its host said that runs always block, so every batch was one write. That showed only when the test of a recall passed with the recall taken out.
+  Its executors now take batches, and `recalled-write-runs-twice` is planted there.
 - **"A wake-up costs 12 µs."** That is the kernel's part. The caches that the thread finds empty cost several times more.

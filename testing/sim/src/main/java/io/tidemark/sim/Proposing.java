@@ -30,9 +30,10 @@ final class Proposing implements Proposer.Host {
     return 1;
   }
 
+  /** Runs block in one second of three where some are slow. Otherwise executors take batches. */
   @Override
   public boolean runsBlock() {
-    return true;
+    return cluster.profile().slowRuns() > 0 && world.now() / (1000 * World.MS) % 3 == 0;
   }
 
   @Override
