@@ -12,8 +12,14 @@ public final class AwaitedResults {
   /** A node has room for 32 MiB of results, so at this weight an identity may await 1 MiB. */
   private static final int WEIGHT = 32;
 
-  /** Small results say nothing of the next, so at most 256 are awaited: 16 MiB at the worst. */
+  /** Small results say nothing of the next, so the leader gets at most 256 calls at a time. */
   private static final long LEAST_ESTIMATE_BYTES = 4 << 10;
+
+  /**
+   * As many again may be on their way for each such time in the round trip, so that a far identity
+   * can make 32,000 calls a second. If their results turn out large, the leader stops running them.
+   */
+  private static final long STRETCH_NANOS = 8_000_000;
 
   /** The estimate follows a larger result at once, and a smaller one by this part each time. */
   private static final int DECAY = 8;
@@ -27,9 +33,12 @@ public final class AwaitedResults {
   }
 
   /** Returns what is to be given to {@link #release}. It is never zero. */
-  public long expectOne() {
-    awaitedBytes += estimateBytes;
-    return estimateBytes;
+  public long expectOne(long roundTripNanos) {
+    long bytes =
+        Math.max(
+            estimateBytes, Math.ceilDiv(LEAST_ESTIMATE_BYTES, 1 + roundTripNanos / STRETCH_NANOS));
+    awaitedBytes += bytes;
+    return bytes;
   }
 
   public void release(long bytes) {
@@ -37,7 +46,6 @@ public final class AwaitedResults {
   }
 
   public void received(long bytes) {
-    estimateBytes =
-        Math.max(Math.max(bytes, LEAST_ESTIMATE_BYTES), estimateBytes - estimateBytes / DECAY);
+    estimateBytes = Math.max(bytes, estimateBytes - estimateBytes / DECAY);
   }
 }

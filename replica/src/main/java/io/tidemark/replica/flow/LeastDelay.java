@@ -24,6 +24,11 @@ public final class LeastDelay {
     return (long) ((double) among * leastNanos / delayNanos);
   }
 
+  /** Zero until there has been a delay. */
+  public long nanos() {
+    return leastNanos == Long.MAX_VALUE ? 0 : leastNanos;
+  }
+
   public void forget() {
     leastNanos = Long.MAX_VALUE;
     periodLeastNanos = Long.MAX_VALUE;

@@ -8,9 +8,16 @@ package io.tidemark.replica.flow;
  * <p>Every answer opens the window by one. A write that the leader ran also closes it, by an amount
  * that rises with how crowded the leader is. So an identity is held back only while the leader is
  * crowded, those that make it run the most are held first, and one that seldom does never is.
+ *
+ * <p>The window is for the writes that the leader holds. Those that are on their way there, or
+ * whose answers are on the way back, crowd nobody, and come on top. Otherwise the least window
+ * would give a bank beside the leader 2,000 writes a second, and one that is 130 ms away only 30.
  */
 public final class RaceWindow {
   private static final int LEAST = 4;
+
+  /** The rate that the least window gives beside the leader: a write in this time. */
+  private static final double LEAST_PACE_NANOS = 500_000;
 
   /**
    * What a run costs on a full leader. An identity that causes fewer than one in this many grows.
@@ -41,8 +48,23 @@ public final class RaceWindow {
    */
   private double runShare;
 
+  /** How many of its writes it takes to keep the link to the leader busy, at its present rate. */
+  private double onTheWay;
+
+  /**
+   * Learns the identity's rate from one write, as FAST TCP does.
+   *
+   * @param among how many of its writes were unanswered when that one started
+   * @param roundTripNanos the least that an answer takes
+   * @param heldNanos how long the leader held it
+   */
+  public void measure(int among, long roundTripNanos, long heldNanos) {
+    double unqueued = (double) among * roundTripNanos / Math.max(1, roundTripNanos + heldNanos);
+    onTheWay = Math.max(unqueued, roundTripNanos / LEAST_PACE_NANOS);
+  }
+
   public boolean admits(int unanswered) {
-    return unanswered < size || runShare * DEAREST_RUN < 1;
+    return unanswered - onTheWay < size || runShare * DEAREST_RUN < 1;
   }
 
   /** Notes a write that cost the leader no run. */

@@ -1,5 +1,6 @@
 package io.tidemark.replica.lead;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import io.tidemark.api.Principal;
 import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.replica.message.Sequenced;
@@ -14,7 +15,8 @@ import java.util.SequencedMap;
  * The large results and errors that a leader owes one proposer. Sent at once, they would fill the
  * link that everybody's answers come by. So only a little is on its way at a time, until the
  * proposer confirms it, and identities take turns. {@link io.tidemark.replica.flow.AwaitedResults}
- * bounds how many wait.
+ * keeps few waiting, as long as it foresees their size. Past 16 MiB for one identity, the leader
+ * runs no more of its calls from this proposer.
  */
 public final class LargeAnswers {
   static final int WINDOW_BYTES = 512 << 10;
@@ -24,6 +26,8 @@ public final class LargeAnswers {
 
   private static final int LARGE_BYTES = 1 << 10;
 
+  private static final long MOST_OWED_BYTES = 16 << 20;
+
   private record Owed(Principal identity, Answer answer) {}
 
   private record Sent(List<Owed> answers, long bytes, long nanos) {}
@@ -32,6 +36,9 @@ public final class LargeAnswers {
 
   /** By the serial of the message that carried them, oldest first. */
   private final SequencedMap<Long, Sent> unconfirmed = new LinkedHashMap<>();
+
+  /** The size of what waits for each identity. The leader's proposer reads it too. */
+  private final AtomicLongMap<Principal> waitingBytes = AtomicLongMap.create();
 
   private long unconfirmedBytes;
 
@@ -50,6 +57,12 @@ public final class LargeAnswers {
 
   void add(Principal identity, Answer answer) {
     waiting.addLast(identity, new Owed(identity, answer));
+    waitingBytes.addAndGet(identity, bodyBytes(answer));
+  }
+
+  /** Whether so much waits for the identity that it must cause no more. Any thread may ask. */
+  boolean isBackedUp(Principal identity) {
+    return waitingBytes.get(identity) >= MOST_OWED_BYTES;
   }
 
   void confirm(long serial) {
@@ -63,7 +76,7 @@ public final class LargeAnswers {
         && nowNanos - unconfirmed.firstEntry().getValue().nanos() >= OVERDUE_NANOS) {
       Sent lost = unconfirmed.pollFirstEntry().getValue();
       unconfirmedBytes -= lost.bytes();
-      lost.answers().forEach(owed -> waiting.addLast(owed.identity(), owed));
+      lost.answers().forEach(owed -> add(owed.identity(), owed.answer()));
     }
   }
 
@@ -91,6 +104,7 @@ public final class LargeAnswers {
     Owed next;
     while (unconfirmedBytes + bytes < WINDOW_BYTES
         && (next = waiting.poll((_, _) -> true)) != null) {
+      waitingBytes.addAndGet(next.identity(), -bodyBytes(next.answer()));
       if (next.answer().number() >= oldest) {
         told.add(next);
         message.add(next.answer());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,6 +185,12 @@ final class ProposalDeduplicator {
               || !(answer instanceof Sequenced.Decided(_, _, Outcome.Applied applied)
                   && !applied.duplicate());
       hasNews();
+    }
+
+    /** Says, on any thread, whether the identity's large answers have piled up here. */
+    BooleanSupplier backedUp(Principal identity) {
+      LargeAnswers owed = large;
+      return () -> owed.isBackedUp(identity);
     }
 
     void await(long seqno) {

@@ -444,7 +444,12 @@ public final class WritePath {
       @Override
       public void unrun(int index, Request request) {
         Slot slot = Slot.arrived(answers, index, request.caller(), null);
-        delegated.add(new Delegated(number, request, outcome -> outcome(slot, outcome)));
+        delegated.add(
+            new Delegated(
+                number,
+                request,
+                answers.backedUp(request.caller()),
+                outcome -> outcome(slot, outcome)));
       }
 
       @Override

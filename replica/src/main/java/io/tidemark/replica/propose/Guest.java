@@ -25,6 +25,11 @@ record Guest(Delegated delegated, Executor core) implements Write {
   }
 
   @Override
+  public boolean isBackedUp() {
+    return delegated.backedUp().getAsBoolean();
+  }
+
+  @Override
   public void settled(Outcome.Applied outcome, TxStatus status) {
     throw new IllegalStateException("a delegated write ends with its ID");
   }

@@ -6,6 +6,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.pace.RoundTrip;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.LeastDelay;
+import io.tidemark.replica.flow.LossRates;
 import io.tidemark.replica.lead.LargeAnswers;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.lead.Slot;
@@ -65,6 +66,10 @@ final class InflightProposals {
   private static final TidemarkException UNANSWERED =
       TidemarkException.unavailable("the leader did not answer");
 
+  /** Sends the calls of a procedure that mostly loses straight to the leader. Being measured. */
+  private static final boolean STRAIGHT = Boolean.getBoolean("tidemark.straight");
+
+  private final LossRates lossRates = new LossRates();
   private final long boot;
   private final LeaderContact contact;
   private final WriteQueue writeQueue;
@@ -193,6 +198,7 @@ final class InflightProposals {
       return Execution.Mode.LEADING;
     }
     boolean inVain = write.staleRuns >= MOST_STALE_RUNS || contact.nowNanos() < unrunUntilNanos;
+    inVain |= STRAIGHT && write.procedure != null && lossRates.skipsRun(write.procedure);
     return inVain ? Execution.Mode.UNRUN : Execution.Mode.EARLY;
   }
 
@@ -210,7 +216,7 @@ final class InflightProposals {
     } else {
       openFlat.put(run.array, run.offset, run.length);
       if (write.procedure != null && write.proposed == null) {
-        write.awaitedBytes = write.share.results.expectOne();
+        write.awaitedBytes = write.share.results.expectOne(leastRoundTrip.nanos());
       }
     }
     if (openBytes >= FULL_BYTES || open.size() >= FULL_COUNT) {
@@ -364,8 +370,13 @@ final class InflightProposals {
       share.results.received(
           outcome instanceof Outcome.Applied applied ? applied.result().body().length() : 0);
     }
-    if (ranAtLeader(write, outcome)) {
+    boolean ranAtLeader = ranAtLeader(write, outcome);
+    if (write.procedure != null && write.proposed != null) {
+      lossRates.note(write.procedure, ranAtLeader);
+    }
+    if (ranAtLeader) {
       long heldNanos = contact.nowNanos() - offer.receivedNanos;
+      share.raceWindow.measure(write.unansweredAmong, leastRoundTrip.nanos(), heldNanos);
       share.raceWindow.onRunByLeader(share.unanswered, message.busyPercent(), heldNanos);
     } else {
       share.raceWindow.onPassed();

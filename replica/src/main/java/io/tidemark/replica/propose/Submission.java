@@ -49,6 +49,9 @@ final class Submission {
   /** How many of its identity's writes were under way then. */
   int startedAmong;
 
+  /** How many of those were unanswered. */
+  int unansweredAmong;
+
   /** When its proposal left, if it is timed for the metrics; otherwise {@link #UNTIMED}. */
   long proposedNanos = UNTIMED;
 

@@ -138,7 +138,7 @@ final class WriteQueue {
       underWay++;
       next.underWay = true;
       next.unanswered = true;
-      share.unanswered++;
+      next.unansweredAmong = ++share.unanswered;
       next.startedNanos = now;
       next.startedAmong = ++share.underWay;
       charge(next, share.lastRunBytes);
