@@ -53,6 +53,7 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   private final ScanPrefixes heads;
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile @Nullable Guard guard;
+  private @Nullable RememberedReads remembered;
 
   /** What an owner of the store adds for a reader that no server stands in front of. */
   public interface Guard {
@@ -83,6 +84,12 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   public Snapshot guardedBy(Guard asked) {
     guard = asked;
     return this;
+  }
+
+  /** From now on asks the engine only once for a key. Call it before other threads read. */
+  public RememberedReads rememberReads() {
+    remembered = new RememberedReads();
+    return remembered;
   }
 
   public TxId version() {
@@ -217,7 +224,10 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   public @Nullable Versioned read(StoredKey key) {
     requireReadable();
     Versioned found = findInWindow(key);
-    return found == null ? base.get(key.bytes()) : WindowView.valueOf(found);
+    if (found != null) {
+      return WindowView.valueOf(found);
+    }
+    return remembered == null ? base.get(key.bytes()) : remembered.read(key, base);
   }
 
   /** Like a {@link #read} of each key, with their waits for memory and for the disk overlapped. */

@@ -59,6 +59,11 @@ public interface Environment {
   /** Runs {@code work} on a thread that may wait for the disk, then {@code then} on the core's. */
   void offload(Runnable work, Runnable then);
 
+  /** Runs reads that nobody waits for on an idle thread, or drops them. Any thread may call it. */
+  default void readAhead(Runnable reads) {
+    reads.run();
+  }
+
   /** False if the store only stands in for a state that is lost. The log still counts. */
   boolean hasState();
 

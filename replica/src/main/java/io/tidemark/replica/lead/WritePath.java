@@ -347,7 +347,7 @@ public final class WritePath {
     @Override
     public void rerun(Rerun<Slot> rerun) {
       environment.offload(
-          rerun::run,
+          () -> rerun.run(environment::readAhead),
           () -> {
             returned.add(rerun);
             if (closed) {

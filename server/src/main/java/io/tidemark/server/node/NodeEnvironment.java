@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,8 @@ final class NodeEnvironment implements Environment, AutoCloseable {
 
   /** Reruns wait for the disk or for slow procedures. */
   private static final int RERUN_THREADS = 16;
+
+  private static final int READ_AHEAD_THREADS = 8;
 
   /**
    * While every thread is stuck, the sequencer sends 16 more at each lapse. It has given up on the
@@ -70,6 +73,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final Messages<Peer.ReadIndex> readIndexes;
   private final ExecutorService logReads;
   private final ExecutorService reruns;
+  private final ExecutorService readAheads;
 
   NodeEnvironment(
       String self,
@@ -92,6 +96,15 @@ final class NodeEnvironment implements Environment, AutoCloseable {
 
     this.onCheckpointNeeded = onCheckpointNeeded;
     this.repairObstacle = repairObstacle;
+    readAheads =
+        new ThreadPoolExecutor(
+            0,
+            READ_AHEAD_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            threads("read-ahead-", onFailure),
+            new ThreadPoolExecutor.DiscardPolicy());
     logReads = Executors.newFixedThreadPool(LOG_READ_THREADS, threads("log-reader-", onFailure));
     reruns = newRerunPool(threads("rerun-", onFailure));
     readIndexes =
@@ -250,8 +263,14 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public void readAhead(Runnable reads) {
+    readAheads.execute(reads);
+  }
+
+  @Override
   public void close() {
     reruns.shutdownNow();
+    readAheads.shutdown();
     logReads.close();
   }
 

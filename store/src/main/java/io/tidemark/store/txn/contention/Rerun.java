@@ -3,7 +3,6 @@ package io.tidemark.store.txn.contention;
 import com.google.common.collect.Lists;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
-import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.txn.execute.Attempt;
 import io.tidemark.store.txn.execute.PredictedWrites;
@@ -13,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deferred calls, to be run again at the head, in a row. Each sees the writes that those before it
@@ -59,22 +60,31 @@ public final class Rerun<T> {
 
   /** Runs user code and may wait for the disk. Never throws. */
   public void run() {
+    run(null);
+  }
+
+  /** The same, with threads that may read ahead. They may drop a task, or begin it late. */
+  public void run(@Nullable Executor helpers) {
     if (calls().getFirst().isEmbedded) {
       startTiming(GRACE_NANOS);
-      runCalls();
+      runCalls(helpers);
       startTiming(CALLER_GRACE_NANOS);
     } else {
-      runCalls();
+      runCalls(helpers);
     }
   }
 
-  private void runCalls() {
-    try (Snapshot snapshot = store.snapshot()) {
+  private void runCalls(@Nullable Executor helpers) {
+    try (var ahead = new ReadAhead(store.snapshot())) {
+      if (helpers != null) {
+        ahead.start(reservation, helpers);
+      }
       PredictedWrites predicted = new PredictedWrites();
       long nanos = 0;
       for (int i = 0; i < calls().size() && nanos < TURN_NANOS; i++) {
         Attempt<T> call = calls().get(i);
-        Prepared<T> run = call.preparer.runAgain(call, snapshot, predicted);
+        ahead.begin(i);
+        Prepared<T> run = call.preparer.runAgain(call, ahead.snapshot(), predicted);
         runs.add(run);
         nanos += run.runNanos;
         forecastToWrite.set(i, i + 1 < calls().size() && predicted.add(run));

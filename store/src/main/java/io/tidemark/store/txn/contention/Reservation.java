@@ -102,6 +102,11 @@ final class Reservation<T> {
     return keys;
   }
 
+  /** How many different keys its calls read. */
+  int keysRead() {
+    return reads.size();
+  }
+
   long nanos() {
     return nanos;
   }

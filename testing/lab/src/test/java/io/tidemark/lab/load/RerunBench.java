@@ -39,6 +39,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * What a revision of skewed documents costs the leader when it has a backlog of them, with no
@@ -46,7 +48,8 @@ import java.util.UUID;
  * sequencer. So the longest row and the sequencer's time together limit the rate.
  *
  * <p>Arguments: documents, their Zipf exponent, the calls that wait at the leader, and the calls in
- * each of three passes, of which the first warms the code up.
+ * each of three passes, of which the first warms the code up. With {@code -Dalone=true} no thread
+ * reads ahead.
  */
 public final class RerunBench implements Sequencer.Output<Boolean> {
   /** A far follower's run is this many calls old when it arrives. */
@@ -63,6 +66,8 @@ public final class RerunBench implements Sequencer.Output<Boolean> {
   private final Generator generator;
   private final Deque<Prepared<Boolean>> onTheWay = new ArrayDeque<>();
   private final List<Rerun<Boolean>> reruns = new ArrayList<>();
+  private final ExecutorService helpers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
   private long submitted;
   private long answered;
 
@@ -132,7 +137,7 @@ public final class RerunBench implements Sequencer.Output<Boolean> {
       reruns.clear();
       long longestNanos = 0;
       for (Rerun<Boolean> rerun : round) {
-        long nanos = cpuNanos(rerun::run);
+        long nanos = cpuNanos(() -> rerun.run(Boolean.getBoolean("alone") ? null : helpers));
         rowsNanos += nanos;
         longestNanos = Math.max(longestNanos, nanos);
         runs += rerun.runs().size();

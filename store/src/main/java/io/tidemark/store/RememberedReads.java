@@ -1,0 +1,39 @@
+package io.tidemark.store;
+
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.window.StoredKey;
+import io.tidemark.store.window.WindowView;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one snapshot has read from the engine, for its other readers. Thread-safe. */
+public final class RememberedReads {
+  private static final long MOST_BYTES = 4 << 20;
+  private static final int BYTES_PER_ROW = 128;
+
+  private final Map<StoredKey, Versioned> rows = new ConcurrentHashMap<>(512);
+  private final AtomicLong bytes = new AtomicLong();
+
+  RememberedReads() {}
+
+  /** Whether further rows go unremembered. */
+  public boolean isFull() {
+    return bytes.get() >= MOST_BYTES;
+  }
+
+  @Nullable Versioned read(StoredKey key, View engine) {
+    Versioned known = rows.get(key);
+    if (known != null) {
+      return WindowView.valueOf(known);
+    }
+    Versioned row = engine.get(key.bytes());
+    if (!isFull()) {
+      rows.put(key, row == null ? WindowView.DELETED : row);
+      bytes.addAndGet(BYTES_PER_ROW + key.bytes().length + (row == null ? 0L : row.value().length));
+    }
+    return row;
+  }
+}
