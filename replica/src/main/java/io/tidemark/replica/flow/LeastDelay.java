@@ -10,10 +10,13 @@ public final class LeastDelay {
   private long periodEndNanos = Long.MIN_VALUE;
 
   /**
-   * Takes the delay of one thing that set out among others, and returns how much of that amount
-   * filled the way rather than a queue: the rate times the least delay, as in FAST TCP.
+   * Takes the delay of one thing that set out among others, and returns how much may now be under
+   * way: the rate times the least delay, and a queue of a fixed size, as in FAST TCP.
+   *
+   * <p>The limit falls only if the queue was longer than that. A sender that had little to send
+   * keeps its limit, and so need not win it back over several round trips at its next burst.
    */
-  public long unqueued(long among, long delayNanos, long nowNanos) {
+  public long nextLimit(long limit, long queue, long among, long delayNanos, long nowNanos) {
     if (nowNanos >= periodEndNanos) {
       periodEndNanos = nowNanos + PERIOD_NANOS;
       leastNanos = periodLeastNanos;
@@ -21,7 +24,8 @@ public final class LeastDelay {
     }
     periodLeastNanos = Math.min(periodLeastNanos, delayNanos);
     leastNanos = Math.min(leastNanos, delayNanos);
-    return (long) ((double) among * leastNanos / delayNanos);
+    long next = (long) ((double) among * leastNanos / delayNanos) + queue;
+    return next < among ? next : Math.max(limit, next);
   }
 
   /** Zero until there has been a delay. */

@@ -5,35 +5,35 @@ package io.tidemark.replica.flow;
  * that lost a race or could not be run early, costs the leader many times what others do, so a
  * crowd of them would delay everybody. They wait in their own identity's queue instead.
  *
- * <p>Every answer opens the window by one. A write that the leader ran also closes it, by an amount
- * that rises with how crowded the leader is. So an identity is held back only while the leader is
- * crowded, those that make it run the most are held first, and one that seldom does never is.
- *
- * <p>The window is for the writes that the leader holds. Those that are on their way there, or
- * whose answers are on the way back, crowd nobody, and come on top. Otherwise the least window
- * would give a bank beside the leader 2,000 writes a second, and one that is 130 ms away only 30.
+ * <p>Each such answer sets the window afresh: to the writes that were unanswered when that one
+ * started, scaled by how crowded it found the leader. So a round trip's worth of bad news makes one
+ * correction, and not one for each answer. A far identity then gets the rate of a near one, and a
+ * backlog keeps the leader at work.
  */
 public final class RaceWindow {
   private static final int LEAST = 4;
 
-  /** The rate that the least window gives beside the leader: a write in this time. */
+  /** The least window also has a write for each such time in the round trip: 2,000 a second. */
   private static final double LEAST_PACE_NANOS = 500_000;
 
   /**
-   * What a run costs on a full leader. An identity that causes fewer than one in this many grows.
+   * An identity is never held back if the leader runs fewer than one in this many of its writes.
    */
-  private static final int DEAREST_RUN = 16;
-
-  /** A wide window loses one part in this many instead, so that a storm's first burst is short. */
-  private static final int DEAREST_PART = 16;
+  private static final int SELDOM = 16;
 
   /** A core thread that is busy for less than this part of its time makes nobody wait. */
   private static final int CALM_PERCENT = 65;
 
+  /** How busy an identity may keep it, if the leader runs half of its writes or more. */
+  private static final int STORM_PERCENT = 70;
+
   /** A write that spent this long at the leader stood in a line, for a key or for an executor. */
   private static final long LINE_NANOS = 20_000_000;
 
-  /** The window stays within this many times its use, or the next burst would be unbounded. */
+  /** Once there is a line it is kept this long, so that it neither grows nor runs dry. */
+  private static final long KEPT_LINE_NANOS = 30_000_000;
+
+  /** On a calm leader the window is this many times its use, which bounds the next burst. */
   private static final int BURST = 4;
 
   private static final int LEAST_BURST = 256;
@@ -43,50 +43,41 @@ public final class RaceWindow {
 
   private double size = Double.MAX_VALUE;
 
-  /**
-   * The share of its recent writes that the leader ran. Below one in sixteen, no window applies.
-   */
+  /** The share of its recent writes that the leader ran. */
   private double runShare;
 
-  /** How many of its writes it takes to keep the link to the leader busy, at its present rate. */
-  private double onTheWay;
-
-  /**
-   * Learns the identity's rate from one write, as FAST TCP does.
-   *
-   * @param among how many of its writes were unanswered when that one started
-   * @param roundTripNanos the least that an answer takes
-   * @param heldNanos how long the leader held it
-   */
-  public void measure(int among, long roundTripNanos, long heldNanos) {
-    double unqueued = (double) among * roundTripNanos / Math.max(1, roundTripNanos + heldNanos);
-    onTheWay = Math.max(unqueued, roundTripNanos / LEAST_PACE_NANOS);
-  }
-
   public boolean admits(int unanswered) {
-    return unanswered - onTheWay < size || runShare * DEAREST_RUN < 1;
+    return unanswered < size || runShare * SELDOM < 1;
   }
 
   /** Notes a write that cost the leader no run. */
   public void onPassed() {
-    size++;
     runShare -= runShare / SHARE_MEMORY;
   }
 
   /**
    * Notes a write that the leader ran.
    *
+   * @param among how many of the identity's writes were unanswered when it started
    * @param busyPercent how busy the leader's core thread was when it answered
    * @param heldNanos from when the leader was known to have the write until that answer
+   * @param roundTripNanos the least that any answer takes
    */
-  public void onRunByLeader(int unanswered, int busyPercent, long heldNanos) {
+  public void onRunByLeader(int among, int busyPercent, long heldNanos, long roundTripNanos) {
     runShare += (1 - runShare) / SHARE_MEMORY;
-    double crowding =
-        heldNanos > LINE_NANOS
-            ? 1
-            : Math.max(0, busyPercent - CALM_PERCENT) / (100.0 - CALM_PERCENT);
-    double ceiling = Math.max(LEAST_BURST, BURST * unanswered);
-    double opened = Math.min(size + 1, ceiling);
-    size = Math.max(LEAST, opened - crowding * Math.max(DEAREST_RUN, opened / DEAREST_PART));
+    double next = Math.max(LEAST_BURST, BURST * among);
+    if (heldNanos > LINE_NANOS) {
+      next = (double) among * (roundTripNanos + KEPT_LINE_NANOS) / (roundTripNanos + heldNanos);
+    }
+    if (busyPercent > CALM_PERCENT) {
+      // Squared, because only about half of the thread's work falls with the window.
+      next = Math.min(next, among * Math.pow(allowedPercent() / busyPercent, 2));
+    }
+    size = Math.max(Math.floor(next), LEAST + roundTripNanos / LEAST_PACE_NANOS);
+  }
+
+  /** Those who make the leader run the most are held back first. */
+  private double allowedPercent() {
+    return 100 - (100 - STORM_PERCENT) * Math.min(1, 2 * runShare);
   }
 }

@@ -376,8 +376,8 @@ final class InflightProposals {
     }
     if (ranAtLeader) {
       long heldNanos = contact.nowNanos() - offer.receivedNanos;
-      share.raceWindow.measure(write.unansweredAmong, leastRoundTrip.nanos(), heldNanos);
-      share.raceWindow.onRunByLeader(share.unanswered, message.busyPercent(), heldNanos);
+      share.raceWindow.onRunByLeader(
+          write.unansweredAmong, message.busyPercent(), heldNanos, leastRoundTrip.nanos());
     } else {
       share.raceWindow.onPassed();
     }
@@ -411,8 +411,8 @@ final class InflightProposals {
         long sampleNanos = Math.max(1, contact.nowNanos() - offer.sentNanos);
         roundTrip.measure(sampleNanos);
         pipeBytes =
-            leastRoundTrip.unqueued(offer.sentAmong, sampleNanos, contact.nowNanos())
-                + QUEUED_BYTES;
+            leastRoundTrip.nextLimit(
+                pipeBytes, QUEUED_BYTES, offer.sentAmong, sampleNanos, contact.nowNanos());
       }
       offer.doublings = 1; // Its answers may have to wait for reruns.
       offer.setDue();

@@ -200,7 +200,8 @@ final class WriteQueue {
   void committed(Submission write, long now) {
     long delayNanos = Math.max(1, now - write.startedNanos);
     write.share.allowance =
-        leastCommit.unqueued(write.startedAmong, delayNanos, now) + Share.QUEUED_WRITES;
+        leastCommit.nextLimit(
+            write.share.allowance, Share.QUEUED_WRITES, write.startedAmong, delayNanos, now);
   }
 
   /** Frees what a write holds until the leader answers it. */

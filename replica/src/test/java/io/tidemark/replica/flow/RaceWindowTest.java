@@ -11,11 +11,16 @@ class RaceWindowTest {
 
   private final RaceWindow window = new RaceWindow();
 
-  /** Gives many answers, of which the leader ran one in so many. */
+  /** As many as the window admits, of an identity that would like to have 500 unanswered. */
+  private int unanswered() {
+    return (int) IntStream.range(0, UNANSWERED).takeWhile(window::admits).count();
+  }
+
+  /** Gives many answers from a leader nearby, which ran one in so many of the writes. */
   private void answer(int oneIn, int busyPercent, long heldNanos) {
     for (int i = 1; i <= 10_000; i++) {
       if (i % oneIn == 0) {
-        window.onRunByLeader(UNANSWERED, busyPercent, heldNanos);
+        window.onRunByLeader(unanswered(), busyPercent, heldNanos, 0);
       } else {
         window.onPassed();
       }
@@ -52,7 +57,7 @@ class RaceWindowTest {
 
   @Test
   void aWideWindowClosesWithinAFewDozenRuns() {
-    IntStream.range(0, 60).forEach(_ -> window.onRunByLeader(UNANSWERED, 100, 0));
+    IntStream.range(0, 60).forEach(_ -> window.onRunByLeader(unanswered(), 100, 0, 0));
 
     assertThat(window.admits(10)).isFalse();
   }

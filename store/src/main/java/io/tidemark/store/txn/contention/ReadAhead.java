@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ReadAhead implements AutoCloseable {
   private static final int MOST_HELPERS = 3;
 
-  /** Waking a thread costs as much as several reads. */
-  private static final int KEYS_PER_HELPER = 32;
+  /** A short row is over before a helper wakes, and is a sign that no backlog needs one. */
+  private static final int KEYS_PER_HELPER = 64;
 
   private final Snapshot snapshot;
   private final AtomicInteger users = new AtomicInteger(1);
