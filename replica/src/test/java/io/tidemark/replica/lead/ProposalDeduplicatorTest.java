@@ -68,6 +68,22 @@ class ProposalDeduplicatorTest {
   }
 
   @Test
+  void aBankWithSixteenMebibytesOfUnsentResultsGetsNoRunUntilSomeLeave() {
+    ProposalDeduplicator.Answers later = deduplicator.admit(proposal(2, 1));
+    var north = later.backedUp(new Principal("north", Role.MEMBER));
+    var south = later.backedUp(new Principal("south", Role.MEMBER));
+
+    decide(1, "north", 256 + WINDOW, Limits.RESULT_BYTES);
+    send(0);
+    assertThat(north.getAsBoolean()).isTrue();
+    assertThat(south.getAsBoolean()).isFalse();
+
+    confirm();
+    send(0);
+    assertThat(north.getAsBoolean()).isFalse();
+  }
+
+  @Test
   void aQuestionRepeatsOnlyTheLargeResultsThatAreOverdue() {
     decide(1, "north", 2 * WINDOW, Limits.RESULT_BYTES);
     send(0);

@@ -1,6 +1,5 @@
 package io.tidemark.replica.propose;
 
-
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;

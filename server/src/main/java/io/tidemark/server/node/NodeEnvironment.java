@@ -22,6 +22,7 @@ import io.tidemark.server.peer.ConsensusLanes;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
+import io.tidemark.store.os.Scheduler;
 import io.tidemark.wire.v1.Peer;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -106,7 +107,16 @@ final class NodeEnvironment implements Environment, AutoCloseable {
             threads("read-ahead-", onFailure),
             new ThreadPoolExecutor.DiscardPolicy());
     logReads = Executors.newFixedThreadPool(LOG_READ_THREADS, threads("log-reader-", onFailure));
-    reruns = newRerunPool(threads("rerun-", onFailure));
+    // Writers of the reserved keys wait for a rerun, so it must not wait for a processor.
+    ThreadFactory rerunThreads = threads("rerun-", onFailure);
+    reruns =
+        newRerunPool(
+            work ->
+                rerunThreads.newThread(
+                    () -> {
+                      Scheduler.takeShortTurns();
+                      work.run();
+                    }));
     readIndexes =
         peers.open(
             Topic.READ_INDEX,
