@@ -28,7 +28,7 @@ public final class RaceWindow {
   private static final int STORM_PERCENT = 70;
 
   /** A write that spent this long at the leader stood in a line, for a key or for an executor. */
-  private static final long LINE_NANOS = 20_000_000;
+  private static final double LINE_NANOS = 20_000_000;
 
   /** Once there is a line it is kept this long, so that it neither grows nor runs dry. */
   private static final long KEPT_LINE_NANOS = 30_000_000;
@@ -65,10 +65,11 @@ public final class RaceWindow {
    */
   public void onRunByLeader(int among, int busyPercent, long heldNanos, long roundTripNanos) {
     runShare += (1 - runShare) / SHARE_MEMORY;
-    double next = Math.max(LEAST_BURST, BURST * among);
-    if (heldNanos > LINE_NANOS) {
-      next = (double) among * (roundTripNanos + KEPT_LINE_NANOS) / (roundTripNanos + heldNanos);
-    }
+    double burst = Math.max(LEAST_BURST, BURST * among);
+    double keepsLine =
+        among * (roundTripNanos + KEPT_LINE_NANOS) / Math.max(1.0, roundTripNanos + heldNanos);
+    // Room for a burst fades as a line forms, or the window would swing between the two.
+    double next = Math.min(burst, keepsLine + burst * Math.max(0, 1 - heldNanos / LINE_NANOS));
     if (busyPercent > CALM_PERCENT) {
       // Squared, because only about half of the thread's work falls with the window.
       next = Math.min(next, among * Math.pow(allowedPercent() / busyPercent, 2));

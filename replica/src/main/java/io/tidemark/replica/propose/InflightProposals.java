@@ -66,7 +66,11 @@ final class InflightProposals {
   private static final TidemarkException UNANSWERED =
       TidemarkException.unavailable("the leader did not answer");
 
-  /** Sends the calls of a procedure that mostly loses straight to the leader. Being measured. */
+  /**
+   * Sends the calls of a procedure that mostly loses straight to the leader. That spares a follower
+   * half of its runs' time, but is off because it costs the leader 1.6 runs a call in place of 1.1.
+   * Turn it on if followers are the limit (journal/far-contention.md).
+   */
   private static final boolean STRAIGHT = Boolean.getBoolean("tidemark.straight");
 
   private final LossRates lossRates = new LossRates();
