@@ -2,7 +2,7 @@
 
 **Decided:** the leader says how busy its core thread is, and an identity whose writes it has to run is held back, at its own node, before a queue forms. Executors are shared by time.
 **Still holds:** yes. Other keys' p99 wait is 1.24 to 1.27 times the usual, which just misses the aim of 1.2.
-**Superseded by:** nothing.
+**Superseded by:** [contention over long links](far-contention.md), for how the window opens and closes. The figures here are from before that.
 
 ## The problem
 

@@ -44,3 +44,12 @@ milliseconds that are the emulator's.
 The cost is by the message (25 µs), not by the byte. Waking the loops only every quarter of a
 millisecond should roughly halve it, and was left undone: it would save about one core of 32, and it
 would hand the nodes their input in tidier batches than a real network does.
+
+## No proxy within a region
+
+A link between two nodes of one region adds nothing, and had a proxy only so that a drill can cut it. `bench` cuts none, so there those nodes now dial each other.
+That takes two proxied hops off the path of every eastern write. Its gain was not measured by itself.
+
+Before it, seven nodes at 20,000 writes a second on 16 cores gave these µs a write in the driver, in one run: the client library 51, the emulator 32 and the generator 9.5.
+The generator had been charged with the library's 4.2 µs on its threads. A profile found Java code in under a twentieth of the emulator's time, so the rest is the kernel's: two wake-ups, a read and a write for each message.
+Only fewer messages or fewer wake-ups can cut that. Neither the loop nor the generator was changed.

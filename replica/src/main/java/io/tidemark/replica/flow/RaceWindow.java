@@ -67,7 +67,9 @@ public final class RaceWindow {
     runShare += (1 - runShare) / SHARE_MEMORY;
     double burst = Math.max(LEAST_BURST, BURST * among);
     double keepsLine =
-        among * (roundTripNanos + KEPT_LINE_NANOS) / Math.max(1.0, roundTripNanos + heldNanos);
+        (double) among
+            * (roundTripNanos + KEPT_LINE_NANOS)
+            / Math.max(1, roundTripNanos + heldNanos);
     // Room for a burst fades as a line forms, or the window would swing between the two.
     double next = Math.min(burst, keepsLine + burst * Math.max(0, 1 - heldNanos / LINE_NANOS));
     if (busyPercent > CALM_PERCENT) {
