@@ -1,4 +1,5 @@
 package io.tidemark.lab.bench;
+import io.tidemark.lab.size.AgeCommand;
 
 import io.tidemark.admin.Verb;
 import io.tidemark.lab.load.ExampleApplication;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       Bulk.class,
       Kv.class,
       SizeCommand.class,
+AgeCommand.class,
       Wide.class,
       PostgresCommand.class,
       PlotCommand.class
