@@ -77,6 +77,9 @@ final class Drain implements AutoCloseable {
   boolean readPriors(ReadState before, long mostBytes) {
     long bytesLeft = mostBytes;
     for (TableWrites table : tablesWithHistory()) {
+      if (table.column() == Column.LARGE) {
+        takeCachedPriors(table, before, bytesLeft);
+      }
       List<Integer> keys = table.keysWithUnknownPriors();
       for (int done = 0; done < keys.size() && table.replacedBytes() <= bytesLeft; ) {
         for (Versioned prior : readSome(table, keys.subList(done, keys.size()), before)) {
@@ -145,6 +148,18 @@ final class Drain implements AutoCloseable {
   @Override
   public void close() {
     priors.close();
+  }
+
+  /** Handing a read to another thread costs more than taking a value from the cache. */
+  private void takeCachedPriors(TableWrites table, ReadState before, long mostBytes) {
+    for (int key = 0; key < table.keyCount() && table.replacedBytes() <= mostBytes; key++) {
+      if (table.isPriorUnknown(key)) {
+        Versioned prior = large.get(table.copyKey(key), table.hash(key), before.position().seqno());
+        if (prior != null) {
+          table.setPrior(key, prior);
+        }
+      }
+    }
   }
 
   private List<TableWrites> tablesWithHistory() {
