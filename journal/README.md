@@ -27,7 +27,11 @@ independent testers are given.
 | [Replaced values](replaced-values.md) | An undo run that outgrows memory goes straight to files |
 | [Deleted rows](deleted-rows.md) | Scans jump the gaps that they have crossed, and the engine makes the compactions that RocksDB would not |
 | [The engine's shortcuts](engine-shortcuts.md) | Each was measured by itself; merges use offset-value codes, and files carry checksums |
-| [Sorted layers](sorted-layers.md) | Drained rows stay sorted in memory, and a flush merges them straight into table files |
+| [Sorted layers](sorted-layers.md) | Drained rows stay in layers in memory, and a flush writes them straight into table files |
+| [One sort for each flush](one-sort.md) | The drain groups writes by hash, and the flush sorts rows and history together; why that gained little |
+| [The record, written once](record-written-once.md) | Files of the leader's packed bytes were not built, since the whole record costs 1.4 µs |
+| [A cache of large values](large-value-cache.md) | The drain writes large values through a cache by key, and finds there the ones that writes replace |
+| [Reads of an old store](aged-store.md) | Filters of owners for groups of segments, and merges of undated request IDs by slices |
 | [Stalls on one disk](disk-stalls.md) | The log writes its backlog in one request, and the engine paces its writes and deletes |
 | [Cold data](cold-data.md) | A node sizes itself from the memory that it is allowed, page cache included |
 | [Bytes shipped](bytes-shipped.md) | Absolute values under small keys, rather than whole records or patches |

@@ -2,7 +2,7 @@
 
 **Decided:** drained rows stay sorted in memory, and a flush merges them straight into table files.
 **Still holds:** for the state.
-**Superseded by:** [the record](periods.md), for payments and request IDs.
+**Superseded by:** [the record](periods.md), for payments and request IDs, and [one sort for each flush](one-sort.md), for when rows are sorted.
 
 **Problem.** At 90,000 a second on 8-core machines, every replica spent about 16 µs a transaction
 after its commit, and the drain's falling behind was what ended a run.

@@ -34,7 +34,8 @@ class RacingReadersTest {
       write(rig, 3 * KEYS);
       List<Future<?>> readers =
           IntStream.range(0, 3)
-              .<Future<?>>mapToObj(seed -> threads.submit(() -> read(rig.engine, new Random(seed), done)))
+              .<Future<?>>mapToObj(
+                  seed -> threads.submit(() -> read(rig.engine, new Random(seed), done)))
               .toList();
       try {
         for (int flush = 0; flush < 40; flush++) {

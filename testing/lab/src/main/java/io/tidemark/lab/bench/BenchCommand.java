@@ -1,9 +1,9 @@
 package io.tidemark.lab.bench;
-import io.tidemark.lab.size.AgeCommand;
 
 import io.tidemark.admin.Verb;
 import io.tidemark.lab.load.ExampleApplication;
 import io.tidemark.lab.peer.PostgresCommand;
+import io.tidemark.lab.size.AgeCommand;
 import io.tidemark.lab.size.SizeCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +34,7 @@ import picocli.CommandLine.ScopeType;
       Bulk.class,
       Kv.class,
       SizeCommand.class,
-AgeCommand.class,
+      AgeCommand.class,
       Wide.class,
       PostgresCommand.class,
       PlotCommand.class

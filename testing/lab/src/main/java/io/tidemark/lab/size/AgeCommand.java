@@ -34,9 +34,7 @@ public final class AgeCommand implements Callable<Integer> {
   @Option(names = "--days", description = "The store's final age (${DEFAULT-VALUE}).")
   private int days = 30;
 
-  @Option(
-      names = "--segments-per-day",
-      description = "A busy node makes 8,640 (${DEFAULT-VALUE}).")
+  @Option(names = "--segments-per-day", description = "A busy node makes 8,640 (${DEFAULT-VALUE}).")
   private int segmentsPerDay = 60;
 
   @Option(

@@ -1,8 +1,7 @@
 package io.tidemark.lab.size;
-import java.lang.management.ManagementFactory;
-import io.tidemark.api.Json;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
 import io.tidemark.api.RequestId;
@@ -26,6 +25,7 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.window.Span;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +66,11 @@ final class AgedStore implements AutoCloseable {
   private long firstDaysPayments;
 
   AgedStore(
-      Path folder, EngineOptions options, int paymentsPerSegment, long seed, Violations violations) {
+      Path folder,
+      EngineOptions options,
+      int paymentsPerSegment,
+      long seed,
+      Violations violations) {
     this.folder = folder;
     this.options = options;
     this.paymentsPerSegment = paymentsPerSegment;
@@ -87,12 +91,16 @@ final class AgedStore implements AutoCloseable {
   Map<String, Double> costs() throws IOException {
     Map<String, Double> costs = new LinkedHashMap<>();
     costs.put("write_cpu_us", writeMicros());
-    costs.put("oldest_page_us", micros(100, () -> readPage(random.nextLong(firstDaysPayments / 2))));
+    costs.put(
+        "oldest_page_us", micros(100, () -> readPage(random.nextLong(firstDaysPayments / 2))));
     costs.put("quiet_owner_us", micros(200, this::readQuietOwner));
     costs.put("empty_poll_us", micros(2000, () -> readPage(head())));
     costs.put("old_payment_us", micros(2000, this::getOldPayment));
-    costs.put("old_request_id_us", micros(2000, () -> lookUp(1 + random.nextLong(firstDaysPayments))));
-    costs.put("new_request_id_us", micros(20_000, () -> lookUp(random.nextLong(head() + 1, Long.MAX_VALUE))));
+    costs.put(
+        "old_request_id_us", micros(2000, () -> lookUp(1 + random.nextLong(firstDaysPayments))));
+    costs.put(
+        "new_request_id_us",
+        micros(20_000, () -> lookUp(random.nextLong(head() + 1, Long.MAX_VALUE))));
     costs.put("restart_us", micros(1, this::restart));
     return costs;
   }
@@ -109,7 +117,8 @@ final class AgedStore implements AutoCloseable {
     writer.begin(1, first, 0);
     for (long seqno = first; seqno < first + paymentsPerSegment; seqno++) {
       var payer = new Principal(payerOf(seqno), Role.MEMBER);
-      writer.describe(new Envelope(0, payer, "", idOf(seqno), seqno), Verdict.RETURNED, Bytes.EMPTY);
+      writer.describe(
+          new Envelope(0, payer, "", idOf(seqno), seqno), Verdict.RETURNED, Bytes.EMPTY);
       writer.insert(keyOf(seqno), valueOf(seqno));
       if (seqno == 1) {
         writer.insert(PAYMENTS.key(RecordKey.of(QUIET, seqno, 1)), valueOf(seqno));
@@ -169,7 +178,8 @@ final class AgedStore implements AutoCloseable {
   private void getOldPayment() {
     long seqno = 1 + random.nextLong(firstDaysPayments);
     try (View view = engine.view()) {
-      require(new Versioned(1, seqno, valueOf(seqno)).equals(view.get(keyOf(seqno))), "payment", seqno);
+      require(
+          new Versioned(1, seqno, valueOf(seqno)).equals(view.get(keyOf(seqno))), "payment", seqno);
     }
   }
 

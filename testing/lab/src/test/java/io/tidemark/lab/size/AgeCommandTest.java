@@ -17,7 +17,12 @@ class AgeCommandTest {
     int exit =
         new CommandLine(new AgeCommand())
             .setOut(new PrintWriter(out))
-            .execute("--days=3", "--segments-per-day=5", "--payments-per-segment=1800", "--json", "--dir=" + folder);
+            .execute(
+                "--days=3",
+                "--segments-per-day=5",
+                "--payments-per-segment=1800",
+                "--json",
+                "--dir=" + folder);
 
     assertThat(exit).isZero();
     assertThat(out.toString()).contains("\"violations\":0", "\"worst_cost_ratio\":");
