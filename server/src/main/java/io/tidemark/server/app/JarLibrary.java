@@ -13,6 +13,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.disk.FileDisk;
@@ -69,6 +70,7 @@ public final class JarLibrary implements Library {
       List<Procedure<?>> procedures,
       List<Sweep> sweeps,
       List<EventType> events,
+      @Nullable RecordIndexer recordIndexer,
       Application code)
       implements Application {
     @Override
@@ -258,6 +260,7 @@ public final class JarLibrary implements Library {
                     List.copyOf(each.procedures()),
                     List.copyOf(each.sweeps()),
                     List.copyOf(each.events()),
+                    each.recordIndexer(),
                     each))
         .toList();
   }

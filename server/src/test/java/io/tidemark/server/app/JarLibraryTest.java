@@ -13,6 +13,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -55,6 +56,21 @@ class JarLibraryTest {
     @Override
     public void total(Table table, Row row, ObjLongConsumer<String> totals) {
       totals.accept("sold", row.value().asLong());
+    }
+
+    @Override
+    public RecordIndexer recordIndexer() {
+      return new RecordIndexer() {
+        @Override
+        public int version() {
+          return 3;
+        }
+
+        @Override
+        public void index(Table table, Bytes key, Bytes value, Postings postings) {
+          postings.list(value, 1);
+        }
+      };
     }
   }
 
@@ -166,6 +182,14 @@ class JarLibraryTest {
     shop.total(Table.of("sales", Table.Layout.RECORD), sale, totals::put);
 
     assertThat(totals).isEqualTo(Map.of("sold", 7L));
+  }
+
+  @Test
+  void anApplicationFromAJarKeepsTheIndexerOfItsRecord() throws IOException {
+    JarLibrary library = start(shop(""));
+    Application shop = library.find("shop", listed(library)).parts().getFirst();
+
+    assertThat(shop.recordIndexer()).isNotNull().returns(3, RecordIndexer::version);
   }
 
   @Test

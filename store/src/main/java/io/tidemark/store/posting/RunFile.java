@@ -3,6 +3,7 @@ package io.tidemark.store.posting;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.FormatException;
+import io.tidemark.store.data.Halving;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -181,16 +182,7 @@ final class RunFile implements PostingRun, AutoCloseable {
 
   /** The first number in a range for which a rising test holds, or else the range's end. */
   private static int firstWhere(int from, int to, IntPredicate test) {
-    int low = from;
-    for (int high = to; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (test.test(middle)) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+    return from + Halving.firstMatch(to - from, offset -> test.test(from + offset));
   }
 
   /** Searches the fences, and keeps the page of them that it read last. */
