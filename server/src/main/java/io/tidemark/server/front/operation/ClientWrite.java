@@ -105,6 +105,9 @@ final class ClientWrite implements Write, Runnable {
   public void settled(Outcome.Applied outcome, TxStatus finalStatus) {
     settled = outcome;
     status = finalStatus;
+    if (finalStatus == TxStatus.INVALID) {
+      tally.invalidReplies().found(outcome.id().term());
+    }
     handOver(outcome, this);
   }
 
@@ -152,6 +155,9 @@ final class ClientWrite implements Write, Runnable {
   private void finish(Outcome.Applied outcome) {
     release();
     call.tellSettled(outcome, status);
+    if (status == TxStatus.INVALID) {
+      tally.invalidReplies().told(outcome.id().term());
+    }
   }
 
   private void fail(TidemarkException error) {

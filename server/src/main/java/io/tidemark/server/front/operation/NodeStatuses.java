@@ -284,6 +284,8 @@ public final class NodeStatuses {
         .setRollbacks(replica.rollbacks())
         .setLastRollbackVersions(replica.lastRollbackVersions())
         .setLastRollbackMicros(TimeUnit.NANOSECONDS.toMicros(replica.lastRollbackNanos()))
+        .setLastInvalidWrites(tally.invalidReplies().count())
+        .setLastInvalidMicros(TimeUnit.NANOSECONDS.toMicros(tally.invalidReplies().nanos()))
         .setWritesAdmitted(tally.admitted())
         .setWritesShed(tally.failures(ErrorCode.OVERLOADED))
         .setConflicts(tally.failures(ErrorCode.CONFLICT))

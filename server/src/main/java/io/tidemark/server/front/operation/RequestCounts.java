@@ -21,6 +21,7 @@ public final class RequestCounts {
   private final Map<ErrorCode, Counter> failures = new EnumMap<>(ErrorCode.class);
   private final Counter admitted;
   private final IdentityCounts identities = new IdentityCounts();
+  private final InvalidReplies invalidReplies = new InvalidReplies(System::nanoTime);
   private final ClientExpiries expiries;
 
   public RequestCounts(MeterRegistry registry) {
@@ -77,6 +78,10 @@ public final class RequestCounts {
 
   IdentityCounts identities() {
     return identities;
+  }
+
+  InvalidReplies invalidReplies() {
+    return invalidReplies;
   }
 
   long admitted() {

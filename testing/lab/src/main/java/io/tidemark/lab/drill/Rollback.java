@@ -38,11 +38,18 @@ final class Rollback {
   private static final int MOST_STARVED_ROUNDS = 10;
   private static final String STARVED = "rounds_starved";
 
-  private record Outcome(long versions, double millis, double healedToRightMillis) {
+  private record Outcome(
+      long versions,
+      double millis,
+      long toldInvalid,
+      double toldMillis,
+      double healedToRightMillis) {
     void describe(ObjectNode figures) {
       figures
           .put("rolled_back_versions", versions)
           .put("rollback_ms", Figures.rounded(millis))
+          .put("told_invalid", toldInvalid)
+          .put("rollback_to_last_told_ms", Figures.rounded(toldMillis))
           .put("healed_to_right_answer_ms", Figures.rounded(healedToRightMillis));
     }
   }
@@ -64,6 +71,8 @@ final class Rollback {
     new Outcome(
             Math.min(alive.versions(), dead.versions()),
             Math.max(alive.millis(), dead.millis()),
+            Math.max(alive.toldInvalid(), dead.toldInvalid()),
+            Math.max(alive.toldMillis(), dead.toldMillis()),
             Math.max(alive.healedToRightMillis(), dead.healedToRightMillis()))
         .describe(stage.trial.figures());
     alive.describe(stage.trial.figures().putObject("leader_alive"));
@@ -78,13 +87,16 @@ final class Rollback {
   private static Outcome deposeDeepEnough(Stage stage, boolean kill) throws IOException {
     long depth = stage.settings.depth();
     double millis = 0;
+    double toldMillis = 0;
     double healedMillis = 0;
     for (int round = 1; ; round++) {
       Outcome outcome = depose(stage, kill, depth + depth * round * round / 10);
       millis = Math.max(millis, outcome.millis());
+      toldMillis = Math.max(toldMillis, outcome.toldMillis());
       healedMillis = Math.max(healedMillis, outcome.healedToRightMillis());
       if (outcome.versions() >= depth) {
-        return new Outcome(outcome.versions(), millis, healedMillis);
+        return new Outcome(
+            outcome.versions(), millis, outcome.toldInvalid(), toldMillis, healedMillis);
       }
       String shortfall = "only " + outcome.versions() + " versions of " + depth + " were undone";
       if (round == MOST_ROUNDS) {
@@ -143,6 +155,12 @@ final class Rollback {
     return new Outcome(
         undone.stream().mapToLong(Counters::getLastRollbackVersions).max().orElse(0),
         undone.stream().mapToLong(Counters::getLastRollbackMicros).max().orElse(0) / 1e3,
+        undone.stream().mapToLong(Counters::getLastInvalidWrites).sum(),
+        undone.stream()
+                .mapToLong(c -> c.getLastRollbackMicros() + c.getLastInvalidMicros())
+                .max()
+                .orElse(0)
+            / 1e3,
         healedToRightMillis);
   }
 
