@@ -7,6 +7,7 @@ import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.flat.FlatRun;
+import io.tidemark.store.txn.flat.RunBytes;
 import io.tidemark.store.txn.request.RequestRecord;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.Span;
@@ -79,7 +80,7 @@ public final class Prepared<T> {
 
   public final long runNanos;
 
-  private final byte[] flat;
+  private final RunBytes flat;
   private final int keys;
 
   Prepared(
@@ -87,7 +88,7 @@ public final class Prepared<T> {
       Snapshot snapshot,
       Ending ending,
       ReadWriteSet readWriteSet,
-      byte[] flat,
+      RunBytes flat,
       long runNanos) {
     this.attempt = attempt;
     this.ending = ending;
@@ -105,7 +106,7 @@ public final class Prepared<T> {
   }
 
   /** Another replica's run, on a version that this lineage holds. */
-  Prepared(Attempt<T> attempt, Lineage lineage, Ending ending, FlatRun run, byte[] flat) {
+  Prepared(Attempt<T> attempt, Lineage lineage, Ending ending, FlatRun run, RunBytes flat) {
     this.attempt = attempt;
     this.ending = ending;
     this.lineage = lineage;
@@ -127,8 +128,8 @@ public final class Prepared<T> {
     return ending.result();
   }
 
-  /** What it read and would write, for {@link FlatRun#open}. Do not change them. */
-  public byte[] flat() {
+  /** What it read and would write, for {@link FlatRun#open}. */
+  public RunBytes flat() {
     return flat;
   }
 
@@ -139,7 +140,7 @@ public final class Prepared<T> {
 
   /** About the heap that the run's keys, values and result take. */
   public long bytes() {
-    return (long) flat.length + (result() instanceof Result.Returned(var json) ? json.length() : 0);
+    return flat.size() + (result() instanceof Result.Returned(var json) ? json.length() : 0);
   }
 
   public boolean isClientTransaction() {

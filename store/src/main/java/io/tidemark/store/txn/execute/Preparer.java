@@ -27,6 +27,7 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Prepared.Ending;
 import io.tidemark.store.txn.flat.FlatRun;
+import io.tidemark.store.txn.flat.RunBytes;
 import io.tidemark.store.txn.flat.RunHeader;
 import io.tidemark.store.txn.flat.RunWriter;
 import io.tidemark.store.txn.request.EarlierAttempt;
@@ -180,7 +181,7 @@ public final class Preparer {
     var attempt =
         new Attempt<>(this, request, tokens.apply(envelope.caller(), result), wallMillis());
     var ending = new Ending.Ran(result, RequestRecord.shipped(envelope));
-    return new Prepared<>(attempt, lineage, ending, run, flat);
+    return new Prepared<>(attempt, lineage, ending, run, new RunBytes(flat));
   }
 
   /**
@@ -286,10 +287,9 @@ public final class Preparer {
   private <T> Prepared<T> prepared(
       Attempt<T> attempt, TransactionContext context, Snapshot snapshot, Ending ending) {
     ReadWriteSet readWriteSet = context.readWriteSet();
-    var flat = new ByteWriter(readWriteSet.flatBytes());
-    RunWriter.putLocal(headerOf(attempt, context, snapshot, ending), readWriteSet.accesses(), flat);
-    return new Prepared<>(
-        attempt, snapshot, ending, readWriteSet, flat.toArray(), context.runNanos());
+    RunBytes flat =
+        RunWriter.local(headerOf(attempt, context, snapshot, ending), readWriteSet.accesses());
+    return new Prepared<>(attempt, snapshot, ending, readWriteSet, flat, context.runNanos());
   }
 
   /** Returns false, and appends nothing, if the run would be of no use to the leader. */

@@ -118,11 +118,6 @@ final class ReadWriteSet implements StoredReader {
     asked.clear();
   }
 
-  /** About how many bytes the run's flat form takes. */
-  int flatBytes() {
-    return (int) (256 + 64L * accesses.size() + bytesWritten + Math.min(bytesRead, KEPT_BYTES));
-  }
-
   /** Keeps only what the run read. */
   void dropWrites() {
     accesses.forEach(KeyAccess::dropWrites);
@@ -322,6 +317,9 @@ final class ReadWriteSet implements StoredReader {
 
   /** Looks up the keys that the run has only written, many at once so that their waits overlap. */
   void fetchDeferred() {
+    if (deferred.size() == 1) {
+      fetch(deferred.removeFirst());
+    }
     deferred.removeIf(access -> access.isFetched);
     for (int from = 0; from < deferred.size(); from += FETCH_BATCH) {
       var keys = new StoredKey[Math.min(FETCH_BATCH, deferred.size() - from)];

@@ -170,13 +170,15 @@ public final class FlatKey {
   }
 
   /** Reads the run's next key. */
-  void read(ByteReader in, ByteSlice arguments) {
+  void read(ByteReader in, ByteSlice arguments, List<byte[]> attached) {
     flags = (int) in.getNumber();
     in.getSized(key);
     isAppended = Stamp.isUnsequenced(key);
     hash = isAppended ? 0 : StoredKey.hash(key);
     wasWrittenSince = false;
-    if (has(RunFormat.PUT)) {
+    if (has(RunFormat.VALUE_ATTACHED)) {
+      getAttached(in, attached, value);
+    } else if (has(RunFormat.PUT)) {
       Delta.get(in, arguments, value);
     } else {
       value.setAbsent();
@@ -187,7 +189,11 @@ public final class FlatKey {
             : KeyAccess.UNDATED;
     if (has(RunFormat.FOUND)) {
       prior.setVersion(in.getNumber(), in.getNumber());
-      Delta.get(in, value, prior);
+      if (has(RunFormat.FETCHED_ATTACHED)) {
+        getAttached(in, attached, prior);
+      } else {
+        Delta.get(in, value, prior);
+      }
     } else {
       prior.setAbsent();
     }
@@ -209,6 +215,11 @@ public final class FlatKey {
     value.setAbsent();
     prior.setAbsent();
     seen.setAbsent();
+  }
+
+  private static void getAttached(ByteReader in, List<byte[]> attached, ByteSlice into) {
+    byte[] bytes = attached.get(in.getInt(attached.size() - 1));
+    into.set(bytes, 0, bytes.length);
   }
 
   private void readAdds(ByteReader in) {

@@ -13,6 +13,7 @@ import io.tidemark.store.txn.Request;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,9 @@ public final class FlatRun {
 
   /** Reads a run that this process made. */
   @CanIgnoreReturnValue
-  public FlatRun open(byte[] run) {
-    var _ = start(run, 0, run.length);
-    read();
+  public FlatRun open(RunBytes run) {
+    var _ = start(run.flat(), 0, run.flat().length);
+    read(run.attached());
     return this;
   }
 
@@ -59,7 +60,7 @@ public final class FlatRun {
       if (start(array, offset, length) != code) {
         return false;
       }
-      read();
+      read(List.of());
       return isTransaction() && in.remaining() == 0;
     } catch (FormatException | IndexOutOfBoundsException malformed) {
       return false;
@@ -214,7 +215,7 @@ public final class FlatRun {
     return in.reset(array, offset, length).getNumber();
   }
 
-  private void read() {
+  private void read(List<byte[]> attached) {
     term = in.getNumber();
     seqno = in.getNumber();
     envelope.millis = in.getNumber();
@@ -235,7 +236,7 @@ public final class FlatRun {
     }
     usedKeys = Math.max(usedKeys, count);
     for (int i = 0; i < count; i++) {
-      keys[i].read(in, arguments);
+      keys[i].read(in, arguments, attached);
     }
     keyCount = count;
   }

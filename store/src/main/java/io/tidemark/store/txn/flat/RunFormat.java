@@ -15,7 +15,8 @@ package io.tidemark.store.txn.flat;
  * </pre>
  *
  * <p>A rewrite of a large value crosses a link about once, and not three times. The value is a
- * {@link Delta} from the call's arguments, and the fetched value one from that.
+ * {@link Delta} from the call's arguments, and the fetched value one from that. In a run that
+ * crosses no link, a long value is only an index into {@link RunBytes#attached}.
  *
  * <p>The code identifies the program that made the run, and so this format too. Nothing after it is
  * read unless it matches, so the format may change with any build. A key's hash is not sent, since
@@ -47,6 +48,8 @@ final class RunFormat {
   static final int PREDICTED = 1 << 8;
 
   static final int PREDICTED_ABSENT = 1 << 9;
+  static final int VALUE_ATTACHED = 1 << 10;
+  static final int FETCHED_ATTACHED = 1 << 11;
 
   // The limits of a key's adds, which are all its bounds together. The bounds themselves follow
   // only

@@ -9,6 +9,7 @@ import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,9 @@ public final class RunWriter {
   /** A bound that is among the last so many distinct ones is not spelt out again. */
   private static final int RECENT_BOUNDS = 4;
 
+  /** In a run for this process, a value of this length is attached rather than copied. */
+  private static final int SHORTEST_ATTACHED = 64;
+
   private static final byte[] NOTHING = new byte[0];
 
   private final ByteWriter out;
@@ -32,6 +36,7 @@ public final class RunWriter {
   private final boolean isShipped;
   private final @Nullable Bound[] recentBounds = new Bound[RECENT_BOUNDS];
   private final int[] recentBoundOffsets = new int[RECENT_BOUNDS];
+  private final List<byte[]> attached = new ArrayList<>();
   private int bounds;
 
   private RunWriter(ByteWriter out, boolean isShipped) {
@@ -40,14 +45,17 @@ public final class RunWriter {
     this.isShipped = isShipped;
   }
 
-  /** Appends a run for the sequencer of this process. */
-  public static void putLocal(RunHeader header, List<KeyAccess> accesses, ByteWriter out) {
+  /** Encodes a run for the sequencer of this process. */
+  public static RunBytes local(RunHeader header, List<KeyAccess> accesses) {
+    int usualBytes = header.requestKey() == null ? 64 : 160;
+    var out = new ByteWriter(usualBytes + header.body().length() + 72 * accesses.size());
     var writer = new RunWriter(out, false);
     writer.putHeader(header, null);
     out.putNumber(accesses.size());
     for (int i = 0; i < accesses.size(); i++) {
       writer.putKey(accesses.get(i), NOTHING);
     }
+    return new RunBytes(out.array(), writer.attached);
   }
 
   /**
@@ -113,7 +121,7 @@ public final class RunWriter {
     out.putNumber(flags);
     put(access.key.bytes());
     if (access.value != null) {
-      Delta.put(access.value, arguments, out);
+      putValue(access.value, arguments);
     }
     if (access.dateOffset != KeyAccess.UNDATED) {
       out.putNumber(access.dateOffset);
@@ -130,6 +138,19 @@ public final class RunWriter {
     if (access.hasAdd()) {
       putAdds(access.delta(), access.bounds());
     }
+  }
+
+  private void putValue(byte[] value, byte[] source) {
+    if (isAttached(value)) {
+      out.putNumber(attached.size());
+      attached.add(value);
+    } else {
+      Delta.put(value, source, out);
+    }
+  }
+
+  private boolean isAttached(byte @Nullable [] value) {
+    return !isShipped && value != null && value.length >= SHORTEST_ATTACHED;
   }
 
   private void putAdds(long delta, List<Bound> all) {
@@ -163,7 +184,7 @@ public final class RunWriter {
   /** Returns false if the fetched value takes too much to be shipped. */
   private boolean putFetched(Versioned fetched, byte @Nullable [] value) {
     int valueStart = out.putNumber(fetched.term()).putNumber(fetched.seqno()).size();
-    Delta.put(fetched.value(), isShipped && value != null ? value : NOTHING, out);
+    putValue(fetched.value(), isShipped && value != null ? value : NOTHING);
     return !isShipped || out.size() - valueStart <= MOST_FETCHED_BYTES;
   }
 
@@ -181,17 +202,20 @@ public final class RunWriter {
     BoundCodec.put(bound, out);
   }
 
-  private static int flagsOf(KeyAccess access) {
+  private int flagsOf(KeyAccess access) {
     int flags =
         switch (access.dependence) {
           case NONE -> 0;
           case VALUE -> RunFormat.READS_VALUE;
           case VERSION -> RunFormat.READS_VERSION;
         };
-    if (!Arrays.equals(access.seen, access.fetched == null ? null : access.fetched.value())) {
+    byte[] fetched = access.fetched == null ? null : access.fetched.value();
+    if (!Arrays.equals(access.seen, fetched)) {
       flags |= access.seen == null ? RunFormat.PREDICTED_ABSENT : RunFormat.PREDICTED;
     }
     return flags
+        | (isAttached(access.value) ? RunFormat.VALUE_ATTACHED : 0)
+        | (isAttached(fetched) ? RunFormat.FETCHED_ATTACHED : 0)
         | (access.isFetched ? RunFormat.FETCHED : 0)
         | (access.fetched != null ? RunFormat.FOUND : 0)
         | (access.isSet ? RunFormat.SET : 0)

@@ -141,7 +141,15 @@ public final class Sequencer<T> {
 
   /** Takes the next transaction. Its outcome comes at a later {@link #flush}, or sooner. */
   public void submit(Prepared<T> prepared) {
-    submitAll(List.of(prepared));
+    if (closed || !prepared.ranges.isEmpty()) {
+      submitAll(List.of(prepared));
+      return;
+    }
+    // Its own thread has just read its keys, so nothing needs prefetching.
+    time.read(prepared.attempt.preparer.wallMillis());
+    Contender<T> contender = contenders.next();
+    contender.open(prepared);
+    sequence(contender, noRanges);
   }
 
   /** Like a {@link #submit} of each in turn, but cheaper. */

@@ -28,6 +28,7 @@ import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.txn.execute.WriteCodec;
 import io.tidemark.store.txn.flat.FlatRun;
+import io.tidemark.store.txn.flat.RunBytes;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -267,7 +268,9 @@ public final class Leader implements Sequencer.Output<Leader.Reply> {
     public void passed(int index, int count, long firstSeqno) {
       for (int i = 0; i < count; i++) {
         Reply reply = replies.get(index + i);
-        var run = new FlatRun().open(((Operation.Shipped) reply.request.operation()).run().array());
+        var run =
+            new FlatRun()
+                .open(new RunBytes(((Operation.Shipped) reply.request.operation()).run().array()));
         Result proposed = Result.of(run.verdict(), Bytes.wrap(run.body().toArray()));
         outcome(reply, new Outcome.Applied(new TxId(term, firstSeqno + i), proposed, false));
       }
