@@ -113,6 +113,11 @@ public final class Catalog implements Catalogs {
   }
 
   @Override
+  public Catalog knownAt(Snapshot snapshot) {
+    return this;
+  }
+
+  @Override
   public Catalog latest() {
     return this;
   }

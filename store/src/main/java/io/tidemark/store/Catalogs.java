@@ -15,6 +15,11 @@ public interface Catalogs {
   /** The catalog for transactions that run on the snapshot. */
   Catalog at(Snapshot snapshot);
 
+  /** The same if it is known without a read, and else null. */
+  default @Nullable Catalog knownAt(Snapshot snapshot) {
+    return null;
+  }
+
   /** The catalog at the head, which may yet be undone. */
   Catalog latest();
 

@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * a long read, open the same version again for each page.
  */
 public final class Snapshot implements Reader, StoredReader, SettingsCache.Source, AutoCloseable {
+  /** Most snapshots serve a run or two, and would gain nothing by {@link RecentReads}. */
+  private static final int BATCH_READS_BEFORE_CACHE = 3;
+
   private final View base;
   private final long baseSeqno;
   private final WindowView window;
@@ -54,6 +57,8 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile @Nullable Guard guard;
   private @Nullable RememberedReads remembered;
+  private @Nullable RecentReads recent;
+  private int batchReads;
 
   /** What an owner of the store adds for a reader that no server stands in front of. */
   public interface Guard {
@@ -233,7 +238,7 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   /** Like a {@link #read} of each key, with their waits for memory and for the disk overlapped. */
   public @Nullable Versioned[] readAll(StoredKey[] keys) {
     requireReadable();
-    @Nullable Versioned[] values = window.findAll(keys, baseSeqno, version.seqno());
+    @Nullable Versioned[] values = findAllInWindow(keys);
     int missed = 0;
     for (Versioned found : values) {
       missed += found == null ? 1 : 0;
@@ -265,8 +270,8 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   /** The same, with a reader of this snapshot for what is not in memory yet. */
   public @Nullable Versioned readSetting(StoredKey key, SettingsCache.Source stored) {
     requireReadable();
-    SettingsCache settings = window.settings();
-    return version.seqno() >= settings.since() ? settings.get(key, stored) : stored.read(key);
+    SettingsCache settings = settings();
+    return settings != null ? settings.get(key, stored) : stored.read(key);
   }
 
   @Override
@@ -276,10 +281,18 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
     }
   }
 
+  /**
+   * Snapshots that give the same one have the same settings. Null if a later write changed them.
+   */
+  public @Nullable SettingsCache settings() {
+    SettingsCache settings = window.settings();
+    return version.seqno() >= settings.since() ? settings : null;
+  }
+
   /** Whether this is a table of settings that is known to have no row. It reads nothing. */
   public boolean hasNoSettingsIn(Space table) {
-    SettingsCache settings = window.settings();
-    return version.seqno() >= settings.since() && settings.isKnownEmpty(table);
+    SettingsCache settings = settings();
+    return settings != null && settings.isKnownEmpty(table);
   }
 
   @Override
@@ -390,6 +403,25 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
 
   private static ScanRange rangeOf(Span span, Order order) {
     return new ScanRange(span.from().array(), span.to().array(), order == Order.REVERSE);
+  }
+
+  private @Nullable Versioned[] findAllInWindow(StoredKey[] keys) {
+    var values = new @Nullable Versioned[keys.length];
+    RecentReads known = recent;
+    for (int i = 0; known != null && i < keys.length; i++) {
+      values[i] = known.get(keys[i]);
+    }
+    window.findMissing(keys, values, baseSeqno, version.seqno());
+    for (int i = 0; known != null && i < keys.length; i++) {
+      Versioned found = values[i];
+      if (found != null) {
+        known.put(keys[i], found);
+      }
+    }
+    if (known == null && ++batchReads >= BATCH_READS_BEFORE_CACHE) {
+      recent = new RecentReads();
+    }
+    return values;
   }
 
   private @Nullable Versioned findInWindow(StoredKey key) {

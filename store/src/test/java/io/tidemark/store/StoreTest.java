@@ -8,11 +8,16 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowLimits;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class StoreTest {
@@ -50,6 +55,37 @@ class StoreTest {
     store.drain();
     assertThat(store.isFull()).isFalse();
     assertThat(store.window().view().floor()).isGreaterThan(70);
+  }
+
+  @Test
+  void readingManyKeysAgainAndAgainGivesEachSnapshotsOwnVersionsFromTheWindowAndTheEngine() {
+    var keys = new StoredKey[300];
+    Arrays.setAll(keys, i -> new StoredKey(Space.of(TABLE).key(Bytes.ofLong(i))));
+    var random = new Random(1);
+    List<Snapshot> snapshots = new ArrayList<>();
+    var writer = new BatchWriter();
+    for (long seqno = 1; seqno <= 900; seqno++) {
+      writer.begin(1, seqno, 0);
+      byte[] value = random.nextInt(5) == 0 ? null : Bytes.ofLong(seqno).array();
+      writer.write(keys[random.nextInt(keys.length)].bytes(), value);
+      writer.endTransaction();
+      store.apply(writer.seal());
+      if (seqno == 300) {
+        store.commit(store.head());
+        store.drain();
+      }
+      if (seqno % 100 == 0) {
+        snapshots.add(store.snapshot());
+      }
+    }
+
+    for (Snapshot snapshot : snapshots) {
+      Versioned[] oneByOne = Arrays.stream(keys).map(snapshot::read).toArray(Versioned[]::new);
+      for (int round = 0; round < 6; round++) {
+        assertThat(snapshot.readAll(keys)).containsExactly(oneByOne);
+      }
+      snapshot.close();
+    }
   }
 
   @Test

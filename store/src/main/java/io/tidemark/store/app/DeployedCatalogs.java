@@ -40,6 +40,9 @@ public final class DeployedCatalogs implements Catalogs {
   /** The state at the head, for as long as no setting is written or rolled back. */
   private record Head(SettingsCache settings, State state) {}
 
+  /** The catalog of every snapshot that has these settings. */
+  private record Found(SettingsCache settings, Catalog catalog) {}
+
   private final Store store;
   private final Library library;
   private final List<Application> builtIn;
@@ -48,6 +51,7 @@ public final class DeployedCatalogs implements Catalogs {
       Caffeine.newBuilder().maximumSize(8).executor(Runnable::run).build();
   private volatile @Nullable State lastUsed;
   private volatile @Nullable Head head;
+  private volatile @Nullable Found lastFound;
 
   /** The {@code builtIn} applications are part of the program, and have no versions. */
   public DeployedCatalogs(Store store, List<? extends Application> builtIn, Library library) {
@@ -60,7 +64,18 @@ public final class DeployedCatalogs implements Catalogs {
 
   @Override
   public Catalog at(Snapshot snapshot) {
-    return stateAt(snapshot).catalog();
+    Catalog catalog = stateAt(snapshot).catalog();
+    SettingsCache settings = snapshot.settings();
+    if (settings != null && knownAt(snapshot) == null) {
+      lastFound = new Found(settings, catalog);
+    }
+    return catalog;
+  }
+
+  @Override
+  public @Nullable Catalog knownAt(Snapshot snapshot) {
+    Found found = lastFound;
+    return found != null && found.settings().equals(snapshot.settings()) ? found.catalog() : null;
   }
 
   @Override

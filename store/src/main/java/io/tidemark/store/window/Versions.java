@@ -186,9 +186,9 @@ final class Versions {
   }
 
   private int countAbove(long seqno) {
-    int count = slices.length;
-    while (count > 0 && slices[count - 1].lastSeqno() <= seqno) {
-      count--;
+    int count = 0;
+    while (count < slices.length && slices[count].lastSeqno() > seqno) {
+      count++;
     }
     return count;
   }

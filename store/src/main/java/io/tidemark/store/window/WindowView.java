@@ -94,19 +94,25 @@ public final class WindowView {
     return versions.find(key, drained, 0, upTo);
   }
 
-  /** Like a {@link #find} of each key, with their waits for memory overlapped. */
-  public @Nullable Versioned[] findAll(StoredKey[] keys, long drained, long upTo) {
+  /**
+   * Like a {@link #find} of each key whose value is null so far, with the waits for memory
+   * overlapped.
+   */
+  public void findMissing(StoredKey[] keys, @Nullable Versioned[] values, long drained, long upTo) {
     // The last element takes what the prefetch returns, so that the compiler keeps its loads.
     int[] hashes = new int[keys.length + 1];
+    int missing = 0;
     for (int i = 0; i < keys.length; i++) {
-      hashes[i] = keys[i].hashCode();
+      if (values[i] == null) {
+        hashes[missing++] = keys[i].hashCode();
+      }
     }
-    hashes[keys.length] = versions.prefetch(hashes, keys.length, drained);
-    var found = new @Nullable Versioned[keys.length];
+    hashes[keys.length] = versions.prefetch(hashes, missing, drained);
     for (int i = 0; i < keys.length; i++) {
-      found[i] = find(keys[i], drained, upTo);
+      if (values[i] == null) {
+        values[i] = find(keys[i], drained, upTo);
+      }
     }
-    return found;
   }
 
   /**

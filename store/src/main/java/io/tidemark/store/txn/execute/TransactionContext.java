@@ -171,7 +171,8 @@ final class TransactionContext implements StoredTransaction {
   @Override
   public Catalog catalog() {
     if (catalog == null) {
-      catalog = reads.time(() -> catalogs.at(snapshot));
+      Catalog known = catalogs.knownAt(snapshot);
+      catalog = known != null ? known : reads.time(() -> catalogs.at(snapshot));
     }
     return catalog;
   }

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.txn.TransactionOptions;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,10 @@ public final class ReadTimer {
   private static final long IDLE = Long.MIN_VALUE;
 
   private final TransactionOptions options;
-  private volatile long readingSinceNanos = IDLE;
+
+  /** Written without a fence, which would cost as much as a read from memory. */
+  private final AtomicLong readingSinceNanos = new AtomicLong(IDLE);
+
   private volatile long stalledNanos;
 
   public ReadTimer(TransactionOptions options) {
@@ -29,7 +33,7 @@ public final class ReadTimer {
 
   /** The refusal of a run that is past its time limit. */
   public TidemarkException overdue(String what) {
-    long sinceNanos = readingSinceNanos;
+    long sinceNanos = readingSinceNanos.get();
     long stalled = stalledNanos + (sinceNanos == IDLE ? 0 : stallSince(sinceNanos));
     return stalled > options.timeLimit().toNanos() / 2
         ? TidemarkException.unavailable("this node's disk stalled under " + what)
@@ -42,7 +46,7 @@ public final class ReadTimer {
   public // Only the run's thread writes it.
   <V extends @Nullable Object> V time(Supplier<V> read) {
     long sinceNanos = options.nanoClock().getAsLong();
-    readingSinceNanos = sinceNanos;
+    readingSinceNanos.setRelease(sinceNanos);
     try {
       return read.get();
     } finally {
@@ -50,7 +54,7 @@ public final class ReadTimer {
       if (stall > 0) {
         stalledNanos += stall;
       }
-      readingSinceNanos = IDLE;
+      readingSinceNanos.setRelease(IDLE);
     }
   }
 
