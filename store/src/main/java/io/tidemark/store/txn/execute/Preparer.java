@@ -27,9 +27,9 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Prepared.Ending;
 import io.tidemark.store.txn.flat.FlatRun;
+import io.tidemark.store.txn.flat.FlatRunWriter;
 import io.tidemark.store.txn.flat.RunBytes;
 import io.tidemark.store.txn.flat.RunHeader;
-import io.tidemark.store.txn.flat.RunWriter;
 import io.tidemark.store.txn.request.EarlierAttempt;
 import io.tidemark.store.txn.request.RequestRecord;
 import io.tidemark.store.txn.request.UnfinishedUpgrade;
@@ -288,7 +288,7 @@ public final class Preparer {
       Attempt<T> attempt, TransactionContext context, Snapshot snapshot, Ending ending) {
     ReadWriteSet readWriteSet = context.readWriteSet();
     RunBytes flat =
-        RunWriter.local(headerOf(attempt, context, snapshot, ending), readWriteSet.accesses());
+        FlatRunWriter.local(headerOf(attempt, context, snapshot, ending), readWriteSet.accesses());
     return new Prepared<>(attempt, snapshot, ending, readWriteSet, flat, context.runNanos());
   }
 

@@ -13,9 +13,9 @@ import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.flat.BoundCodec;
+import io.tidemark.store.txn.flat.FlatRunWriter;
 import io.tidemark.store.txn.flat.KeyAccess;
 import io.tidemark.store.txn.flat.RunHeader;
-import io.tidemark.store.txn.flat.RunWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -71,7 +71,7 @@ public final class WriteCodec {
     int start = out.size();
     putSender(out, header.envelope().caller(), "", null, 0);
     int runStart = out.putByte(SHIPPED).beginSized();
-    if (!RunWriter.putShipped(header, call, accesses, out)) {
+    if (!FlatRunWriter.putShipped(header, call, accesses, out)) {
       out.truncate(start);
       return false;
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that one run of a transaction has to do with one key. It changes while the procedure runs,
- * and {@link RunWriter} then writes it down.
+ * and {@link FlatRunWriter} then writes it down.
  */
 public final class KeyAccess {
   /** What must be unchanged for the transaction to stand. */

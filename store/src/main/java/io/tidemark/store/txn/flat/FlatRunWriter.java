@@ -16,7 +16,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one run in the {@link RunFormat}. */
-public final class RunWriter {
+public final class FlatRunWriter {
   /** A larger run is of no use to the leader, which would have done better with the request. */
   private static final int MOST_SHIPPED_BYTES = 32 << 10;
 
@@ -39,7 +39,7 @@ public final class RunWriter {
   private final List<byte[]> attached = new ArrayList<>();
   private int bounds;
 
-  private RunWriter(ByteWriter out, boolean isShipped) {
+  private FlatRunWriter(ByteWriter out, boolean isShipped) {
     this.out = out;
     this.start = out.size();
     this.isShipped = isShipped;
@@ -49,7 +49,7 @@ public final class RunWriter {
   public static RunBytes local(RunHeader header, List<KeyAccess> accesses) {
     int usualBytes = header.requestKey() == null ? 64 : 160;
     var out = new ByteWriter(usualBytes + header.body().length() + 72 * accesses.size());
-    var writer = new RunWriter(out, false);
+    var writer = new FlatRunWriter(out, false);
     writer.putHeader(header, null);
     out.putNumber(accesses.size());
     for (int i = 0; i < accesses.size(); i++) {
@@ -67,7 +67,7 @@ public final class RunWriter {
    */
   public static boolean putShipped(
       RunHeader header, @Nullable Request call, List<KeyAccess> accesses, ByteWriter out) {
-    var writer = new RunWriter(out, true);
+    var writer = new FlatRunWriter(out, true);
     int mostBytes = out.size() + MOST_SHIPPED_BYTES;
     byte[] arguments = writer.putHeader(header, call);
     out.putNumber(accesses.size());
