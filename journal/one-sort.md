@@ -48,7 +48,7 @@ Three replays of each, side by side, with drain, flush, compaction and collector
 | With this change too (`8d8cdfdb`) | **6.34, 7.63, 7.41** |
 
 Compaction was 0.2 to 0.3 µs dearer in each of those runs. Rows now have a header and a slot, so I suspect that buffers fill sooner, but did not trace it.
-The same commit gives dated request IDs files of 8 MiB, because each of their merges rewrote the whole file before it. That was not timed by itself.
+The same commit gives dated request IDs files of 8 MiB, because each of their merges rewrote the whole file before it. Their second merge then read 612,000 rows in place of 1,172,000, but that was not timed by itself.
 
 Two lone nodes ran `bench steady` side by side at 12,000 a second, once. That of 0.2.0 took 8.75 µs on these threads, and the new one 8.53.
 An earlier pair on three nodes each, run in turn, gave 7.25 and 8.65. There the new nodes were under a profiler, and were still touching their buffers for the first time.
