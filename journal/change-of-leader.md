@@ -50,6 +50,8 @@ A run that lost the largest region is void, as the machine was 20 s behind befor
 A node that got `SIGTERM` handed over and closed its port. That [cut off the calls that it had taken](bugs/stop-cuts-off-a-slow-call.md), and its clients had to send all of them again at once.
 It now names no leader to its sessions, which clients already take as the sign to write elsewhere. It refuses new writes, and closes once the old ones are answered.
 
+One `drill operations` on three nodes at 1,000 a second, on busy cores, found no violation. Its longest wait was 0.43 s in the hand-overs, and 0.61 s in the rolling restart.
+
 ## Wrong guesses
 
 - **"Old heads are read from disk one at a time, and hold the sessions."** The log keeps 64 MiB in memory. The trace showed at most a few hundred requests held for their heads.
@@ -57,6 +59,7 @@ It now names no leader to its sessions, which clients already take as the sign t
 
 ## Not tried
 
+- `PerMethodTrapLimit=1` on a quiet machine. It should keep most of the compiler's speculation, and spare the repeated discards.
 - Rehearsing through `WritePath` itself, which would also spare the methods that are discarded for meeting another class.
 - Letting the leader propose its own plain writes in the flat form, as a follower does. Its executors would then take no new branch.
 - A lower priority for the compiler's threads. It would help only where cores are short, and there it would keep a cold node cold.

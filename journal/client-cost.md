@@ -35,6 +35,9 @@ The last row ran in turn with the others, beside lighter neighbours, so its gain
 
 The mean wait stayed between 20.8 and 21.1 ms throughout. The calling thread takes another 6 to 7 µs, with the benchmark's own sleeping.
 
+A last change writes a small message as one buffer, where Netty had passed its header and data apart; the profile gave that about 7%. It was timed only on busy cores, with `100 2 20000 5`:
+24.0, 34.2 and 32.9 µs before, and 22.8, 23.3 and 23.3 after. Most of that difference is noise, since the caller's time differed as much. The first pair suggests 5%.
+
 The timer had been left alone when it was early, as that looked cheaper than moving it. It then rang about once for each clump, and woke the thread for nothing.
 
 `DirectChannel` keeps gRPC's `Channel` interface, so feeds and backups share the session's connection as before, and with it the check of the node's certificate. Netty keeps HTTP/2 and its flow control.
