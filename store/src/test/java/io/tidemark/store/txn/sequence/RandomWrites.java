@@ -21,7 +21,7 @@ import java.util.Random;
 /** Requests that use all that a run can hold, on so few keys and request IDs that they collide. */
 final class RandomWrites {
   private static final Table SMALL = Table.of("small", Table.Layout.SMALL);
-  private static final Table PLAIN = Table.of("plain", Table.Layout.LARGE);
+  static final Table PLAIN = Table.of("plain", Table.Layout.LARGE);
   private static final Table EVENTS = Table.of("events", Table.Layout.RECORD);
   private static final Table SETTINGS = Table.settings("random");
   private static final List<Bound> BOUNDS =
