@@ -2,7 +2,7 @@
 
 **Decided:** None of them adds a read or an index to a payment. The leader sweeps open holds, a statement counts back from the present balance, and `top` is the difference between two statuses.
 **Still holds:** Yes, but for how late a hold lapses.
-**Superseded by:** [A whole day](whole-day.md), in part: the sweep looks ahead, and statements reach the archive.
+**Superseded by:** [A whole day](whole-day.md), in part: the sweep looks ahead, and statements reach the archive. [An index](record-index.md) now has the sums by which a statement counts back.
 
 The options below were counted, and only the chosen ones were built.
 
