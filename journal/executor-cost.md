@@ -2,7 +2,7 @@
 
 **Decided:** absent keys are proved absent in memory, and the sequencer prefetches.
 **Still holds:** for small keys and the sequencer.
-**Superseded by:** [request IDs](request-ids.md), for how those are looked up.
+**Superseded by:** [request IDs](request-ids.md), for how those are looked up, and [parsing once](parsing-once.md), for JSON.
 
 An 8-core leader saturated at about 60,000 transactions a second, with 43% of its CPU in the
 executors. Of their 11,412 profile samples under a backlog, 4,728 searched the window's generations,

@@ -2,7 +2,7 @@
 
 **Decided:** an audit reads large packed pages, one ahead, from only the undo records that are old enough.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [cold audits](cold-audits.md), for threads and for long values.
 
 **Problem.** An auditor read 200,000 to 370,000 keys a second, and the goal is a million. The store
 alone could read a recent version at over a million, so most of the loss lay elsewhere.

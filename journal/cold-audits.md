@@ -1,0 +1,48 @@
+# Long audits on cold data
+
+**Decided:** auditors get more threads while they wait for the disk, nothing that was read ahead is dropped for a newer page, and a long read waits for a slow client.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+**Problem.** On release 0.2.0, eight auditors paged through whole records at pins up to six minutes old, on data six times the nodes' memory.
+Five fell over 10 s behind or were refused, while auditors' threads used under one core.
+
+**Method.** No control group was at hand, so nothing below ran under a real memory limit. The data files were dropped from the page cache instead.
+The engine's figures are single runs of 4 s on busy cores. They read 1.2 million records of 1.3 KB, loaded in random order into 314 files, at a version
+before 200,000 rewrites, with a heap of 700 MiB. Files were dropped after each 200 MB read.
+
+| Cause | How it showed | Change (dca79e92) |
+| --- | --- | --- |
+| An 8-core node had four auditors' threads, and one identity may use half. They waited for the disk for 60% of their time | Gets: 12 MB/s on two threads, 56 on twelve. Twelve scans: 34 and 155 | The pool measures the share of time that its threads compute or wait for a core, and allows up to eight times as many. On warm data or a busy node it allows no more than before |
+| The cache of slices would rather keep a finished scan's slice than admit a new one, and held six large ones | A test: scans read their slices again after 300 short scans had ended | The slice that was used longest ago goes first, and long scans share the room. **Two threads gained nothing from this:** 30 MB/s, against 34 |
+| A ninth page that was read ahead pushed out the first, and any went after 5 s | A test: with many scans, pages are read twice | When there is no room, nothing is read ahead |
+| With 16 MiB of replies unsent, a session's queued reads were refused | Read in the code; it matches one of the refusals | Long reads queue again, for about 10 s |
+| Each record was copied about eight times, mostly into growing arrays of megabytes | The collector took as much time as the auditors | Three copies, all small |
+
+## On a cluster
+
+`bench audit --cold --voters 3 --accounts 400000 --rate 8000 --connections 200 --warm-up 12 --seconds 24 --auditors 36`, with the nodes, the links and the driver
+on eight cores, and files dropped twice a second. The changes were measured only together. No audit failed, and no answer was wrong.
+
+| | MB/s from each node, of 50 | Most behind, s | Writes' excess p99 before; during, ms | Auditors; collector, % of a core |
+| --- | --- | --- | --- | --- |
+| Before | 47.0 to 49.5 | 7.2 | 19; 253 | 35; 35 |
+| After | 50.0 | 2.5 | 58; 97 | 27; 15 |
+
+**This is one run of each,** and the second was noisy before its audits began. The aim is that writes' p99 grows by at most a quarter, on seven nodes at
+40,000 a second. It grew by more here, and that size was not run.
+
+## What was not done
+
+**The kernel's read-ahead multiplies the disk's work when records are scattered.** A scan is sequential within each of hundreds of files of values.
+This machine reads up to 8 MiB ahead in each, which is evicted before it is used.
+
+| MB/s of records; of the disk | With read-ahead | With files advised as random |
+| --- | --- | --- |
+| Three scans, ample page cache | 433; 302 | 111; 94 |
+| Three scans, 200 MB | 122; 825 | 100; 90 |
+| Twelve scans, 200 MB | 155; 764 | 160; 158 |
+
+Neither wins. Without read-ahead, backups and digests of cold files would be about four times slower, and a disk with few operations a second would crawl. So it stays.
+The cure is to read ahead exactly the values that a slice needs, but RocksDB's Java binding shows neither their places nor keys without their values.
+On a disk with little bandwidth, this is the next limit.
