@@ -1,7 +1,7 @@
 # One sort for each flush
 
 **Decided:** the drain groups writes by hash and leaves them unsorted. Each row carries its own history, and the flush sorts once for both.
-**Still holds:** yes. It gained far less than was hoped: 0.5 to 1 µs for each transaction, where 4 were wanted.
+**Still holds:** yes. It gained far less than was hoped: 0.5 to 1 µs for each transaction in a replay, where 4 were wanted. Real nodes spend no less on this work than those of 0.2.0.
 **Superseded by:** nothing.
 
 ## The problem
@@ -52,6 +52,9 @@ The same commit gives dated request IDs files of 8 MiB, because each of their me
 
 Two lone nodes ran `bench steady` side by side at 12,000 a second, once. That of 0.2.0 took 8.75 µs on these threads, and the new one 8.53.
 An earlier pair on three nodes each, run in turn, gave 7.25 and 8.65. There the new nodes were under a profiler, and were still touching their buffers for the first time.
+
+The lone nodes were then compared three more times at `065d193c`, which also has the denser hot cache and much smaller log entries. **They show no gain:** 0.2.0 took 7.44, 7.32 and 9.02 µs,
+and the new node 7.45, 7.74 and 9.12. Its flush was cheaper in two of the runs, and its drain dearer in all. This change was never timed by itself on real nodes, nor at a high rate.
 
 Reads through 40 unflushed layers of 10,000 counters each, in one run:
 
