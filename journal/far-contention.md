@@ -39,9 +39,9 @@ The last row's two changes were not measured apart. I had expected the second ro
 
 The window is now the number that were unanswered when the answered write started, scaled toward a line of 30 ms at the leader and toward a limit on its core thread's use.
 That limit is 70% for a storm, as before, and rises as the leader runs less of an identity's writes. It is why a drain is slower than the ideal. At first any hold under 20 ms
-allowed a fourfold burst. The simulator's crowd of 20,000 then kept 1,206 calls under way, where its test allows 1,000, so that room now fades as the line grows.
+allowed a fourfold burst. The simulator's crowd of 20,000 then kept 1,206 calls under way, where its test allows 1,000, and I blamed that burst. The room now fades as the line grows, but that was the wrong cause: the count came back as 1,599.
 
-The 256 awaited calls now grow with the round trip. That count had also bounded the leader's memory for [large results](bugs/large-results-drop-forwarded-writes.md), so the leader now keeps that bound itself.
+The 256 awaited calls now grow with the round trip, by 256 for each 8 ms beyond 20. Growing from zero, they were what let that crowd in. At 256 for each 25 ms, the model's far backlog drained too slowly. The fixed count had also bounded the leader's memory for [large results](bugs/large-results-drop-forwarded-writes.md), so the leader now keeps that bound itself.
 
 ## On real nodes
 

@@ -15,9 +15,12 @@ public final class AwaitedResults {
   /** Small results say nothing of the next, so the leader gets at most 256 calls at a time. */
   private static final long LEAST_ESTIMATE_BYTES = 4 << 10;
 
+  /** Over this round trip, those 256 give an identity 12,800 calls a second. */
+  private static final long NEAR_NANOS = 20_000_000;
+
   /**
-   * As many again may be on their way for each such time in the round trip, so that a far identity
-   * can make 32,000 calls a second. If their results turn out large, the leader stops running them.
+   * As many again may be on their way for each such time beyond that, so that no identity gets
+   * under 9,000 a second. If their results turn out large, the leader stops running them.
    */
   private static final long STRETCH_NANOS = 8_000_000;
 
@@ -36,7 +39,10 @@ public final class AwaitedResults {
   public long expectOne(long roundTripNanos) {
     long bytes =
         Math.max(
-            estimateBytes, Math.ceilDiv(LEAST_ESTIMATE_BYTES, 1 + roundTripNanos / STRETCH_NANOS));
+            estimateBytes,
+            Math.ceilDiv(
+                LEAST_ESTIMATE_BYTES,
+                1 + Math.max(0, roundTripNanos - NEAR_NANOS) / STRETCH_NANOS));
     awaitedBytes += bytes;
     return bytes;
   }
