@@ -223,6 +223,16 @@ public final class Consensus {
     health.onApplied(seqno, stuck);
   }
 
+  /** Whether this process waits for a processor longer than it runs, again and again. */
+  public boolean isStarved() {
+    return health.isStarved(clock.getAsLong());
+  }
+
+  /** Says whether commits pile up before the host's storage engine, which makes a leader slow. */
+  public void setEngineBehind(boolean behind) {
+    health.setEngineBehind(behind);
+  }
+
   /**
    * Appends a change of the members, which counts as an input. It is done when {@link
    * #settledMembership()} shows it, and may instead be undone with the rest of this term's entries.

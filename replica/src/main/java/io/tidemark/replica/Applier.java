@@ -109,6 +109,12 @@ final class Applier {
     return suspended || (nowNanos - lastDrainedNanos > STUCK_NANOS && store.isFull());
   }
 
+  /** Whether the window is half full, and mostly of commits that the engine has yet to take. */
+  boolean isEngineBehind() {
+    return committed.seqno() - store.drained().seqno() >= applied().seqno() - committed.seqno()
+        && store.usage().fraction() >= 0.5;
+  }
+
   /** Undoes whatever the store holds after {@code last}. */
   void rollBack(TxId last) {
     Check.that(last.seqno() >= committed.seqno(), "a commit is for good", last, committed);

@@ -75,6 +75,7 @@ public final class Replica {
   private Readiness readiness = Readiness.READY;
   private volatile ReplicaStatus replicaStatus;
   private volatile boolean farBehind;
+  private volatile boolean starved;
 
   /**
    * Starts on a recovered log that continues from the store's position.
@@ -163,6 +164,8 @@ public final class Replica {
     }
     boolean unfit = environment.needsRepair() || !environment.canReadLog();
     consensus.applied(applier.applied().seqno(), applier.stuck(clock.getAsLong()) || unfit);
+    consensus.setEngineBehind(applier.isEngineBehind());
+    starved = consensus.isStarved();
     readIndexServer.beginRounds();
 
     ReplicaStatus now = currentStatus();
@@ -249,6 +252,11 @@ public final class Replica {
   /** Any thread may ask. */
   public boolean farBehind() {
     return farBehind;
+  }
+
+  /** Whether the process was short of a processor at the last step. Any thread may ask. */
+  public boolean isStarved() {
+    return starved;
   }
 
   public Recency recency() {

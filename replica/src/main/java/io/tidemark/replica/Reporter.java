@@ -99,10 +99,9 @@ final class Reporter {
       return "out of touch with a majority";
     }
     if (store.isFull()) {
-      return replicaStatus.applied().seqno() - replicaStatus.committed().seqno()
-              > replicaStatus.committed().seqno() - store.drained().seqno()
-          ? "the window is full: replication is not keeping up"
-          : "the window is full: the storage engine is not keeping up";
+      return applier.isEngineBehind()
+          ? "the window is full: the storage engine is not keeping up"
+          : "the window is full: replication is not keeping up";
     }
     if (!environment.canReadLog()) {
       return "its log cannot be read";

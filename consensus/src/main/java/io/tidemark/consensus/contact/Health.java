@@ -1,10 +1,15 @@
 package io.tidemark.consensus.contact;
 
 import io.tidemark.consensus.host.Timing;
+import org.jspecify.annotations.Nullable;
 
-/** Whether this member's disk and its host's store keep up with its log. */
+/** Whether this member's disk, its processor and its host's store keep up with its log. */
 public final class Health {
+  /** A leader that has been slow for this share of the last seconds should hand over. */
+  private static final double MOSTLY = 0.6;
+
   private final Timing timing;
+  private final Starvation starvation;
   private final LagTimer disk;
   private final LagTimer store;
 
@@ -13,9 +18,13 @@ public final class Health {
   private boolean stalled;
   private long storeLag;
   private boolean stopping;
+  private boolean engineBehind;
+  private double slowShare;
+  private String slowPart = "";
 
   public Health(Timing timing) {
     this.timing = timing;
+    starvation = new Starvation(timing);
     disk = new LagTimer(timing.heartbeat());
     store = new LagTimer(timing.heartbeat());
   }
@@ -30,6 +39,40 @@ public final class Health {
     store.update(applied, last, now);
     stalled = storeStuck || disk.behindFor(now) > timing.diskStall();
     storeLag = store.behindFor(now);
+    measureSlowness(starvation.onStep(now), now);
+  }
+
+  /** One long pause counts for no more than a lease, so only what lasts adds up. */
+  private void measureSlowness(long sinceLastStep, long now) {
+    String part =
+        sinceLastStep > timing.slow()
+            ? "processor"
+            : disk.behindFor(now) > timing.slow() ? "disk" : engineBehind ? "storage engine" : null;
+    double weight = (double) Math.min(sinceLastStep, timing.lease()) / timing.settle();
+    slowShare += weight * ((part == null ? 0 : 1) - slowShare);
+    slowPart = part == null ? slowPart : part;
+  }
+
+  public void setEngineBehind(boolean behind) {
+    engineBehind = behind;
+  }
+
+  /** What has slowed this member for most of the last seconds, such as "disk", or else null. */
+  public @Nullable String slowPart() {
+    return slowShare > MOSTLY ? slowPart : null;
+  }
+
+  /** Whether it is slow too often to be a cure for a slow leader. */
+  public boolean isOftenSlow() {
+    return slowShare > MOSTLY / 2;
+  }
+
+  public boolean isStarved(long now) {
+    return starvation.isStarved(now);
+  }
+
+  long allowance(long now) {
+    return starvation.allowance(now);
   }
 
   public void onStopping() {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * which order they should stand.
  */
 public final class Roster {
+  private static final int MOST_WITHDRAWAL_DOUBLINGS = 4;
+
   private final ConsensusSettings settings;
   private final NodeId self;
   private final Timing timing;
@@ -37,6 +39,7 @@ public final class Roster {
   private long greetedAt = NEVER;
   private long asideUntil = NEVER;
   private long withdrawnUntil = NEVER;
+  private int withdrawals;
 
   public Roster(
       ConsensusSettings settings,
@@ -179,6 +182,17 @@ public final class Roster {
   public void standAside(long nanos, long now) {
     asideUntil = Math.max(asideUntil, now + nanos);
     withdrawnUntil = now + timing.withdrawal();
+  }
+
+  /** Reports a slow leader as badly placed for a while, and twice as long each time. */
+  public void withdraw(long now) {
+    withdrawnUntil = now + (timing.withdrawal() << withdrawals);
+    withdrawals = Math.min(withdrawals + 1, MOST_WITHDRAWAL_DOUBLINGS);
+  }
+
+  /** What to add to a timeout while this member is short of a processor. No lease is lengthened. */
+  public long allowance(long now) {
+    return health.allowance(now);
   }
 
   public boolean standsAside(long now) {

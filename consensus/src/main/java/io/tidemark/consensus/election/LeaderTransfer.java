@@ -1,5 +1,6 @@
 package io.tidemark.consensus.election;
 
+import io.tidemark.consensus.contact.Contact;
 import io.tidemark.consensus.contact.Health;
 import io.tidemark.consensus.contact.Roster;
 import io.tidemark.consensus.host.ConsensusSettings;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader hands over, and to whom: at an operator's request, when its own disk or
- * store has stalled or it is stopping, or when another member is clearly nearer to a majority.
+ * store has stalled or it is stopping, when it is slow and another member is not, or when another
+ * member is clearly nearer to a majority.
  *
  * <p>It hands over only once every entry is committed. Followers that are cut off then keep a lease
  * on nothing that could turn Invalid, so the voters need not wait for the leases to run out. The
@@ -29,7 +31,19 @@ public final class LeaderTransfer {
   /** How many leases an operator's choice has in which to catch up. */
   private static final int REQUEST_LEASES = 20;
 
-  private record Attempt(Progress successor, boolean pinned, long deadline) {}
+  /** Why a hand-over was begun. */
+  private enum Cause {
+    OPERATOR,
+    SLOW,
+    OTHER
+  }
+
+  /** It ends at {@code deadline}, or sooner if the backlog stops shrinking. */
+  private record Attempt(Progress successor, Cause cause, long deadline) {
+    boolean pinned() {
+      return cause == Cause.OPERATOR;
+    }
+  }
 
   private final Timing timing;
   private final HardState state;
@@ -45,6 +59,14 @@ public final class LeaderTransfer {
   private long stayUntil;
   private long wellPlacedAt;
   private long reviewedAt;
+  private long commitLag;
+  private long progress;
+  private long progressedAt;
+  private long linkKeptUpAt;
+  private @Nullable String slowPart;
+
+  /** A new leader has a backlog and cold code, and may only have inherited too high a load. */
+  private long excusedUntil;
 
   public LeaderTransfer(
       ConsensusSettings settings,
@@ -67,6 +89,13 @@ public final class LeaderTransfer {
     stayUntil = pinned ? now + timing.pin() : now;
     wellPlacedAt = now;
     reviewedAt = now;
+    linkKeptUpAt = now;
+    excusedUntil = now + timing.commitStall();
+  }
+
+  /** What makes this leader slow, such as "link" or "disk", or else null. */
+  public @Nullable String slowPart() {
+    return slowPart;
   }
 
   public boolean handingOver() {
@@ -86,7 +115,7 @@ public final class LeaderTransfer {
           && follower.isVoter()
           && follower.confirmed()
           && !follower.stopping()
-          && follower.heardWithin(timing.lease(), now)) {
+          && follower.heardWithin(timing.lease() + roster.allowance(now), now)) {
         requested = follower;
         requestedUntil = now + REQUEST_LEASES * timing.lease();
         beginRequested(now);
@@ -101,8 +130,13 @@ public final class LeaderTransfer {
     requested = null;
   }
 
-  /** Returns the successor once it has been told to stand. The leader must then step down. */
-  public @Nullable String advance(long now) {
+  /**
+   * Returns the successor once it has been told to stand. The leader must then step down.
+   *
+   * @param commitLagNanos for how long the oldest entry that is not committed has waited
+   */
+  public @Nullable String advance(long commitLagNanos, long now) {
+    commitLag = commitLagNanos;
     if (attempt == null && now - reviewedAt >= timing.hello()) {
       reviewedAt = now;
       review(now);
@@ -115,27 +149,65 @@ public final class LeaderTransfer {
       long term = state.term();
       var handover = new Handover(state.origin(), successor.boot(), term, attempt.pinned());
       host.send(successor.name(), handover);
+      if (attempt.cause() == Cause.SLOW) {
+        roster.withdraw(now);
+      }
       return successor.name();
     }
-    if (now >= attempt.deadline()) {
+    if (log.committed().seqno() + successor.durable() != progress) {
+      progress = log.committed().seqno() + successor.durable();
+      progressedAt = now;
+    }
+    if (now - roster.allowance(now)
+        >= Math.min(attempt.deadline(), progressedAt + timing.settle())) {
       host.note("goes on leading: " + successor.name() + " did not catch up");
       attempt = null;
       stayUntil = Math.max(stayUntil, now + timing.probation());
+      excusedUntil = now + timing.settle();
       reviewedAt = now;
     }
     return null;
   }
 
   private boolean beginRequested(long now) {
-    if (requested == null || now >= requestedUntil || !requested.couldLead(now)) {
+    if (requested == null || now >= requestedUntil || !isWorthAPause(requested, now)) {
       return false;
     }
-    begin(requested, true, "an operator asked", now);
+    begin(requested, Cause.OPERATOR, "an operator asked", now);
     return true;
   }
 
+  /** If commits themselves are late, nobody can catch up until the writes pause. */
+  private boolean isWorthAPause(Progress successor, long now) {
+    boolean late = commitLag > timing.lease() / 2 || roster.allowance(now) > 0;
+    return successor.couldLead(now) || (late && successor.couldLeadAfterBacklog(now));
+  }
+
+  private boolean beginIfSlow(long now) {
+    if (slowPart == null || now < excusedUntil) {
+      return false;
+    }
+    followers.all().stream()
+        .filter(follower -> !follower.isSlow() && isWorthAPause(follower, now))
+        .filter(follower -> follower.contact().distance(now) < Contact.FAR)
+        .min(Comparator.comparingLong(follower -> follower.contact().distance(now)))
+        .ifPresent(best -> begin(best, Cause.SLOW, "its own " + slowPart + " is slow", now));
+    return attempt != null;
+  }
+
+  /** Entries that reach no follower in time, not even a neighbour, are held up at the leader. */
+  private boolean linkIsSlow(long now) {
+    return commitLag > timing.patience()
+        && followers.all().stream()
+            .allMatch(follower -> follower.receiveLag(now) > timing.patience());
+  }
+
   private void review(long now) {
-    if (beginRequested(now)) {
+    if (!linkIsSlow(now)) {
+      linkKeptUpAt = now;
+    }
+    slowPart = now - linkKeptUpAt >= timing.patience() ? "link" : health.slowPart();
+    if (beginRequested(now) || beginIfSlow(now)) {
       return;
     }
     String mustGo = reasonToGo();
@@ -146,11 +218,11 @@ public final class LeaderTransfer {
             .min(Comparator.comparingLong(follower -> follower.contact().distance(now)))
             .orElse(null);
     if (best != null && mustGo != null) {
-      begin(best, false, mustGo, now);
+      begin(best, Cause.OTHER, mustGo, now);
     } else if (best == null || now < stayUntil || !clearlyNearer(best, now)) {
       wellPlacedAt = now;
     } else if (now - wellPlacedAt >= timing.settle()) {
-      begin(best, false, "that is nearer to a majority", now);
+      begin(best, Cause.OTHER, "that is nearer to a majority", now);
     }
   }
 
@@ -168,8 +240,11 @@ public final class LeaderTransfer {
     return gain >= Math.max(LEAST_GAIN_NANOS, own * 3 / 20) && !follower.contact().neighbour();
   }
 
-  private void begin(Progress successor, boolean pinned, String reason, long now) {
+  private void begin(Progress successor, Cause cause, String reason, long now) {
     host.note("hands over to " + successor.name() + ": " + reason);
-    attempt = new Attempt(successor, pinned, now + timing.patience());
+    boolean drains = cause != Cause.OTHER && commitLag > timing.lease() / 2;
+    attempt =
+        new Attempt(successor, cause, now + (drains ? timing.commitLag() : timing.patience()));
+    progressedAt = now;
   }
 }

@@ -55,6 +55,11 @@ public record Timing(long lease) {
     return lease * 3 / 20;
   }
 
+  /** A member whose disk is this far behind, or whose steps are this far apart, is slow: 60 ms. */
+  public long slow() {
+    return lease * 3 / 20;
+  }
+
   /** How long a poll may take: 300 ms. */
   public long poll() {
     return lease * 3 / 4;

@@ -131,6 +131,7 @@ public sealed interface Message {
    * @param applied how much of its log its store shows
    * @param stalled whether its disk has stopped taking writes
    * @param stopping whether it is about to stop, and so must not be handed the lead
+   * @param slow whether its disk, processor or storage engine has often been slow of late
    * @param archived what it knows of the archive, while a member may still run release 0.2.0
    * @param gaps what it lacks, oldest first, if it holds back entries that came early
    */
@@ -146,6 +147,7 @@ public sealed interface Message {
       long applied,
       boolean stalled,
       boolean stopping,
+      boolean slow,
       @Nullable Archived archived,
       List<Gap> gaps)
       implements Control {}

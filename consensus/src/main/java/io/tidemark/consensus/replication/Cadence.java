@@ -21,6 +21,9 @@ final class Cadence {
   /** Entries that are further apart than this leave too little to send together. */
   private static final long SPLIT_BELOW_NANOS = 1_500_000;
 
+  /** A split that has begun lasts up to this gap, so that routes do not change back and forth. */
+  private static final long SPLIT_UNTIL_NANOS = 1_900_000;
+
   /** A split sends every byte three times, which above this rate the leader cannot spare. */
   private static final long SPLIT_BELOW_BYTES_PER_MICROSECOND = 64;
 
@@ -46,6 +49,7 @@ final class Cadence {
   private long lastWrittenBytes;
   private long meanGapNanos = 2 * LONGEST_SPACING_NANOS;
   private long meanEntryBytes;
+  private boolean dense;
 
   private long sparingNanos;
   private long sparingUntil = NEVER;
@@ -61,6 +65,7 @@ final class Cadence {
     }
     meanGapNanos = smoothed(meanGapNanos, Math.min(now - lastEntryAt, 2 * LONGEST_SPACING_NANOS));
     meanEntryBytes = smoothed(meanEntryBytes, writtenBytes - lastWrittenBytes);
+    dense = meanGapNanos < (dense ? SPLIT_UNTIL_NANOS : SPLIT_BELOW_NANOS);
     lastSeqno = seqno;
     lastEntryAt = now;
     lastWrittenBytes = writtenBytes;
@@ -96,7 +101,7 @@ final class Cadence {
 
   boolean isSplit(long now) {
     return now >= sparingUntil
-        && meanGapNanos < SPLIT_BELOW_NANOS
+        && dense
         && 1000 * meanEntryBytes < SPLIT_BELOW_BYTES_PER_MICROSECOND * meanGapNanos;
   }
 

@@ -32,6 +32,8 @@ public final class Progress {
   private final Timing timing;
   private final LagTimer lag;
   private final LagTimer applyLag;
+  private final LagTimer receiveLag;
+  private final LagTimer watermarkLag;
 
   private Drift drift;
   private Suffrage suffrage = Suffrage.NONVOTER;
@@ -51,6 +53,8 @@ public final class Progress {
     timing = settings.timing();
     applyLag = new LagTimer(timing.heartbeat());
     lag = new LagTimer(timing.heartbeat());
+    receiveLag = new LagTimer(timing.heartbeat());
+    watermarkLag = new LagTimer(timing.heartbeat());
     inflights = new Inflights(contact.name(), log.last().seqno(), settings, now);
     catchUp = new CatchUpLimit(settings, timing);
     fallback = new FallbackRoute(timing);
@@ -91,6 +95,8 @@ public final class Progress {
       }
       lag.update(durable, log.last().seqno(), now);
       applyLag.update(ack.applied(), log.last().seqno(), now);
+      receiveLag.update(ack.last().seqno(), log.last().seqno(), now);
+      watermarkLag.update(ack.applied(), log.committed().seqno(), now);
     } else {
       anchorTerm = ack.last().term();
     }
@@ -224,6 +230,25 @@ public final class Progress {
         && !stopping()
         && hasCaughtUp(now)
         && now - coldAt >= WARMING_LEASES * timing.lease();
+  }
+
+  /** Whether it could lead once the leader's backlog is gone, having little of its own. */
+  public boolean couldLeadAfterBacklog(long now) {
+    return isVoter()
+        && confirmed()
+        && !stopping()
+        && !stalled()
+        && watermarkLag.behindFor(now) < timing.diskStall();
+  }
+
+  /** Whether it says that its disk, processor or storage engine is often slow. */
+  public boolean isSlow() {
+    return latest != null && latest.slow();
+  }
+
+  /** For how long the oldest entry that it has not received has been in the leader's log. */
+  public long receiveLag(long now) {
+    return receiveLag.behindFor(now);
   }
 
   /** Whether it has synced and applied the whole log. */

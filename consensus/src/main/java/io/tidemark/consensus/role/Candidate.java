@@ -94,7 +94,7 @@ final class Candidate implements RaftRole {
     if (poll != Poll.PRE_VOTE && askedAt == NEVER) {
       deadline = now + timing.poll(); // Its own vote's syncs take nothing from the voters' time.
     }
-    if (now >= deadline) {
+    if (now >= deadline + roster.allowance(now)) {
       return next.unattached(now + roster.turn(now));
     }
     if (!state.voteIsDurable()) {

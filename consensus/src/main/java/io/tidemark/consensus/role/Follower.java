@@ -212,7 +212,7 @@ public final class Follower implements RaftRole {
 
   @Override
   public RaftRole advance(long now) {
-    if (now - heardAt >= timing.promise()) {
+    if (now - heardAt >= timing.promise() + roster.allowance(now)) {
       host.note("has lost the leader " + leader);
       if (backlogged) {
         roster.standAside(timing.aside(), now);
@@ -265,6 +265,7 @@ public final class Follower implements RaftRole {
             health.applied(),
             health.stalled(),
             health.stopping(),
+            health.isOftenSlow(),
             log.keepsHeads() ? null : archived(),
             gaps));
   }

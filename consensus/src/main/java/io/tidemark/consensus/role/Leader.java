@@ -42,6 +42,7 @@ public final class Leader implements RaftRole {
   private final HardState state;
   private final ReplicatedLog log;
   private final Roster roster;
+  private final Health health;
   private final Host host;
   private final Transitions next;
   private final long term;
@@ -72,6 +73,7 @@ public final class Leader implements RaftRole {
     this.state = state;
     this.log = log;
     this.roster = roster;
+    this.health = health;
 
     this.host = host;
     this.next = next;
@@ -164,7 +166,7 @@ public final class Leader implements RaftRole {
   public RaftRole advance(long now) {
     commit(now);
     heartbeats.count();
-    if (heartbeats.unansweredFor(now) > timing.quorumTimeout()) {
+    if (heartbeats.unansweredFor(now) > timing.quorumTimeout() + roster.allowance(now)) {
       return stepDown("no majority answers", now);
     }
     commitLag.update(log.committed().seqno(), log.last().seqno(), now);
@@ -175,13 +177,18 @@ public final class Leader implements RaftRole {
       return stepDown("a majority answers, but its entries do not commit", now);
     }
 
-    String successor = transfer.advance(now);
+    String successor = transfer.advance(commitLag.behindFor(now), now);
     if (successor != null) {
       return stepDown("it has handed over to " + successor, now);
     }
     if (!transfer.handingOver()) {
       admitBoots();
       reconfiguration.advance(now);
+    }
+    if (health.isStarved(now)) {
+      heartbeats
+          .hurry(); // The later its last round before a pause, the likelier its lease outlasts
+      // that.
     }
     heartbeats.sendIfDue(now);
     if (replicator.send(now)) {
@@ -293,12 +300,13 @@ public final class Leader implements RaftRole {
       return "a majority to renew its lease";
     }
 
-    if (transfer.handingOver()) {
-      return "its successor to catch up";
-    }
     if (isBacklogged(now)) {
       return "a majority to take its backlog";
     }
-    return diskIsBehind() ? "its own disk" : null;
+    if (transfer.handingOver()) {
+      return "its successor to catch up";
+    }
+    String slow = diskIsBehind() ? "disk" : transfer.slowPart();
+    return slow == null ? null : "its own " + slow;
   }
 }

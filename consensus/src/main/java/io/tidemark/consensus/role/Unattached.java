@@ -39,7 +39,8 @@ final class Unattached implements RaftRole {
   void giveWay(long now) {
     if (!gaveWay) {
       gaveWay = true;
-      standAt = Math.max(standAt, now + timing.poll() / 2 + roster.turn(now));
+      standAt =
+          Math.max(standAt, now + timing.poll() / 2 + roster.allowance(now) + roster.turn(now));
     }
   }
 

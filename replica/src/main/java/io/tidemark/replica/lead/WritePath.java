@@ -46,6 +46,12 @@ public final class WritePath {
   /** An entry waits for the last one's sync here if commits do too, but no longer than this. */
   private static final long LONGEST_SYNC_NANOS = 1_000_000;
 
+  /** Steps that take more of the core's time than this stretch the spacing, to at most double. */
+  private static final int UNHURRIED_PERCENT = 15;
+
+  /** They stretch it no further than this. See journal/entry-cadence.md. */
+  private static final long BUSY_SPACING_NANOS = 1_000_000;
+
   private static final long TICK_NANOS = 5_000_000;
 
   /** The most that one step sequences, so that a backlog cannot delay heartbeats. */
@@ -78,6 +84,7 @@ public final class WritePath {
 
   private long lastAbleNanos;
   private long proposedBytes;
+  private int lastBusyPercent;
   private boolean able;
 
   /**
@@ -151,6 +158,7 @@ public final class WritePath {
 
   /** Tells the proposers what this step decided. The replica status must be published by now. */
   public void answer(ReplicaStatus replicaStatus, int busyPercent, long nowNanos) {
+    lastBusyPercent = busyPercent;
     if (term != null) {
       term.answer(replicaStatus, busyPercent, nowNanos);
     }
@@ -173,7 +181,14 @@ public final class WritePath {
 
   /** Whether an entry has only just been made, so that the next one's writes are gathering. */
   public boolean isGathering(long nowNanos) {
-    return able && term != null && nowNanos < term.lastEntryNanos + consensus.entrySpacingNanos();
+    return able && term != null && nowNanos < term.lastEntryNanos + spacingNanos();
+  }
+
+  /** Each commit is told to every proposer, and those messages are most of a busy core's work. */
+  private long spacingNanos() {
+    long least = consensus.entrySpacingNanos();
+    long stretched = Math.min(2 * least, least * lastBusyPercent / UNHURRIED_PERCENT);
+    return Math.max(least, Math.min(stretched, BUSY_SPACING_NANOS));
   }
 
   private void followRole() {
@@ -267,7 +282,7 @@ public final class WritePath {
     }
 
     long nextEntryNanos() {
-      long spacing = consensus.entrySpacingNanos();
+      long spacing = spacingNanos();
       boolean syncing = consensus.isSyncUrgent() && !log.durable().equals(log.last());
       return lastEntryNanos + (syncing ? Math.max(spacing, LONGEST_SYNC_NANOS) : spacing);
     }

@@ -66,6 +66,15 @@ final class LeaderContact {
     return true;
   }
 
+  /**
+   * A starved node's leases run out while it waits, so for it having a leader is being in touch.
+   */
+  void excuseLapsedLease() {
+    if (replicaStatus.serving() && hasLeader()) {
+      inTouchNanos = nowNanos;
+    }
+  }
+
   /** Only a leader's own consent ends its term before its lease. */
   private void noticeHandOver(ReplicaStatus latest) {
     if (latest.term() > replicaStatus.term()) {

@@ -298,6 +298,9 @@ public final class Proposer implements WriteFlow {
       writeQueue.beginTerm();
       inflight.beginTerm();
     }
+    if (replica.isStarved()) {
+      contact.excuseLapsedLease();
+    }
     dispatcher.recallSlowBatches();
     taken.forEach(Runnable::run);
     replies.answer();

@@ -228,7 +228,8 @@ public final class MessageCodec {
             .setDurable(m.durable())
             .setApplied(m.applied())
             .setStalled(m.stalled())
-            .setStopping(m.stopping());
+            .setStopping(m.stopping())
+            .setSlow(m.slow());
     Archived archived = m.archived();
     if (archived != null) {
       out.setArchiveEnd(encode(archived.end()))
@@ -262,6 +263,7 @@ public final class MessageCodec {
         natural(m.getApplied()),
         m.getStalled(),
         m.getStopping(),
+        m.getSlow(),
         m.hasArchiveEnd()
             ? new Archived(
                 decode(m.getArchiveEnd()), m.getArchiveState() == Peer.ArchiveState.CHECKED)

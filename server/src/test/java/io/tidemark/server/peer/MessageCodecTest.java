@@ -79,6 +79,7 @@ class MessageCodecTest {
               38,
               true,
               true,
+              true,
               new Message.Archived(new TxId(4, 37), false),
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),

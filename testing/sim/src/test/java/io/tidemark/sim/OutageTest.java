@@ -136,7 +136,6 @@ class OutageTest {
   }
 
   @Test
-  @KnownIssue("nodes that wait longer than a lease for a processor keep electing")
   void nodesThatAreAllStarvedAlikeKeepTheirLeader() {
     var s = new Scenario(3);
     long term = s.term();

@@ -1,0 +1,92 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leader that works, but slowly, hands over to a member that is not slow, and loses no write. */
+class SlowLeaderTest {
+  private static Scenario settled(int voters) {
+    var s = new Scenario(voters);
+    s.run(ofSeconds(10)); // A new leader is excused for this long.
+    s.clients.start(10 * World.MS);
+    return s;
+  }
+
+  private static void narrowLinks(Scenario s, Machine from) {
+    s.network.between(List.of(from), s.allBut(from), link -> link.throttle(8_000));
+  }
+
+  /** From now on its process runs for 20 ms in every 100. */
+  private static void starve(Scenario s, Machine machine) {
+    machine.running().pause();
+    s.world.after(80 * World.MS, machine.running()::resume);
+    s.world.after(100 * World.MS, () -> starve(s, machine));
+  }
+
+  private static Duration timeToHandOver(int voters, BiConsumer<Scenario, Machine> fault) {
+    Scenario s = settled(voters);
+    Machine slow = s.leader();
+    fault.accept(s, slow);
+
+    Duration took =
+        s.await("another leader", () -> s.allBut(slow).stream().anyMatch(Scenario::inOffice));
+
+    long term = s.term();
+    s.run(ofSeconds(20));
+    assertThat(s.term()).isEqualTo(term);
+    assertThat(s.clients.attempts()).extracting(Attempt::status).doesNotContain(TxStatus.INVALID);
+    return took;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLeaderOnANarrowLinkHandsOver(int voters) {
+    assertThat(timeToHandOver(voters, SlowLeaderTest::narrowLinks)).isLessThan(ofSeconds(12));
+  }
+
+  @Test
+  void aLeaderWithASlowDiskHandsOver() {
+    assertThat(timeToHandOver(5, (_, leader) -> leader.slowSyncs(200 * World.MS)))
+        .isLessThan(ofSeconds(8));
+  }
+
+  @Test
+  void aLeaderThatIsShortOfAProcessorHandsOver() {
+    assertThat(timeToHandOver(5, SlowLeaderTest::starve)).isLessThan(ofSeconds(5));
+  }
+
+  @Test
+  void aLeaderStaysAndNamesItsDiskIfEveryDiskIsSlow() {
+    Scenario s = settled(3);
+    long term = s.term();
+    s.cluster.machines().forEach(machine -> machine.slowSyncs(200 * World.MS));
+
+    s.run(ofSeconds(20));
+
+    assertThat(s.term()).isEqualTo(term);
+    assertThat(s.limitedBy(s.leader())).contains("its own disk");
+  }
+
+  @Test
+  void anOperatorsHandOverWorksThoughNoFollowerCanCatchUp() {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    Machine next = s.allBut(old).getLast();
+    s.clients.start(10 * World.MS);
+    narrowLinks(s, old);
+    s.run(ofSeconds(4));
+
+    var transfer = old.running().service().transferLeadership(next.name());
+    s.await("an answer", transfer::isDone);
+
+    assertThat(transfer).isCompletedWithValue(next.name());
+  }
+}
