@@ -53,6 +53,21 @@ run's three thirds.
 | No rest | 33.8, 40.6, 44.2 | 33.0, 41.4, 44.6 | 0.4, 0.5, 0.4 | 12.7, 15.1, 16.0 | 94.2 |
 | A rest of 0.5 ms | 31.6, 37.2, 42.3 | 29.9, 35.2, 41.4 | 0.6, 0.4, 0.5 | 10.4, 12.3, 14.4 | 85.4 |
 
+The batches and the removal of the timer were not timed by themselves.
+
+The two rests were also compared on seven nodes and the driver on 32 cores, at 40,000 a second on 30,000 accounts, for 8 s after 22 s of warm-up, at `99d6f1d5`. In four of six runs the host
+withheld a third to over half of the time: two timed out, and two collapsed to median waits of 9 and 23 s. This is the one quiet pair.
+
+| Rest | Excess p50, p99, ms | From arrival until the proposal leaves: p50, p99, ms | Busiest follower, µs | Its loops | Its executors | Its compiler |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.25 ms | 8.0, 27 | 0.29, 2.0 | 60.2 | 16.7 | 13.5 | 6.3 |
+| 0.5 ms | 7.9, 24 | 0.32, 2.7 | 52.7 | 13.4 | 10.6 | 6.4 |
+
+Most of the difference in processor time is probably the seeds' spread of banks, since the loops do not depend on the rest.
+
+**The aim of halving the follower's time was missed.** The stage took 1 to 2 ms in 0.2.0 and now takes 0.3, but the loops and executors together cost about as much as they did.
+The likely reason is that the old timers let one wake-up serve 2 ms of traffic, and that more frequent wake-ups use up what the other changes save.
+
 ## The roofline, and what limits it now
 
 The reference traffic has three writes to a message, and one read for ten writes. So a write costs about 0.4 of a `recv`, a `send` and a wake-up of its
@@ -72,6 +87,7 @@ the kernel is only a fifth or so. A node therefore gets cheaper for each write a
 
 - **One event loop in place of three** took 35 µs against 43, with 2,450 wake-ups a second against 4,700 (single runs). It is the largest gain that is left. But a connection
   is bound to its loop when it is accepted, before anything is known of its load, and Armeria cannot move it. Fewer loops would lower the capacity for HTTPS and unary calls.
+- **A rest of 0.5 ms** (`Proposer.SPACING_NANOS`) saves 5 µs a write, and costs no wait that shows. But with it `WritePathTest.aBacklogWaitsInOrderRunsOnceAndLeavesNoSlowdownBehind` counted 17,000 runs for 10,000 writes. That was not traced. With the shorter rest, and with the old proposer too, its scenario repeats runs on two of ten seeds.
 - **A beat for the loops,** like the executors' rest. By arithmetic it saves nothing: each of four loops sees about one event in 0.5 ms, so the timer's own wake-ups replace those that it spares.
 - **Encoding replies by hand from ranges of IDs.** All of protobuf is 5% of a loop, and most of that is parsing. Replies still are generated messages, which HTTPS and unary calls share.
 
