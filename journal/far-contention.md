@@ -1,7 +1,7 @@
 # Contention over long links
 
 **Decided:** a race window is corrected once in a round trip, from what the identity had unanswered. A contended call still runs on its follower first. A long rerun has its quiet keys read ahead.
-**Still holds:** yes. The collapse is cured, but 30,000 a second at an excess p99 of 300 ms on one machine has not been shown.
+**Still holds:** yes. The collapse is cured in the model, but 30,000 a second at an excess p99 of 300 ms on one machine has not been shown.
 **Superseded by:** nothing.
 
 ## The problem
@@ -59,6 +59,8 @@ The first row is from a slightly earlier commit, in which executors did not yet 
 Seven nodes on 16 cores held 12,000 a second at an excess p50 of 22 ms and a p99 of 260, with the second rule and reading ahead. The leader made 0.59 runs for each call.
 
 **On 32 cores that code did not hold 30,000 a second.** It committed 16,000 to 24,000, with the machine's cores full. Three of six runs were cut off after 62 s with under 15 s of load, probably because their 8,000 to 10,000 connections were slow to open.
+
+The final rule has not been timed on real nodes. With it, `drill grey` ran once, on three nodes at only 1,000 a second: every write was done within 5 s, and waits were usual within half a second of each fault's end.
 
 ## Where a contended call runs
 
