@@ -85,6 +85,7 @@ independent testers are given.
 | [A change of leader](change-of-leader.md) | Clients stay spread, signatures are checked once, and discarded code is what is left |
 | [Rights, feeds and rude clients](front-bounds.md) | Rights are read with the data, a feed is never silent, and a body is charged as it arrives |
 | [Getting to 90,000 a second](market-close.md) | A backlog must not feed itself, and a busy cluster takes writes through its followers |
+| [One flat form](flat-form.md) | Every run is validated where its bytes lie, by one validator |
 | [Shipped runs](shipped-runs.md) | A procedure runs on the follower that forwards it, and the leader only validates |
 | [Routes](routes.md) | The leader sends one copy, to each neighbour in turn, and what is overdue goes again by another path |
 | [Packing](packing.md) | Zstandard in place of LZ4, and why the leader sends no second copy |

@@ -68,7 +68,7 @@ The leader's core thread was 79 and 92% busy, and the drain up to 82%.
 | No uncommon traps in compiled code, which makes a failover cheaper | All stages 31.6 µs against 27.7, and sequencing a fifth more |
 | Keeping objects young for 14 cycles, in a small heap | The collector took 2.7 µs against 1.9 |
 | Checksums of our own, to save reading files back | Not built. The binding reports no blob file that a compaction writes, and RocksDB's CRC-32C, which is in software here, cannot be skipped for one file |
-| Validating a shipped run in place | Not built. It is the one large gain left on the leader, and would be a second copy of validation |
+| Validating a shipped run in place | Not built. It is the one large gain left on the leader, and would be a second copy of validation. [Built later](flat-form.md), as the only copy |
 
 ## The allocator
 
