@@ -2,7 +2,7 @@
 
 **Decided:** the leader plans each message's route in the consensus core, and sends one copy, to each neighbour in turn. What is overdue goes again by another path. The transport only moves frames.
 **Still holds:** yes, but for congestion control and the rules for starting over.
-**Superseded by:** [long links](long-links.md), on those two.
+**Superseded by:** [long links](long-links.md), on those two; and [straight copies](entry-cadence.md) of dense entries.
 
 ## The problem
 

@@ -17,7 +17,7 @@ Kind: promise. State: open.
 **Cause.** On real nodes it was not traced. In the last run a node's log showed it losing its leader every second or two, as it must if either gets no processor for the lease of 400 ms. A node that has just started also needs far more
 processor time than a warm one.
 
-**Fix.** None. A longer lease would make every failover slower.
+**Fix.** In part: [starved nodes allow for their own pauses](../slow-leaders.md), and no longer keep electing. A longer lease would make every failover slower.
 
 **In the simulator.** Each process runs for 50 ms at a time, and is paused in between. These are the longest gaps between commits on three nodes, in one exploring run each. Seven nodes were much the same.
 
@@ -29,8 +29,8 @@ processor time than a warm one.
 
 So the trouble begins where a pause can outlast the lease. With pauses of up to 700 ms, an idle cluster went through twelve terms in a minute.
 
-**Not tried.** A node could leave its own pauses out of the time for which it has heard nothing. That would not help when the silent node is the starved one.
+**What remains.** With pauses of 250 to 500 ms, a hand-over still stopped commits for 3.0 s and a restart for 3.8, on one seed.
 
-**Tests.** In `OutageTest`, `andSoTheyDoThroughAHandOver`, `andThroughARestartOfTheLeader` and `nodesThatAreAllStarvedAlikeKeepTheirLeader` are known issues, and `starvedNodesGoOnCommitting` is their control.
+**Tests.** In `OutageTest`, `nodesThatAreAllStarvedAlikeKeepTheirLeader` passes. `andSoTheyDoThroughAHandOver` and `andThroughARestartOfTheLeader` are known issues, and `starvedNodesGoOnCommitting` is their control.
 With processors to spare, `handOversStopCommitsOnlyForMoments` finds gaps of 0.2 s on seven nodes.
 That no write fails is [another page](hand-over-fails-writes.md).
