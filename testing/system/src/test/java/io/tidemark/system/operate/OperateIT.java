@@ -150,7 +150,7 @@ class OperateIT {
       assertThat(shell.run("tidemark start " + config).output())
           .contains("tidemark: cannot listen on " + taken + ", which is 'listen.client'");
     }
-    Files.writeString(config, Files.readString(config).replace("memory", "memroy"));
+    Files.writeString(config, Files.readString(config).replace("log_disk", "memroy"));
     Shell.Result start = shell.run("tidemark start " + config);
     assertThat(start.exitCode()).isEqualTo(2);
     assertThat(start.output()).contains("'budget.memroy' is unknown");
