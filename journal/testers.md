@@ -54,6 +54,37 @@ It also read the changes to existing tests. One case had become weaker, and hid 
 
 These runs did not exercise S3, retired rows, `restore --to TIME`, `advance-time`, a repair from the archive, a partition, a cut during a removal, one wrong clock among right ones, or heads on unary gRPC.
 
+## Events, statements and the rewritten write path
+
+A tester made two runs at 8e552239, each of about a minute on three real nodes. Four banks sent some 70 transfers, holds, captures, releases and nettings a second over HTTPS, each to a random node until it was Committed.
+A model was built from the requests and their Committed replies alone. No run showed a lost or doubled write, or a wrong answer.
+
+The first run killed, paused and stopped the leader, handed over, emptied a follower and made it lead, and killed all nodes. The second rolled a leader back three times, and then stopped and started each node.
+
+| Promise | What was compared, in both runs together |
+| --- | --- |
+| A write takes effect once | 6,901 requests and about 1,060 later resends. Balances and held funds were exact on every node |
+| Each event comes once, in order | 13,489 events, over more than 560 streams that resumed by cursor on a random node; a replay from each node; one bank's `tidemark events` through all faults |
+| Statements are exact | 96 whole ones and 192 random spans, of accounts and banks, with their closing balances and the spans' opening ones |
+| `ledger.payment` finds a payment | 540 look-ups |
+| An undone write is never shown | 24 Pending payments turned Invalid. No event, statement or look-up had them, and each resend paid once |
+| A get includes the write that it names | 1,365 gets with `after`, of accounts with up to 3 KB of details, during the second run's faults |
+| No bank sees another's | All events, 660 look-ups, 96 statements and 216 gets. Two of the banks were `north` and `north2` |
+| 0.2.0's client works | Its `bench steady` at 400 a second through three hand-overs: 10,072 commits, 5,037 reads and no violation. Nine of its commands answered as the new ones do, but for the apostrophe in CSV that the changelog names |
+
+The model was wrong once: it expected a netting's sender to hear the other banks' legs. A bank hears only its own, as the manual says.
+
+The tester read the hot cache, the cache of large values, the unsorted layers, gets on the event loop, a snapshot's cached counters, and the part of the record's index that is in memory. It found no race that gives a wrong answer.
+It also read the changes to existing tests since c013733b. Three are less strict than before:
+
+- **`RaceWindowTest` changed its input.** Each answer now reports the window as it is then, and no longer 500 unanswered writes. With the old input, three of its six cases fail.
+  That follows from correcting a window once in a round trip. But a real burst's answers all report the old width, so a window of 500 falls below 10 after six round trips and nearly 1,000 runs, where 60 runs used to do. `onAFullLeaderAWideWindowHalvesInEachRoundTrip` now holds that pace.
+- **`CarryingHeadsTest` asks less than the case of `LostIdsTest` that it replaces.** It tests the Java client. The nodes [still say Invalid](bugs/restored-fork-calls-a-commit-invalid.md), so callers over HTTPS and 0.2.0's client can still get that answer. This was read, and not run.
+- **Six more [planted bugs](planted-bugs.md) are marked rare,** so the check only compiles them.
+
+These runs did not exercise seven nodes, delays between regions, a partition, a mixed cluster, the archive, retired rows, grants, batches, lapsed holds, cycles or unary gRPC. The new Java client followed events through the faults, but wrote nothing during them, and 0.2.0's met only hand-overs.
+The data was too small to fill a cache or to write a file of the index, and the load too light to provoke a rare race. Nobody checked whether the emptied follower caught up from the log or from a copy of the state. Statements were read only after the faults, and no fault was planted to test the model.
+
 ## Leads that nobody has tried
 
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.

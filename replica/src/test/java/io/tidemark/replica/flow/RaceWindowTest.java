@@ -62,6 +62,18 @@ class RaceWindowTest {
     assertThat(window.admits(10)).isFalse();
   }
 
+  /** A round trip's writes all started before the first of their answers narrowed the window. */
+  @Test
+  void onAFullLeaderAWideWindowHalvesInEachRoundTrip() {
+    for (int roundTrip = 0; roundTrip < 6; roundTrip++) {
+      int sent = unanswered();
+      IntStream.range(0, sent).forEach(_ -> window.onRunByLeader(sent, 100, 0, 0));
+
+      assertThat(unanswered()).isLessThanOrEqualTo(sent / 2);
+    }
+    assertThat(window.admits(10)).isFalse();
+  }
+
   @Test
   void aLineAtTheLeaderClosesItAndOtherWritesOpenItAgain() {
     answer(4, 10, LONG_HOLD_NANOS);
