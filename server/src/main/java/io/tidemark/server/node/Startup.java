@@ -34,7 +34,8 @@ final class Startup {
     if (armeria != null) {
       return;
     }
-    var _ = inBackground("load-logging", LoggerFactory::getILoggerFactory);
+    // First and alone: SLF4J can fail if other threads log while it sets itself up.
+    var _ = LoggerFactory.getILoggerFactory();
     var _ =
         inBackground("load-meters", () -> new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     var _ = inBackground("load-engine", RocksEngine::loadLibrary);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,31 +77,42 @@ class StoreFolderTest {
     }
   }
 
+  /** Compactions add their records at any time, so each of the last records is damaged in turn. */
   @Test
   void aFlippedBitInTheListOfFilesLosesNoCommitInSilence() throws IOException {
-    Path database = folder.resolve("db");
-    Path manifest = database.resolve(Files.readString(database.resolve("CURRENT")).strip());
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(LITTLE_ENDIAN);
-    // The last record may be a compaction's. The one before it is always of the last commit.
-    int last = 0;
-    int beforeLast = 0;
-    for (int at = 0; at < bytes.limit(); at += RECORD_HEADER_BYTES + bytes.getChar(at + 4)) {
-      beforeLast = last;
-      last = at;
+    int refusals = 0;
+    for (int fromTheEnd = 1; fromTheEnd <= 8; fromTheEnd++) {
+      Path database = folder.resolve("db");
+      Path manifest = database.resolve(Files.readString(database.resolve("CURRENT")).strip());
+      byte[] sound = Files.readAllBytes(manifest);
+      Files.write(manifest, withAWrongLength(sound, fromTheEnd));
+      List<Path> files = MoreFiles.listFiles(database);
+
+      try {
+        EmbeddedStore.open(folder, NOTES).close();
+      } catch (EngineException e) {
+        refusals++;
+        assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED);
+        assertThat(MoreFiles.listFiles(database)).containsExactlyInAnyOrderElementsOf(files);
+        Files.write(manifest, sound);
+      }
+
+      assertHasTheRow();
+      MoreFiles.deleteRecursively(folder);
+      commitARow();
     }
-    byte[] flipped = bytes.array().clone();
-    flipped[beforeLast + 5] ^= 0x40;
-    Files.write(manifest, flipped);
-    List<Path> files = MoreFiles.listFiles(database);
+    assertThat(refusals).isPositive();
+  }
 
-    assertThatThrownBy(() -> EmbeddedStore.open(folder, NOTES).close())
-        .isInstanceOfSatisfying(
-            EngineException.class,
-            e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
-
-    assertThat(MoreFiles.listFiles(database)).containsExactlyInAnyOrderElementsOf(files);
-    Files.write(manifest, bytes.array());
-    assertHasTheRow();
+  private static byte[] withAWrongLength(byte[] manifest, int recordFromTheEnd) {
+    ByteBuffer bytes = ByteBuffer.wrap(manifest).order(LITTLE_ENDIAN);
+    List<Integer> starts = new ArrayList<>();
+    for (int at = 0; at < bytes.limit(); at += RECORD_HEADER_BYTES + bytes.getChar(at + 4)) {
+      starts.add(at);
+    }
+    byte[] flipped = manifest.clone();
+    flipped[starts.get(starts.size() - recordFromTheEnd) + 5] ^= 0x40;
+    return flipped;
   }
 
   @Test
