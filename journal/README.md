@@ -68,6 +68,7 @@ independent testers are given.
 | [Fan-out](fan-out.md) | Two packed copies to the region that completes the majority, which relays to those beyond |
 | [Checkpoint transfer](checkpoint-transfer.md) | A lagging replica pulls the engine's files, while every member keeps the log after them |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
+| [The figures of 0.2.0](figures-of-the-second-release.md) | What the manual gave for that release, and its run beside Aeron Cluster |
 | [Troubled buckets](troubled-buckets.md) | A stalled upload is ended, throttling is ridden out, and a cold object counts as unreadable |
 | [Founding](founding.md) | Only an administrator's order founds a cluster, and it names the disks |
 | [Repair from the archive](repair-from-the-archive.md) | A state that no peer can replace is rebuilt from the archive, under the node's own log |

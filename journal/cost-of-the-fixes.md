@@ -6,7 +6,7 @@
 
 ## Speed
 
-[Performance](../docs/performance.md#on-one-machine) has the method. No fix was timed by itself, and 0.1.0 also lacks the rebuilt write path, so these runs show only that the fixes
+[The figures of 0.2.0](figures-of-the-second-release.md#on-one-machine) have the method. No fix was timed by itself, and 0.1.0 also lacks the rebuilt write path, so these runs show only that the fixes
 together did not give that gain back. They do not cover queries, which a member now runs twice, or rates above 40,000.
 
 | Commit | Excess p99 of each run, ms | Leader's µs | 0.1.0 in turn: excess p99 | Leader's µs |

@@ -97,6 +97,10 @@ The first check to run all 96 patches, at 931d4f9e, spent longer on them than on
   Each such change now starts with a committed mark, and the mark is an entry of the leader's own term. With the leaving mark taken out too, seed 268 catches it, so the patch now does both. The rule stays.
 - **A patch that applies may not compile.** `index-missed-by-rollback` called a method that had since gained a parameter.
 
+**The seeds no longer catch `run-from-any-term`,** which is on the write path. Seed 73 caught it at 931d4f9e, some seed did at d015113a, and none of 20,000 at 8e552239.
+Only 4 runs in 600 seeds then reached a leader of another term. Holding one run in a hundred for up to 1.2 s caught nothing in 1,500 seeds either, so the cause is not known.
+It is marked `Rare:`. `ShippedRunsTest.aRunOnAnUndoneVersionIsSentBack` does fail with the patch.
+
 ## What the first round taught
 
 At first, seven bugs survived 10,000 seeds: `commit-earlier-term`, `count-unconfirmed`,

@@ -60,3 +60,10 @@ The drills have a checker in Java, and `verify/` is a second one in Python. Remo
   near misses of declared names was rejected too: `cold` is one edit from `gold`. Only an application's prefix proves a mistake.
 - **A replica that is cut off while it copies the state keeps its peers' logs for ten minutes,** past `log_disk`
   but never past half the free disk. A shorter hold would turn a restart into a second copy of everything.
+
+## Two tests that failed once at 8e552239
+
+- **A node died at its start,** in `StateTransferIT`. SLF4J was set up on one thread while Netty logged on another, and its replay of early messages met a logger that it had not yet bound.
+  That broke Netty's TLS class for good. Logging is now set up before the other libraries load. The cause was read from the stack trace, and no test provokes the race.
+- **A damaged manifest was not refused,** in `StoreFolderTest`. The test took the last record but one to be the commit's. Compactions add records at any time, and where none comes last, that damage loses nothing:
+  60 of 60 such stores opened with their row. The test now damages each of the last eight records, and requires a refusal or the row.
