@@ -21,7 +21,7 @@ Both clusters stayed up and took load in turn. The idle one used 0.1 to 0.2 of a
 The runs were small and short: 1 million accounts rather than 4 million, and 25 s at the peak rather than 120. The first pair had 20 s of warm-up, and the others 5 s on the same processes.
 
 **The machines were noisy.** Their hosts withheld up to 3.8 of a server's 8 cores, and traffic passes through a tunnel on those cores. Under load, TCP measured
-round trips of 10 to 17 ms inside the east. In every pair the new build's leader had more time withheld than the old one's. We do not know whether that is chance or an effect of the build.
+round trips of 10 to 17 ms inside the east. In every pair at market close, the new build's leader had more time withheld than the old one's. We do not know whether that is chance or an effect of the build.
 
 ## Market close at 90,000 a second
 
@@ -80,11 +80,17 @@ The cause is not traced, and no profile was taken. These are the leads:
 
 Steps lasted 8 s rather than 120, after 3 s of warm-up, in one run of each build.
 
-| Offered | 0.2.0 (seed 91007): excess p50; p99, ms |
-| --- | --- |
-| 40,000 | 20; 48 |
-| 65,000 | 29; 79 |
-| 90,000 | 68; 209 |
+| Offered | 0.2.0, seed 91007: excess p50; p99, ms | New, seed 91008, nine minutes later |
+| --- | --- | --- |
+| 40,000 | 20; 48 | 35; 117 |
+| 65,000 | 29; 79 | Not reached |
+| 90,000 | 68; 209 | Not reached |
+
+So 0.2.0 held 65,000 a second here, with 2.0 to 2.8 cores withheld from its leader.
+
+The new build failed its first step, and the run printed a capacity of 0. That does not tell us its capacity: the drivers were themselves 31 ms late at p99,
+perhaps for lack of warm-up. Before the peak in runs 91002 and 91004, it held 40,000 a second at an excess p99 of 67 and 76 ms.
+Neither capacity run found a violation. The new build's checked every balance, but only 5% of the banks' payment rows.
 
 ## Not run
 
