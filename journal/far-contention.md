@@ -91,3 +91,16 @@ Rerun threads also ask the kernel for short turns, as the other threads of the w
 - Credit is split equally among nodes, and an identity gets half of a node's. With seven nodes that is about 35 MB a second over 130 ms, for one bank through one node.
 - `hot-keys` and `overload` were not run again with the new rules. Only their tests in the simulator were.
 - Nothing here was run under real loss, where TCP's window shrinks.
+
+## The crowd's test charged the disks to the crowd
+
+At 8e552239, `WritePathTest`'s crowd made another identity's median wait 1.24 times the usual, where 1.2 is allowed. We first suspected the new window, and then the direct copies.
+But one simulated sync in twenty stalls, and only a busy cluster syncs often enough for nine probes to meet that.
+
+| Load, on seeds 1 to 24 | Ratio | Seeds over the limit | Probes over 56 ms, of 216 |
+| --- | --- | --- | --- |
+| The crowd | 0.91 to 1.24 | 1 | 45 |
+| No crowd, and one plain write every 5 ms | 0.93 to 1.36 | 1 | 59 |
+| The crowd, on disks that never stall | 0.93 to 1.09 | 0 | 0 |
+
+The test now uses disks that never stall, with the same seed, load and limits.

@@ -196,6 +196,8 @@ class WritePathTest {
   @Test
   void aCrowdOfContendingCallsWaitsAtItsOwnNodeAndDelaysAnotherIdentityLittle() {
     var s = new Scenario(3);
+    // Any traffic meets an ordinary disk's stalls, which an idle cluster's usual wait leaves out.
+    s.cluster.machines().forEach(Machine::fitQuickDisk);
     Machine follower = follower(s);
     Duration usual = medianCommit(s, follower);
     List<Bank.Move> moves =
