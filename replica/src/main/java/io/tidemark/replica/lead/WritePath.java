@@ -274,6 +274,7 @@ public final class WritePath {
       sequencer.submitAll(runs); // Together, so that one pass checks all their ranges.
       holdFloor();
       sequencer.flush(nowNanos);
+      stages.onTaken(waiting.size(), nowNanos);
       // A step that was cut short goes on at once.
       if (writes > delegated.size() && waiting.isEmpty()) {
         lastEntryNanos = nowNanos;

@@ -31,7 +31,12 @@ final class Scrapes implements AutoCloseable {
   private static final String GATE = "gate_wait_seconds_total{gate=\"";
 
   /** One node's series, each under its name and labels. */
-  private record Scrape(long nanos, String node, Map<String, Double> series) {}
+  record Scrape(long nanos, String node, Map<String, Double> series) {
+    double seconds(String stage, String quantile) {
+      return series.getOrDefault(
+          "write_stage_seconds{stage=\"%s\",quantile=\"%s\"}".formatted(stage, quantile), 0.0);
+    }
+  }
 
   private final Queue<Scrape> scrapes = new ConcurrentLinkedQueue<>();
   private final List<Thread> threads;
@@ -73,22 +78,22 @@ final class Scrapes implements AutoCloseable {
     }
   }
 
-  /** A scrape covers the few seconds before it, so the span's middle scrape stands for the span. */
-  private static void describeStage(String stage, List<Scrape> span, ObjectNode figures) {
+  /**
+   * Adds a stage's median and p99. A scrape covers the few seconds before it, so the middle value
+   * of the scrapes stands for the span. A scrape whose p99 is 0 had no samples, and is left out.
+   */
+  static void describeStage(String stage, List<Scrape> span, ObjectNode figures) {
+    List<Scrape> sampled = span.stream().filter(s -> s.seconds(stage, "0.99") > 0).toList();
+    if (sampled.isEmpty()) {
+      return;
+    }
     for (String quantile : List.of("0.5", "0.99")) {
-      String name = "write_stage_seconds{stage=\"%s\",quantile=\"%s\"}".formatted(stage, quantile);
       double[] seconds =
-          span.stream()
-              .mapToDouble(scrape -> scrape.series().getOrDefault(name, 0.0))
-              .filter(value -> value > 0)
-              .sorted()
-              .toArray();
-      if (seconds.length > 0) {
-        figures
-            .withObjectProperty("wait_stages")
-            .withArrayProperty(stage)
-            .add(Figures.rounded(seconds[seconds.length / 2] * 1000));
-      }
+          sampled.stream().mapToDouble(s -> s.seconds(stage, quantile)).sorted().toArray();
+      figures
+          .withObjectProperty("wait_stages")
+          .withArrayProperty(stage)
+          .add(Figures.rounded(seconds[seconds.length / 2] * 1000));
     }
   }
 
