@@ -16,9 +16,15 @@ request can be a resend that must not run, or a new request that must. Twin test
 **How it is known.** A state has run 0.1.0 if it has that release's request IDs or its [floor](request-floor.md). A state with neither is taken for a later one, so a cluster of 0.1.0
 that has neither does not hold back its holds.
 
-**Clusters that have run 0.2.0.** They have accepted all such requests since their upgrade. To refuse now would stop every bank with IDs of its own in the middle of a rolling
-upgrade, and 0.2.0 has no procedure by which to declare beforehand. So a day between the first seal, which only 0.2.0 and later make, and the start of the ledger's time counts as the declaration, if the
-request retention has passed too. The price is that such a cluster has no record of a declaration, and a resend of what 0.1.0 forgot still runs there, as it has since its upgrade.
+**Clusters that have run 0.2.0** need the declaration too. They have accepted all such requests since their upgrade. To refuse now would stop every bank with IDs of its own in the middle of a rolling
+upgrade, and 0.2.0 has no procedure by which to declare beforehand.
+
+| Option | Verdict |
+| --- | --- |
+| A day of service under 0.2.0 counts as the declaration | The first answer, and [wrong](bugs/a-day-passes-for-the-declaration.md). An undated ID may be resent at any time, and nobody had been asked |
+| Refuse only once all nodes are upgraded | An administrator who missed the step would learn of it just when no node can go back. An embedded store's first request would also slip through |
+| A setting in `node.toml` | It would not travel with backups, and nodes could disagree |
+| **A plain row, which 0.2.0 can write, counts as the declaration** | Chosen. Only an administrator can put a key that has no owner. One who misses the step sees refusals on the first upgraded node, and can put the row then |
 
 **Padded IDs** are found by a walk over the old keys, which tries one more blank only while some key begins that way. An earlier try was
 [dropped](bugs/trimmed-resend-of-a-padded-id.md) because its reads would have lasted for good. They now end with the declaration.

@@ -56,7 +56,7 @@ record RequestAge(Duration retention, UnfinishedUpgrade upgrade) {
     } else if (firstMillis != 0 && firstMillis <= oldestMillis) {
       throw tooOld(ErrorCode.REQUEST_EXPIRED, "the first attempt", firstMillis, oldestMillis);
     }
-    if (upgrade.holdsAt(snapshot, nowMillis)) {
+    if (upgrade.holdsAt(snapshot)) {
       RequestSpelling.requireNoPaddedTwin(request.caller(), id, snapshot, code);
       if (!cancels && frozenFloor(snapshot) > 0 && !isUuid7(id)) {
         throw new TidemarkException(
@@ -77,7 +77,7 @@ record RequestAge(Duration retention, UnfinishedUpgrade upgrade) {
     } else {
       requireNotForgotten(caller, snapshot, ErrorCode.TOO_OLD);
     }
-    if (upgrade.holdsAt(snapshot, nowMillis)) {
+    if (upgrade.holdsAt(snapshot)) {
       RequestSpelling.requireNoPaddedTwin(caller, id, snapshot, ErrorCode.TOO_OLD);
     }
     requireAfterFrozenFloor(id, 0, snapshot);

@@ -18,12 +18,18 @@ import java.util.List;
  * The procedure by which an admin declares that nothing from the time of release 0.1.0 is
  * outstanding: no request will be resent, and no ended hold captured or released. That ends the
  * refusals of an {@link UnfinishedUpgrade}. The first declaration stays on record as a row.
+ *
+ * <p>Release 0.2.0 lacks the procedure. So that a rolling upgrade from it refuses nothing, an admin
+ * can declare beforehand with {@code tidemark put upgrades 0.1.0 finished}. A member cannot, as it
+ * writes only the keys under its own name.
  */
 public final class FinishUpgrade implements Application {
   public static final String PROCEDURE = "sys.finish_upgrade";
 
   private static final Table TABLE = Table.of("sys.upgrades", Table.Layout.LARGE);
   private static final Bytes KEY = Bytes.utf8("0.1.0");
+  private static final Table PLAIN_TABLE = Table.of("upgrades", Table.Layout.LARGE);
+  private static final Bytes FINISHED = Bytes.utf8("finished");
 
   /** The procedure takes no arguments. */
   public record NoArguments() {}
@@ -61,6 +67,6 @@ public final class FinishUpgrade implements Application {
   }
 
   static boolean isDeclared(Reader state) {
-    return state.get(TABLE, KEY) != null;
+    return state.get(TABLE, KEY) != null || FINISHED.equals(state.get(PLAIN_TABLE, KEY));
   }
 }

@@ -34,6 +34,7 @@ class UnfinishedUpgradeTest {
   private static final Principal ANN = new Principal("ann", Role.MEMBER);
   private static final long DAY = Duration.ofDays(1).toMillis();
   private static final TxId LOADED = new TxId(1, 1);
+  private static final Table UPGRADES = Table.of("upgrades", Table.Layout.LARGE);
 
   @TempDir Path folder;
   private long now = System.currentTimeMillis();
@@ -46,7 +47,7 @@ class UnfinishedUpgradeTest {
   }
 
   @Test
-  void aStoreThatHasServedUnderTheSecondReleaseWaitsForNothing() {
+  void daysOfServiceUnderTheSecondReleaseDoNotReplaceTheDeclaration() {
     leaveOldState(
         row(
             Table.PERIODS,
@@ -54,7 +55,29 @@ class UnfinishedUpgradeTest {
             Json.write(new Period(0, LOADED, now - 2 * DAY))),
         row(RememberedKeys.GENERATION, RememberedKeys.KEY, Bytes.ofLong(1)));
     try (var store = open()) {
+      assertRefusesUndatedIds(store);
+      assertThat(mayLackKeys(store)).isFalse();
+
+      store.finishUpgrade();
       assertIsFinished(store);
+    }
+  }
+
+  @Test
+  void aDeclarationThatWasMadeUnderTheSecondReleaseCounts() {
+    leaveOldState(row(UPGRADES, Bytes.utf8("0.1.0"), Bytes.utf8("finished")));
+    try (var store = open()) {
+      assertIsFinished(store);
+    }
+  }
+
+  @Test
+  void aMembersRowOrAnotherValueInTheUpgradesTableDeclaresNothing() {
+    leaveOldState(
+        row(UPGRADES, Bytes.utf8("0.1.0"), Bytes.utf8("begun")),
+        row(UPGRADES, Bytes.utf8("ann/0.1.0"), Bytes.utf8("finished")));
+    try (var store = open()) {
+      assertRefusesUndatedIds(store);
     }
   }
 

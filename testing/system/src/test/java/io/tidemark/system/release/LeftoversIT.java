@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts from a backup that release 0.1.0 wrote. It has {@code north/k} in each of seven plain
@@ -83,13 +85,14 @@ class LeftoversIT {
     }
   }
 
-  @Test
-  void anUndatedIdIsRefusedUntilAnAdminFinishesTheUpgrade() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"call --dir . sys.finish_upgrade", "put --dir . upgrades 0.1.0 finished"})
+  void anUndatedIdIsRefusedUntilAnAdminFinishesTheUpgrade(String declaration) throws IOException {
     var shell = new Shell(folder);
     try (var _ = restored(System.currentTimeMillis() - Duration.ofDays(2).toMillis())) {
       String put = "tidemark put --dir . --request-id ref-1 notes k v";
       assertThat(shell.run(put).output()).contains("REQUEST_EXPIRED", "sys.finish_upgrade");
-      shell.ok("tidemark call --dir . sys.finish_upgrade");
+      shell.ok("tidemark " + declaration);
       shell.ok(put);
     }
   }
