@@ -7,6 +7,7 @@ import io.tidemark.api.Order;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.store.data.Family;
+import io.tidemark.store.data.IndexEntry;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;

@@ -22,6 +22,8 @@ import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.window.Lineage;
+import io.tidemark.store.window.OverlayCursor;
+import io.tidemark.store.window.RememberedReads;
 import io.tidemark.store.window.SettingsCache;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.Spans;

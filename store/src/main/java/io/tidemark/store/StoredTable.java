@@ -13,6 +13,7 @@ import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.Family;
+import io.tidemark.store.data.IndexEntry;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Versioned;

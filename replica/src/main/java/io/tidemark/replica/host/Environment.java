@@ -60,9 +60,7 @@ public interface Environment {
   void offload(Runnable work, Runnable then);
 
   /** Runs reads that nobody waits for on an idle thread, or drops them. Any thread may call it. */
-  default void readAhead(Runnable reads) {
-    reads.run();
-  }
+  void readAhead(Runnable reads);
 
   /** False if the store only stands in for a state that is lost. The log still counts. */
   boolean hasState();
@@ -73,9 +71,7 @@ public interface Environment {
   boolean needsRepair();
 
   /** Why nothing can repair the state for now. */
-  default Optional<RepairObstacle> repairObstacle() {
-    return Optional.empty();
-  }
+  Optional<RepairObstacle> repairObstacle();
 
   /** If not, it cannot bring a follower up to date, and so leaves the lead to others too. */
   boolean canReadLog();

@@ -3,7 +3,7 @@ package io.tidemark.store.posting;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.FormatException;
-import io.tidemark.store.data.Halving;
+import io.tidemark.store.engine.Halving;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

@@ -11,6 +11,7 @@ import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.host.Environment;
+import io.tidemark.replica.host.RepairObstacle;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.message.Delegated;
 import io.tidemark.replica.message.ReadIndex;
@@ -34,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -303,6 +305,16 @@ final class Node implements Core {
     @Override
     public boolean needsRepair() {
       return !storage.hasState();
+    }
+
+    @Override
+    public void readAhead(Runnable reads) {
+      reads.run();
+    }
+
+    @Override
+    public Optional<RepairObstacle> repairObstacle() {
+      return Optional.empty();
     }
 
     @Override

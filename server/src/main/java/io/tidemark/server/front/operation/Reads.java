@@ -62,7 +62,7 @@ final class Reads {
   private final ReadVersions versions;
   private final RecordScans localRecord;
   private final RecordScans wholeRecord;
-  private final ReadAhead readAhead = new ReadAhead();
+  private final PagePrefetch prefetch = new PagePrefetch();
 
   Reads(Sources sources, ReadVersions versions) {
     this.sources = sources;
@@ -214,7 +214,7 @@ final class Reads {
   }
 
   CompletableFuture<Page> scan(ReplyChannel origin, ScanRequest request) {
-    return readAhead.page(origin.caller().principal(), request, wanted -> readPage(origin, wanted));
+    return prefetch.page(origin.caller().principal(), request, wanted -> readPage(origin, wanted));
   }
 
   private CompletableFuture<Page> readPage(ReplyChannel origin, ScanRequest request) {

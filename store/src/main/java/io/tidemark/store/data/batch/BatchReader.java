@@ -8,7 +8,6 @@ import io.tidemark.store.data.Family;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
-import io.tidemark.store.data.Slices;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.TxBatch;

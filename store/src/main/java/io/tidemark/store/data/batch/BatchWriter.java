@@ -6,7 +6,6 @@ import io.tidemark.api.Limits;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
-import io.tidemark.store.data.EnvelopeSlices;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Stamp;

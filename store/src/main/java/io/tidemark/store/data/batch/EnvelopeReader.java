@@ -11,7 +11,6 @@ import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
-import io.tidemark.store.data.Slices;
 import io.tidemark.store.data.Verdict;
 import java.util.Arrays;
 

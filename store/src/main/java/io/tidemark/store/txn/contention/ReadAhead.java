@@ -1,8 +1,8 @@
 package io.tidemark.store.txn.contention;
 
-import io.tidemark.store.RememberedReads;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.txn.execute.Attempt;
+import io.tidemark.store.window.RememberedReads;
 import io.tidemark.store.window.StoredKey;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -2,13 +2,13 @@ package io.tidemark.store.txn.execute;
 
 import io.tidemark.api.Order;
 import io.tidemark.api.VersionNotYetKnown;
-import io.tidemark.store.OverlayCursor;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.txn.flat.FlatKey;
 import io.tidemark.store.txn.flat.FlatRun;
+import io.tidemark.store.window.OverlayCursor;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowView;

@@ -3,11 +3,14 @@ package io.tidemark.system.release;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.origin;
 import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.AndFullName.Predicates.fullNameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -16,10 +19,14 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import io.tidemark.client.ClientBuilder;
+import io.tidemark.replica.host.Environment;
+import io.tidemark.replica.propose.Proposer;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +91,39 @@ class ArchitectureTest {
   @Test
   void noPackagesDependOnEachOtherInACircle() {
     slices().matching("io.tidemark.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  /** A package of more than 20 classes holds more than one concept, and is to be split. */
+  @Test
+  void thePackagesOfTheCoreStaySmall() {
+    Map<String, Long> sizes =
+        topLevelClassesOf("consensus", "store", "replica")
+            .collect(groupingBy(JavaClass::getPackageName, counting()));
+
+    assertThat(sizes.entrySet()).isNotEmpty().filteredOn(size -> size.getValue() > 20).isEmpty();
+  }
+
+  @Test
+  void noTwoClassesOfANodeShareAName() {
+    assertThat(topLevelClassesOf("api", "wire", "log", "consensus", "store", "replica", "server"))
+        .isNotEmpty()
+        .extracting(JavaClass::getSimpleName)
+        .doesNotHaveDuplicates();
+  }
+
+  /** With a default answer, the simulator could leave a part of a node's world out unnoticed. */
+  @Test
+  void theReplicasEnvironmentHasNoDefaultMethods() {
+    assertThat(Environment.class.getMethods()).filteredOn(Method::isDefault).isEmpty();
+  }
+
+  @Test
+  void theFrontLeavesProposingToTheReplica() {
+    noClasses()
+        .that(resideInAPackage("io.tidemark.server.front.."))
+        .should()
+        .dependOnClassesThat(belongToAnyOf(Proposer.class))
+        .check(PRODUCT);
   }
 
   @Test
@@ -153,6 +193,13 @@ class ArchitectureTest {
         "java\\..*Random\\w*\\.(<init>|current|getDefault)\\(\\)",
         "java\\.lang\\.Math\\.random.*",
         "java\\.util\\.UUID\\.randomUUID.*");
+  }
+
+  private static Stream<JavaClass> topLevelClassesOf(String... modules) {
+    String[] packages =
+        Stream.of(modules).map(module -> "io.tidemark." + module + "..").toArray(String[]::new);
+    return PRODUCT.that(resideInAnyPackage(packages)).stream()
+        .filter(type -> type.isTopLevelClass() && !type.getSimpleName().equals("package-info"));
   }
 
   private static void forbidInPureParts(String... members) {

@@ -2,8 +2,8 @@ package io.tidemark.store.engine.rocks.buffer;
 
 import com.google.common.collect.ImmutableList;
 import io.tidemark.api.Check;
-import io.tidemark.store.data.Halving;
 import io.tidemark.store.data.KeyHash;
+import io.tidemark.store.engine.Halving;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.RecordSource;

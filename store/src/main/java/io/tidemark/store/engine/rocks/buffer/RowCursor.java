@@ -1,6 +1,6 @@
 package io.tidemark.store.engine.rocks.buffer;
 
-import io.tidemark.store.data.Halving;
+import io.tidemark.store.engine.Halving;
 import io.tidemark.store.engine.ScanRange;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;

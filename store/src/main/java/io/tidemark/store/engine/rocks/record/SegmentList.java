@@ -1,6 +1,6 @@
 package io.tidemark.store.engine.rocks.record;
 
-import io.tidemark.store.data.Halving;
+import io.tidemark.store.engine.Halving;
 import java.util.List;
 
 /**

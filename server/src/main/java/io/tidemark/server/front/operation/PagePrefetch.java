@@ -17,7 +17,7 @@ import java.util.function.Function;
  * for a round trip after each. Only for committed versions, which never change, and for callers who
  * may read everything, whose rights no write can take away meanwhile.
  */
-final class ReadAhead {
+final class PagePrefetch {
   /** With so many waiting, no more are read: to drop one would double the work of the disk. */
   static final int MOST_PAGES =
       Math.clamp(Runtime.getRuntime().maxMemory() / (32L * Limits.PAGE_BYTES), 8, 48);

@@ -1,11 +1,10 @@
-package io.tidemark.store;
+package io.tidemark.store.window;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import io.tidemark.api.Order;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
-import io.tidemark.store.window.WindowView;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NavigableMap;

@@ -1,5 +1,7 @@
-package io.tidemark.store.data;
+package io.tidemark.store.data.batch;
 
+import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.FormatException;
 import java.util.Arrays;
 
 /** Numbered stretches of a payload: the key prefixes or the names that it has spelt out. */

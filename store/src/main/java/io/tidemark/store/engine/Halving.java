@@ -1,4 +1,4 @@
-package io.tidemark.store.data;
+package io.tidemark.store.engine;
 
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -1,7 +1,9 @@
-package io.tidemark.store.data;
+package io.tidemark.store.data.batch;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
+import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.Envelope;
 
 /** An {@link Envelope} whose fields stay where they lie. It is filled in anew for each use. */
 public final class EnvelopeSlices {

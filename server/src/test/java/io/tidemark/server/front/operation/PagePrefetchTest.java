@@ -18,10 +18,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-final class ReadAheadTest {
+final class PagePrefetchTest {
   private static final Principal AUDITOR = new Principal("auditor", Role.AUDITOR);
 
-  private final ReadAhead readAhead = new ReadAhead();
+  private final PagePrefetch prefetch = new PagePrefetch();
   private final List<String> read = new ArrayList<>();
   private boolean committed = true;
   private String refused = "";
@@ -64,7 +64,7 @@ final class ReadAheadTest {
   @Test
   void moreScansThanThereIsRoomForReadNoPageTwice() {
     for (String page : List.of("", "+", "++")) {
-      for (int scan = 0; scan < 2 * ReadAhead.MOST_PAGES; scan++) {
+      for (int scan = 0; scan < 2 * PagePrefetch.MOST_PAGES; scan++) {
         next(AUDITOR, scan + page, 7);
       }
     }
@@ -79,7 +79,7 @@ final class ReadAheadTest {
             .setRange(KeyRange.newBuilder().setFrom(ByteString.copyFromUtf8(from)))
             .setLimit(Limits.PACKED_PAGE_ROWS)
             .build();
-    return readAhead.page(reader, request, this::read).join().getNext().toStringUtf8();
+    return prefetch.page(reader, request, this::read).join().getNext().toStringUtf8();
   }
 
   private CompletableFuture<Page> read(ScanRequest request) {

@@ -1,9 +1,7 @@
-package io.tidemark.store;
+package io.tidemark.store.window;
 
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.View;
-import io.tidemark.store.window.StoredKey;
-import io.tidemark.store.window.WindowView;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,14 +15,12 @@ public final class RememberedReads {
   private final Map<StoredKey, Versioned> rows = new ConcurrentHashMap<>(512);
   private final AtomicLong bytes = new AtomicLong();
 
-  RememberedReads() {}
-
   /** Whether further rows go unremembered. */
   public boolean isFull() {
     return bytes.get() >= MOST_BYTES;
   }
 
-  @Nullable Versioned read(StoredKey key, View engine) {
+  public @Nullable Versioned read(StoredKey key, View engine) {
     Versioned known = rows.get(key);
     if (known != null) {
       return WindowView.valueOf(known);
