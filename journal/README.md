@@ -90,6 +90,7 @@ independent testers are given.
 | [Shipped runs](shipped-runs.md) | A procedure runs on the follower that forwards it, and the leader only validates |
 | [Routes](routes.md) | The leader sends one copy, to each neighbour in turn, and what is overdue goes again by another path |
 | [One thread for replication](entry-cadence.md) | The core owns the sockets, and only the deciding voters get and sync each entry |
+| [A backlog's test that held by its seed](backlog-seeds.md) | A node with a full window starts no run, and a routine heartbeat delays no watermark |
 | [Slow leaders and starved nodes](slow-leaders.md) | A slow leader drains and hands over, and a starved node allows for its own pauses |
 | [Packing](packing.md) | Zstandard in place of LZ4, and why the leader sends no second copy |
 | [Long links](long-links.md) | A message takes the stream whose TCP window has room, most streams use Reno, and neighbours fill each other's gaps |

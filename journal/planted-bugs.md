@@ -97,9 +97,11 @@ The first check to run all 96 patches, at 931d4f9e, spent longer on them than on
   Each such change now starts with a committed mark, and the mark is an entry of the leader's own term. With the leaving mark taken out too, seed 268 catches it, so the patch now does both. The rule stays.
 - **A patch that applies may not compile.** `index-missed-by-rollback` called a method that had since gained a parameter.
 
-**The seeds no longer catch `run-from-any-term`,** which is on the write path. Seed 73 caught it at 931d4f9e, some seed did at d015113a, and none of 20,000 at 8e552239.
-Only 4 runs in 600 seeds then reached a leader of another term. Holding one run in a hundred for up to 1.2 s caught nothing in 1,500 seeds either, so the cause is not known.
-It is marked `Rare:`. `ShippedRunsTest.aRunOnAnUndoneVersionIsSentBack` does fail with the patch.
+**For a while the seeds did not catch `run-from-any-term`,** which is on the write path. Seed 73 caught it at 931d4f9e, and none of 20,000 at 8e552239.
+Holding one run in a hundred for up to 1.2 s caught nothing in 1,500 seeds. The guess was that a newer check, of the settings' version, hid the bug. A count showed otherwise:
+in 1,500 seeds, eight runs reached the leader of another term, all passed that check, and **none of them had been made on a version that was undone**.
+The bug needs a follower that is cut off with the old leader, runs on its doomed tail, and rejoins while that run is held. Chance had supplied that ten times in 4,000 seeds before the rewrite; which change ended it was not traced.
+The plot `STRANDED_RUN` now arranges it, and seed 416 catches the bug as `SERIALIZABLE`.
 
 ## What the first round taught
 

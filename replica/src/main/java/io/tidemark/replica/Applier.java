@@ -109,6 +109,11 @@ final class Applier {
     return suspended || (nowNanos - lastDrainedNanos > STUCK_NANOS && store.isFull());
   }
 
+  /** Whether the log has entries that wait for room in the window. */
+  boolean lacksRoom() {
+    return !suspended && store.head().seqno() < log.last().seqno() && store.isFull();
+  }
+
   /** Whether the window is half full, and mostly of commits that the engine has yet to take. */
   boolean isEngineBehind() {
     return committed.seqno() - store.drained().seqno() >= applied().seqno() - committed.seqno()

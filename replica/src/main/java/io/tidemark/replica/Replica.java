@@ -75,6 +75,7 @@ public final class Replica {
   private Readiness readiness = Readiness.READY;
   private volatile ReplicaStatus replicaStatus;
   private volatile boolean farBehind;
+  private volatile boolean lacksRoom;
   private volatile boolean starved;
 
   /**
@@ -166,6 +167,7 @@ public final class Replica {
     consensus.applied(applier.applied().seqno(), applier.stuck(clock.getAsLong()) || unfit);
     consensus.setEngineBehind(applier.isEngineBehind());
     starved = consensus.isStarved();
+    lacksRoom = applier.lacksRoom();
     readIndexServer.beginRounds();
 
     ReplicaStatus now = currentStatus();
@@ -252,6 +254,11 @@ public final class Replica {
   /** Any thread may ask. */
   public boolean farBehind() {
     return farBehind;
+  }
+
+  /** Whether a full window keeps this node's state behind its log. Any thread may ask. */
+  public boolean lacksRoom() {
+    return lacksRoom;
   }
 
   /** Whether the process was short of a processor at the last step. Any thread may ask. */

@@ -115,7 +115,10 @@ public final class Heartbeats {
   private void send(long now) {
     sent = now;
     urgent = false;
-    onAnnounced(now);
+    // A routine round just before a commit must not make that commit's announcement wait.
+    if (log.committed().seqno() > announcedSeqno) {
+      onAnnounced(now);
+    }
     state.promise(now); // The leader is one of its own majority.
     count();
     followers.findDecisive(now);

@@ -21,6 +21,7 @@ final class LeaderContact {
   private long term;
   private @Nullable String leader;
   private long serial;
+  private boolean lacksRoom;
 
   /** The highest watermark that a leader has sent, with that leader's term. */
   private TxId heard = TxId.ZERO;
@@ -73,6 +74,14 @@ final class LeaderContact {
     if (replicaStatus.serving() && hasLeader()) {
       inTouchNanos = nowNanos;
     }
+  }
+
+  /**
+   * Says whether a full window keeps this node from applying its log. The leader may meanwhile
+   * drain and forget the writes that a run on this node's old state would be validated against.
+   */
+  void setLacksRoom(boolean lacks) {
+    lacksRoom = lacks;
   }
 
   /** Only a leader's own consent ends its term before its lease. */
@@ -160,6 +169,7 @@ final class LeaderContact {
   boolean canPropose() {
     return replicaStatus.serving()
         && hasLeader()
+        && !lacksRoom
         && reachedSeqno() - replicaStatus.applied().seqno() <= LAG_VERSIONS;
   }
 

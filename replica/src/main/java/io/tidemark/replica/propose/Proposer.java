@@ -298,6 +298,7 @@ public final class Proposer implements WriteFlow {
       writeQueue.beginTerm();
       inflight.beginTerm();
     }
+    contact.setLacksRoom(replica.lacksRoom());
     if (replica.isStarved()) {
       contact.excuseLapsedLease();
     }

@@ -61,6 +61,7 @@ final class Machine {
   private boolean quickDisk;
   private long readNanos;
   private long runNanos;
+  private long handInNanos;
   private boolean diskStalled;
   private boolean engineStalled;
   private boolean forgetful;
@@ -418,6 +419,17 @@ final class Machine {
 
   long runNanos() {
     return runNanos;
+  }
+
+  /** Holds up the executor of the next run for this long, between the run and handing it in. */
+  void delayNextHandIn(long nanos) {
+    handInNanos = nanos;
+  }
+
+  long takeHandInNanos() {
+    long nanos = handInNanos;
+    handInNanos = 0;
+    return nanos;
   }
 
   void stallDisk(boolean stalled) {

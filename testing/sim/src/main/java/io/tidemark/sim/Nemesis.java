@@ -40,6 +40,7 @@ final class Nemesis {
     TURNCOAT,
     CHURN,
     BOTCHED_HANDOVER,
+    STRANDED_RUN,
     MOVE,
     REINSTALL_ALL,
     OLD_FOLDERS,
@@ -168,6 +169,7 @@ final class Nemesis {
       case TURNCOAT -> plots.turncoat(victim);
       case CHURN -> plots.churn(victim, world.random().nextInt(1, 4));
       case BOTCHED_HANDOVER -> cluster.leaders().forEach(plots::botchedHandover);
+      case STRANDED_RUN -> cluster.leaders().forEach(old -> plots.strandedRun(old, clients));
       case REINSTALL_ALL -> wrongDisks.begin(Machine::reinstall);
       case OLD_FOLDERS -> new OldFolders(cluster, this, wrongDisks).begin();
       case LOST_STATE -> loseData(victim, Machine::loseState);

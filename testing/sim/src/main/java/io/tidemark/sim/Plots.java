@@ -96,6 +96,28 @@ final class Plots {
         });
   }
 
+  /**
+   * A follower that is cut off with the leader runs a write on top of one that will be undone. Its
+   * executor hands that run in only when the follower has joined the next leader.
+   */
+  void strandedRun(Node old, Clients clients) {
+    Machine follower = world.pick(others(old.machine()));
+    nemesis.bothWays(List.of(old.machine(), follower), Network.Link::cut);
+    clients.write(old);
+    nemesis.after(
+        world.millis(50, 250),
+        () -> {
+          Node stranded = follower.node();
+          if (stranded != null) {
+            follower.delayNextHandIn(world.millis(600, 950));
+            clients.write(stranded);
+          }
+        });
+    onNext(
+        message -> message instanceof Message.Heartbeat beat && beat.grant() == null,
+        (_, _) -> network.between(cluster.machines(), cluster.machines(), Network.Link::heal));
+  }
+
   /** A member runs on a spare for a while, perhaps from a power cut on, and then moves back. */
   void moveAndReturn(Machine member) {
     if (nemesis.mayLoseData(member)) {

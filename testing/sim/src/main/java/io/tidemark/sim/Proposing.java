@@ -72,7 +72,7 @@ final class Proposing implements Proposer.Host {
           () -> {
             runner.run();
             world.tally().count("run");
-            node.later(moment(), () -> work(runner, spare));
+            node.later(moment() + node.machine().takeHandInNanos(), () -> work(runner, spare));
           });
     }
   }

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Proposers, credit and the leader's answers, one story at a time. */
 class WritePathTest {
@@ -125,9 +127,12 @@ class WritePathTest {
     commit(s, bulky);
   }
 
-  @Test
-  void aBacklogWaitsInOrderRunsOnceAndLeavesNoSlowdownBehind() {
-    var s = new Scenario(Profile.reference(3).withWindow(new WindowLimits(500, 1 << 30, 1024)), 1);
+  /** The seeds vary which node's window drains first, and when heartbeats fall. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 6, 8, 9, 10, 13})
+  void aBacklogWaitsInOrderRunsOnceAndLeavesNoSlowdownBehind(long seed) {
+    var window = new WindowLimits(500, 1 << 30, 1024);
+    var s = new Scenario(Profile.reference(3).withWindow(window), seed);
     Machine leader = s.leader();
     Machine follower = follower(s);
     Duration usual = medianCommit(s, follower);
