@@ -69,6 +69,24 @@
           </archive>
         </configuration>
       </plugin>
+      <!-- By this list, a node tells the release's jars in lib/ from those that a user has added. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <prefix>lib</prefix>
+              <outputFile>${project.build.outputDirectory}/io/tidemark/cli/libraries</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- The reference for those who write against Tidemark. It goes only into the archive. -->
       <plugin>
         <artifactId>maven-javadoc-plugin</artifactId>

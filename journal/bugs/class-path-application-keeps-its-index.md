@@ -13,16 +13,24 @@ Kind: wrong answer. State: fixed.
 
 **Cause.** A built-in application has no versions, and only a new version starts a check. The manual never put a jar into `lib`, but that worked.
 
-**Fix.** A node keeps a fingerprint of each such jar. If the jar has changed and the application has an index, the node refuses to start, and says to list the jar under `applications`.
-A test pins the ledger's one index and its keys, so that a release cannot change or add one by accident.
+**The first fix failed.** Each node kept a fingerprint of such a jar, and refused to start if it had changed. That rebuilt nothing, and missed four cases:
+a change before the node's first start on this release, an empty disk, a changed library in `lib`, and an embedded program that picks another extractor from the same jars.
+Its advice to list the jar was wrong too, since a version that declares a table with undeclared rows is refused. A node's own file cannot vouch for replicated entries. Only the log can.
 
-**Test.** `JarLibraryTest.aChangedJarOnTheClassPathStopsTheStartIfItHasAnIndex` and `JarLibraryTest.aJarOnTheClassPathMayChangeUntilItGainsAnIndex`, both seen to fail without the fix.
-`HoldsTest.theLedgersIndexesAreThoseThatEarlierReleasesFilled`.
+**Fix.** An application can reach no code of the user's that is not part of its version.
+
+- The build lists the release's jars. Any other jar in `lib` counts as listed: it is copied, has versions, and the log names the active one. `ReleaseLoader` hides the original from applications, so an earlier version runs its own classes.
+- Such an application adopts the rows that it wrote while it was built in, and its indexes are built anew. That waits for every voter, since one on 0.2.0 would go on writing the old index.
+- An embedded store's version includes each extractor's serialized form, which names a lambda's method and holds what it has captured. One that cannot be serialized is checked at each opening.
+
+**Test.** `JarsInLibTest`, `ChosenExtractorTest` and `UpgradesTest.anApplicationThatWasBuiltInKeepsItsRowsAndGetsANewIndexOnceEveryVoterListsIt`, each seen to fail without its part of the fix.
+`HoldsTest.theLedgersIndexesAreThoseThatEarlierReleasesFilled` pins the ledger's one index.
 
 **Rejected.**
 
-- Refusing every such application. `LocalCluster` gives its nodes the test's class path, so users' own tests have one.
-- Rebuilding a built-in index when the program changes. Index entries are replicated, so in a rolling upgrade two extractors would write one index. Preventing that takes versions, which is what `applications` gives.
+- Putting every library in `lib` into every version. A logging plug-in on one node would then stop all upgrades.
+- Checking an embedded store's indexes at each opening, which reads every row, or checking a sample, which proves nothing.
+- Versions for a test's class path, which `LocalCluster` gives to its nodes. Another loader would cut test classes off from the package-private classes that they use.
+  There the fingerprint stays, and now covers the whole class path (`JarLibraryTest.aChangedJarOnTheClassPathStopsTheStartIfItHasAnIndex`).
 
-**What remains.** The fingerprint is each node's own, so it misses a change before that node's first start on this release, or on an empty disk. It covers the application's jar, and no library beside it.
-An embedded program that picks another extractor from the same jars, under the same name, is not noticed either. Noticing would take a read of every row at each opening. The manual warns of both ways.
+**What remains.** An extractor that reads a file, a system property or a mutable static field breaks its contract, and nothing notices when that changes.

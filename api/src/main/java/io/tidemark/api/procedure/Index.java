@@ -2,6 +2,7 @@ package io.tidemark.api.procedure;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Names;
+import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,13 @@ public record Index(String name, Extractor extractor, ReadRule readRule) {
     return new Index(name, extractor, ReadRule.OWNER);
   }
 
-  /** Derives the index key from a row and from nothing else. */
+  /**
+   * Derives the index key from a row and from nothing else. It is {@link Serializable} only so that
+   * an embedded store can tell one lambda from another, with the values that each has captured. One
+   * that cannot be serialized works too, but that store then checks its index at every opening.
+   */
   @FunctionalInterface
-  public interface Extractor {
+  public interface Extractor extends Serializable {
     /** The row's index key, or null to leave the row out. */
     @Nullable Bytes indexKey(Bytes key, Bytes value);
   }

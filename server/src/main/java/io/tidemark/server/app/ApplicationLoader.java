@@ -35,8 +35,8 @@ public final class ApplicationLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  ApplicationLoader(URL[] jars) {
-    super("applications", jars, ApplicationLoader.class.getClassLoader());
+  ApplicationLoader(URL[] jars, ClassLoader release) {
+    super("applications", jars, release);
   }
 
   /** What an application calls in place of {@code System.exit}. */

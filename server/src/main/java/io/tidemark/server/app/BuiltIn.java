@@ -3,6 +3,7 @@ package io.tidemark.server.app;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.log.disk.FileDisk;
@@ -26,24 +27,31 @@ import java.util.zip.ZipFile;
  * The applications that come with the program, such as the ledger. They have no versions.
  *
  * @param code a fingerprint of them and of the store, equal on nodes that run the same
+ * @param release the program as applications see it
  */
-public record BuiltIn(List<Application> applications, long code) {
+public record BuiltIn(List<Application> applications, long code, ReleaseLoader release) {
   public static BuiltIn load() throws IOException {
+    return load(ReleaseLoader.ofThisProcess());
+  }
+
+  static BuiltIn load(ReleaseLoader release) throws IOException {
     List<Application> found =
-        ServiceLoader.load(Application.class, BuiltIn.class.getClassLoader()).stream()
+        ServiceLoader.load(Application.class, release).stream()
             .map(ServiceLoader.Provider::get)
             .toList();
     return new BuiltIn(
         Stream.concat(found.stream(), Stream.of(new Forgetting(), new FinishUpgrade())).toList(),
-        fingerprint(found));
+        fingerprint(found),
+        release);
   }
 
   /**
-   * Refuses a user's application on the class path, such as a jar in {@code lib}, if it has an
-   * index and its jar has changed since the last start. Only a new version rebuilds an index, and
-   * such an application has none. The program's own indexes never change, which their tests ensure.
+   * Guards a test's cluster, whose nodes have the test's class path, and so its applications built
+   * in. If one has an index, the node refuses data that was written under another class path,
+   * because only a new version rebuilds an index. The program's own indexes never change, which
+   * their tests ensure.
    *
-   * @param folder keeps each jar's fingerprint, as {@code APPLICATION.built-in}
+   * @param folder keeps the class path's fingerprint, as {@code APPLICATION.built-in}
    */
   void requireUnchangedIndexes(Path folder) throws IOException {
     for (Application application : applications) {
@@ -51,17 +59,19 @@ public record BuiltIn(List<Application> applications, long code) {
         continue;
       }
       Path jar = homeOf(application.getClass());
-      byte[] now = Longs.toByteArray(fingerprintOf(List.of(jar)));
+      boolean hasIndex = application.tables().stream().anyMatch(each -> !each.indexes().isEmpty());
+      List<Path> code = Stream.concat(Stream.of(jar), ReleaseLoader.classPath().stream()).toList();
+      byte[] now = Longs.toByteArray(hasIndex ? fingerprintOf(code) : 0);
       String name = application.name() + ".built-in";
       if (Files.exists(folder.resolve(name))) {
         if (Arrays.equals(now, Files.readAllBytes(folder.resolve(name)))) {
           continue;
         }
-        if (application.tables().stream().anyMatch(table -> !table.indexes().isEmpty())) {
+        if (hasIndex) {
           throw new IOException(
               jar
-                  + " has changed, and on the class path its indexes would not be rebuilt. Move it"
-                  + " elsewhere, and list it under applications in node.toml");
+                  + " or the rest of the class path has changed, and its indexes would not be"
+                  + " rebuilt. Start with no data. To keep data across builds, take it off the class path and list it under applications");
         }
       }
       new FileDisk(folder).replace(name, ByteBuffer.wrap(now));
@@ -71,7 +81,7 @@ public record BuiltIn(List<Application> applications, long code) {
   private static long fingerprint(List<Application> applications) throws IOException {
     List<Path> code = new ArrayList<>(List.of(homeOf(Catalog.class)));
     applications.forEach(application -> code.add(homeOf(application.getClass())));
-    return fingerprintOf(code);
+    return fingerprintOf(code.stream().filter(Files::isRegularFile).toList());
   }
 
   /**
@@ -86,6 +96,13 @@ public record BuiltIn(List<Application> applications, long code) {
             .mapToLong(ZipEntry::getCrc)
             .sorted()
             .forEach(hasher::putLong);
+      }
+    }
+    for (Path classes : Iterables.filter(code, Files::isDirectory)) {
+      try (Stream<Path> tree = Files.walk(classes)) {
+        for (Path file : tree.filter(Files::isRegularFile).sorted().toList()) {
+          hasher.putInt(MoreFiles.asByteSource(file).hash(Hashing.crc32()).asInt());
+        }
       }
     }
     return hasher.hash().asLong();

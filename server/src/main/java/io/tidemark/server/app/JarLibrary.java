@@ -3,6 +3,7 @@ package io.tidemark.server.app;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjLongConsumer;
@@ -51,6 +53,9 @@ import org.slf4j.LoggerFactory;
  * <p>A version is named by its jar's SHA-256. If the jar needs others, which are the listed
  * libraries and any application's jar whose classes it uses, the name is the hash of all their
  * hashes. {@code VERSION.json} says which those are.
+ *
+ * <p>A jar that a user has added to {@code lib} counts as listed, except that a library there is
+ * needed only by the jars that use its classes.
  */
 public final class JarLibrary implements Library {
   private static final Logger LOG = LoggerFactory.getLogger(JarLibrary.class);
@@ -60,8 +65,16 @@ public final class JarLibrary implements Library {
    */
   private static final int MOST_VERSIONS = 256;
 
-  /** A version's jars, its own first, and the applications in that one. */
-  record Manifest(List<String> jars, List<String> providers, List<String> applications) {}
+  /**
+   * A version's jars, its own first, and the applications in that one.
+   *
+   * @param inLib whether its own jar was in {@code lib}. Null in a manifest of 0.2.0
+   */
+  record Manifest(
+      List<String> jars,
+      List<String> providers,
+      List<String> applications,
+      @Nullable Boolean inLib) {}
 
   /** What an application declared when it was loaded, so that it is asked only once. */
   private record Declared(
@@ -94,7 +107,7 @@ public final class JarLibrary implements Library {
     if (Files.isDirectory(folder)) {
       readManifests();
     }
-    addListed(copy(jars));
+    addListed(copy(jars), copy(builtIn.release().addedJars()));
     Map<String, List<String>> held = new HashMap<>();
     manifests.forEach(
         (version, manifest) ->
@@ -129,10 +142,12 @@ public final class JarLibrary implements Library {
     if (!holdings.holds(application, version)) {
       return null;
     }
+    Manifest manifest = manifests.get(version);
+    boolean inLib = manifest != null && Boolean.TRUE.equals(manifest.inLib());
     return loaded.computeIfAbsent(version, this::loadEarlier).stream()
         .filter(each -> each.name().equals(application))
         .findAny()
-        .map(each -> new ApplicationVersion(List.of(each)))
+        .map(each -> new ApplicationVersion(List.of(each), inLib))
         .orElse(null);
   }
 
@@ -174,21 +189,26 @@ public final class JarLibrary implements Library {
     return copies;
   }
 
-  private void addListed(Map<String, Jar> jars) throws IOException {
+  private void addListed(Map<String, Jar> configured, Map<String, Jar> inLib) throws IOException {
+    Map<String, Jar> jars = new LinkedHashMap<>(configured);
+    jars.putAll(inLib);
+    Set<String> neededByAll = Maps.filterValues(configured, Jar::isLibrary).keySet();
     List<Application> all = new ArrayList<>(builtIn.applications());
     all.add(new Activation());
     for (Map.Entry<String, Jar> each : jars.entrySet()) {
       if (each.getValue().isLibrary()) {
         continue;
       }
-      List<String> needed = neededBy(each.getKey(), jars);
+      List<String> needed = neededBy(each.getKey(), jars, neededByAll);
       String version =
           needed.size() == 1
               ? each.getKey()
               : Hashing.sha256().hashString(String.join(" ", needed), UTF_8).toString();
       List<Application> applications = loadListed(needed, each.getValue().providers());
       List<String> names = applications.stream().map(Application::name).toList();
-      var manifest = new Manifest(needed, each.getValue().providers(), names);
+      var manifest =
+          new Manifest(
+              needed, each.getValue().providers(), names, inLib.containsKey(each.getKey()));
       store(folder.resolve(version + ".json"), Json.write(manifest).array());
       manifests.put(version, manifest);
       loaded.put(version, applications);
@@ -200,13 +220,15 @@ public final class JarLibrary implements Library {
   }
 
   /** The jar, and then those that it needs, in the order listed. */
-  private static List<String> neededBy(String own, Map<String, Jar> jars) {
+  private static List<String> neededBy(String own, Map<String, Jar> jars, Set<String> neededByAll) {
     List<String> found = new ArrayList<>(List.of(own));
     for (int i = 0; i < found.size(); i++) {
       Jar user = jars.get(found.get(i));
       jars.forEach(
           (hash, other) -> {
-            if (!found.contains(hash) && user != null && (other.isLibrary() || user.uses(other))) {
+            if (!found.contains(hash)
+                && user != null
+                && (neededByAll.contains(hash) || user.uses(other))) {
               found.add(hash);
             }
           });
@@ -228,7 +250,7 @@ public final class JarLibrary implements Library {
 
   private List<Application> loadEarlier(String version) {
     Manifest manifest =
-        manifests.getOrDefault(version, new Manifest(List.of(), List.of(), List.of()));
+        manifests.getOrDefault(version, new Manifest(List.of(), List.of(), List.of(), false));
     try {
       for (String hash : manifest.jars()) {
         if (!MoreFiles.asByteSource(jar(hash)).hash(Hashing.sha256()).toString().equals(hash)) {
@@ -247,7 +269,7 @@ public final class JarLibrary implements Library {
     for (int i = 0; i < urls.length; i++) {
       urls[i] = jar(jars.get(i)).toUri().toURL();
     }
-    var loader = new ApplicationLoader(urls);
+    var loader = new ApplicationLoader(urls, builtIn.release());
     return ServiceLoader.load(Application.class, loader).stream()
         .filter(provider -> providers.contains(provider.type().getName()))
         .filter(provider -> builtIn.applications().stream().noneMatch(provider.type()::isInstance))

@@ -41,7 +41,8 @@ class ApplicationLoaderTest {
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
         .isZero();
 
-    try (var loader = new ApplicationLoader(new URL[] {folder.toUri().toURL()})) {
+    try (var loader =
+        new ApplicationLoader(new URL[] {folder.toUri().toURL()}, getClass().getClassLoader())) {
       var quitter = (IntFunction<?>) loader.loadClass("Quitter").getConstructor().newInstance();
 
       assertThat(quitter.apply(0)).isEqualTo("went on");

@@ -32,7 +32,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class JarLibraryTest {
-  private static final BuiltIn NOTHING = new BuiltIn(List.of(), 0);
+  private static final ReleaseLoader RELEASE =
+      new ReleaseLoader(Shop.class.getClassLoader(), List.of());
+  private static final BuiltIn NOTHING = new BuiltIn(List.of(), 0, RELEASE);
 
   @TempDir Path folder;
 
@@ -83,7 +85,7 @@ class JarLibraryTest {
     }
   }
 
-  /** Starts as a node does whose {@code lib} folder has this build of an application's jar. */
+  /** Starts as a test's node does whose class path has this build of an application's jar. */
   private void startWithOnClassPath(Class<? extends Shop> base, int build) throws Exception {
     ClassDesc parent = ClassDesc.of(base.getName());
     byte[] type =
@@ -112,7 +114,8 @@ class JarLibraryTest {
               .asSubclass(Application.class)
               .getConstructor()
               .newInstance();
-      var _ = new JarLibrary(folder.resolve("kept"), List.of(), new BuiltIn(List.of(shop), 0));
+      var _ =
+          new JarLibrary(folder.resolve("kept"), List.of(), new BuiltIn(List.of(shop), 0, RELEASE));
     }
   }
 

@@ -9,8 +9,14 @@ import java.util.List;
  * The code of one version of an application.
  *
  * @param parts the application itself. An embedded store upgrades all of its applications as one
+ * @param wasBuiltIn whether release 0.2.0 would have run it without versions, as it did a jar in
+ *     {@code lib}. Its tables may then have rows although the store has no declaration of them
  */
-public record ApplicationVersion(List<Application> parts) {
+public record ApplicationVersion(List<Application> parts, boolean wasBuiltIn) {
+  public ApplicationVersion(List<Application> parts) {
+    this(parts, false);
+  }
+
   List<Table> tables() {
     return parts.stream().flatMap(part -> part.tables().stream()).toList();
   }

@@ -120,19 +120,27 @@ public final class DeployedCatalogs implements Catalogs {
     return tableOf(stateAtHead(), name, snapshot);
   }
 
-  private static Table tableOf(State state, String name, Snapshot snapshot) {
+  private Table tableOf(State state, String name, Snapshot snapshot) {
     Table table = state.catalog().table(name);
     if (snapshot.version().compareTo(state.epoch()) >= 0
         || !state.declarations().containsKey(name)) {
       return table;
     }
     Declaration then = Declaration.of(name, snapshot);
-    if (then == null) { // It was plain, and so had no index.
-      return new Table(name, Table.Layout.LARGE, table.readRule(), List.of());
+    if (then == null) { // It was plain or built in, and has no index from that time.
+      Table.Layout undeclared = wasBuiltIn(state, name) ? table.layout() : Table.Layout.LARGE;
+      return new Table(name, undeclared, table.readRule(), List.of());
     }
     Table.Layout layout = then.layout();
     List<Index> indexes = layout == Table.Layout.RECORD ? List.of() : table.indexes();
     return layout == table.layout() ? table : new Table(name, layout, table.readRule(), indexes);
+  }
+
+  private boolean wasBuiltIn(State state, String table) {
+    return state.deployments().entrySet().stream()
+        .filter(each -> each.getValue().tables().contains(table))
+        .map(each -> library.find(each.getKey(), each.getValue().active()))
+        .anyMatch(code -> code != null && code.wasBuiltIn());
   }
 
   /** The deployments at the head, by application. */
@@ -265,10 +273,11 @@ public final class DeployedCatalogs implements Catalogs {
     boolean refused =
         deployment.refused() != null && deployment.refused().version().equals(version);
     for (String table : code.tableNames()) {
-      if (!declarations.containsKey(table) && !refused) {
-        catalog.expect(table);
-      } else if (declarations.containsKey(table) && deployment.active().equals(Deployment.NONE)) {
+      boolean mayHaveRows = declarations.containsKey(table) || code.wasBuiltIn();
+      if (mayHaveRows && deployment.active().equals(Deployment.NONE)) {
         catalog.withholdTable(table, reason);
+      } else if (!declarations.containsKey(table) && !refused) {
+        catalog.expect(table);
       }
     }
   }

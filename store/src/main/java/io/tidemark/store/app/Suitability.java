@@ -14,7 +14,7 @@ record Suitability(Catalog builtIn, boolean adoptsPlainTables) {
   /** Why the version cannot become active now, or null if it can. */
   @Nullable String objectionTo(String application, ApplicationVersion code, StoredTransaction tx) {
     for (Table table : code.tables()) {
-      String objection = objectionTo(table, tx);
+      String objection = objectionTo(table, code.wasBuiltIn(), tx);
       if (objection != null) {
         return objection;
       }
@@ -35,12 +35,15 @@ record Suitability(Catalog builtIn, boolean adoptsPlainTables) {
     return null;
   }
 
-  private @Nullable String objectionTo(Table table, StoredTransaction tx) {
+  private @Nullable String objectionTo(Table table, boolean wasBuiltIn, StoredTransaction tx) {
     String name = table.name();
     if (builtIn.tables().stream().anyMatch(own -> own.name().equals(name))) {
       return "table " + name + " is built in";
     }
     Declaration declared = Declaration.of(name, tx);
+    if (declared == null && wasBuiltIn) {
+      return null;
+    }
     Table.Layout before = declared == null ? Table.Layout.LARGE : declared.layout();
     boolean keepsRows =
         before == table.layout()

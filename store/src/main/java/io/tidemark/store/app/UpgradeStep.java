@@ -113,6 +113,10 @@ record UpgradeStep(
         String build = builds().get(table.name() + "/" + index.name());
         indexes.put(index.name(), Objects.requireNonNull(build));
       }
+      if (code.wasBuiltIn() && Declaration.of(table.name(), tx) == null) {
+        // A built-in table's builds have the names of their indexes.
+        indexes.keySet().forEach(build -> UnusedBuilds.add(tx, table.name(), build));
+      }
       existingBuilds(table.name()).values().stream()
           .filter(build -> !indexes.containsValue(build))
           .forEach(build -> UnusedBuilds.add(tx, table.name(), build));

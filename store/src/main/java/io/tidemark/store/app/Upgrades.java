@@ -65,7 +65,10 @@ public final class Upgrades {
       Deployment now = all.getOrDefault(name, Deployment.NEW);
       String listed = census.unanimous(name);
       // A first version does not wait for a voter that is down, as there is no other to run.
-      boolean counts = census.isComplete() || (census.isSettled() && !all.containsKey(name));
+      // One that was built in does: a voter on 0.2.0 would go on writing its old indexes.
+      boolean counts =
+          census.isComplete()
+              || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed));
       if (listed != null && counts && !listed.equals(now.agreed())) {
         return tx -> upgrade(name, now.withAgreed(listed), tx).aimAt(listed);
       }
@@ -99,6 +102,12 @@ public final class Upgrades {
       return TableDrop::deletePage;
     }
     return UnusedBuilds.any(state) ? UnusedBuilds::deletePage : null;
+  }
+
+  private boolean wasBuiltIn(String application, @Nullable String version) {
+    ApplicationVersion code =
+        version == null ? null : catalogs.library().find(application, version);
+    return code != null && code.wasBuiltIn();
   }
 
   private UpgradeStep upgrade(String name, Deployment now, StoredTransaction tx) {

@@ -16,6 +16,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.IndexSpace;
 import io.tidemark.store.Snapshot;
@@ -246,6 +247,29 @@ class UpgradesTest {
     return leader.log.stream()
         .map(TxBatch::last)
         .anyMatch(last -> last.term() == id.term() && id.seqno() <= last.seqno());
+  }
+
+  @Test
+  void anApplicationThatWasBuiltInKeepsItsRowsAndGetsANewIndexOnceEveryVoterListsIt() {
+    var old = new Leader(WindowLimits.defaults(), _ -> Catalog.of(versions.get(v1).parts()));
+    old.execute(Leader.call("put", new Put(1, 3)));
+    old.log.forEach(leader.store::apply);
+    leader.newTerm(leader.store.head());
+    versions.put(changed, new ApplicationVersion(versions.get(changed).parts(), true));
+
+    census = new Census(listing(changed, changed).heard(), false, true);
+    assertThat(nextStep()).isNull();
+
+    list(changed, changed, changed);
+    assertThat(deployment().active()).isEqualTo(changed);
+    try (Snapshot head = leader.store.snapshot();
+        var oldEntries =
+            head.cursor(
+                Span.of(IndexSpace.of("rows", by(value -> value), "by").space(), KeyRange.ALL))) {
+      assertThat(head.get(ROWS, Bytes.ofLong(1))).isEqualTo(Bytes.ofLong(3));
+      assertIndexIsRight(head);
+      assertThat(oldEntries.next()).isFalse();
+    }
   }
 
   @Test
