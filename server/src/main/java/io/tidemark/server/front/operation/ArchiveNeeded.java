@@ -12,7 +12,7 @@ final class ArchiveNeeded extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   /** A read gets {@code UNAVAILABLE} after this long, though its thread may go on waiting. */
-  private static final Duration DEADLINE = Duration.ofSeconds(30);
+  static final Duration DEADLINE = Duration.ofSeconds(30);
 
   ArchiveNeeded() {
     super(null, null, false, false);

@@ -1,14 +1,13 @@
 package io.tidemark.server.front.operation;
 
 import io.tidemark.api.Limits;
-import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.replica.answer.Revocations;
-import io.tidemark.replica.tail.FeedPosition;
+import io.tidemark.replica.feed.Feeds;
 import io.tidemark.server.archive.Reading;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.OrderIntake;
@@ -22,7 +21,6 @@ import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.store.rights.Rights;
-import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.EventPage;
@@ -32,7 +30,6 @@ import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -43,7 +40,7 @@ public final class Operations {
 
   private final Sources sources;
   private final Revocations revocations;
-  private final FeedTicker feedTicker;
+  private final Feeds feeds;
   private final NodeStatuses nodeStatuses;
   private final RequestCounts tally;
   private final Heads heads;
@@ -73,10 +70,10 @@ public final class Operations {
     this.sources = sources;
     this.orders = orders;
     this.revocations = sources.revocations();
-    this.feedTicker = feedTicker;
     this.nodeStatuses = nodeStatuses;
     this.tally = tally;
     this.versions = new ReadVersions(sources.replica(), sources.store(), Tasks::within);
+    this.feeds = new Feeds(sources, versions, feedTicker.tail());
     this.writes = new Writes(sources.replica(), tally, sources.procedureMeters());
     this.reads = new Reads(sources, versions);
     this.timeWaits = new TimeWaits(sources, versions);
@@ -155,31 +152,24 @@ public final class Operations {
   }
 
   public Source<FeedPage> feed(Caller caller, FeedRequest request) {
-    Limits.require("the number of tables in a feed", request.getTablesCount(), 1000);
-    request.getTablesList().forEach(table -> Names.require("table", table));
     if (request.getFromArchive()) {
       requireReadsEverything(caller);
     }
     var reading =
         new Reading(request.getFromArchive(), request.getAppendsOnly(), request.getSinceMs());
-    var log = new FeedLog(sources, feedTicker.tail(), caller.account(), reading);
-    var pages = new ChangePages(caller.principal(), Set.copyOf(request.getTablesList()));
-    var after = versions.committed(request.hasAfter() ? request.getAfter() : null);
-    return new Feed<>(
-        sources, log, caller, pages, after.thenApply(FeedPosition::after), this::check);
+    return FeedThreads.asSource(feeds.changes(request, feedThreads(caller, reading)));
   }
 
   /** Like {@link #feed}, for an application's events. */
   public Source<EventPage> events(Caller caller, EventsRequest request) {
-    var pages = new EventPages(Names.require("application", request.getApplication()));
-    var log = new FeedLog(sources, feedTicker.tail(), caller.account(), Reading.WHOLE);
-    FeedPosition cursor =
-        request.getAfter().isEmpty() ? null : FeedPosition.parse(request.getAfter());
-    CompletableFuture<FeedPosition> after =
-        cursor == null
-            ? versions.committed(null).thenApply(FeedPosition::after)
-            : versions.committed(Wire.version(cursor.id())).thenApply(_ -> cursor);
-    return new Feed<>(sources, log, caller, pages, after, this::check);
+    return FeedThreads.asSource(feeds.events(request, feedThreads(caller, Reading.WHOLE)));
+  }
+
+  private FeedThreads feedThreads(Caller caller, Reading reading) {
+    return new FeedThreads(
+        caller,
+        this::check,
+        sources.archive().log(() -> sources.replica().replicaStatus().terms(), reading));
   }
 
   public Source<BackupChunk> backup(Caller caller, BackupRequest request) {

@@ -1,26 +1,24 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.feed;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.feed.FeedHost.Lane;
+import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.tail.CommittedTail;
 import io.tidemark.replica.tail.DecodedSpan;
 import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.replica.tail.Selection;
-import io.tidemark.server.archive.Reading;
-import io.tidemark.server.front.admission.IdentityBudget;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds a feed's next spans: in the shared tail, else in this node's log, else in the archive. Each
- * of the three has its own threads, so a reader of old log never holds up a live one.
- */
+/** Finds a feed's next spans: in the shared tail, else in this node's log, else in the archive. */
 final class FeedLog {
   enum Origin {
     /** The spans are the tail's, and reach to its cursor. */
@@ -34,19 +32,16 @@ final class FeedLog {
   /** Consecutive spans, and the watermark from before they were read. */
   record Found(Origin origin, List<DecodedSpan> spans, TxId committed) {}
 
-  private final Sources sources;
+  private final ReplicaService replica;
   private final CommittedTail tail;
-  private final IdentityBudget account;
+  private final FeedHost host;
   private final boolean archiveOnly;
-  private final LogReader withArchive;
 
-  FeedLog(Sources sources, CommittedTail tail, IdentityBudget account, Reading reading) {
-    this.sources = sources;
+  FeedLog(ReplicaService replica, CommittedTail tail, FeedHost host, boolean archiveOnly) {
+    this.replica = replica;
     this.tail = tail;
-    this.account = account;
-    this.archiveOnly = reading.archiveOnly();
-    this.withArchive =
-        sources.archive().log(() -> sources.replica().replicaStatus().terms(), reading);
+    this.host = host;
+    this.archiveOnly = archiveOnly;
   }
 
   CommittedTail tail() {
@@ -55,46 +50,44 @@ final class FeedLog {
 
   /** Finds what follows a place, and uses it on the thread that found it. This never waits. */
   <T> CompletableFuture<T> read(FeedPosition after, Selection selection, Function<Found, T> use) {
-    TxId committed = sources.replica().replicaStatus().committed();
-    if (!account.bufferBytes().isWithinShare()) {
+    TxId committed = replica.replicaStatus().committed();
+    if (!host.hasRoom()) {
       return inMemory(new Found(Origin.PAUSED, List.of(), committed), use);
     }
     List<DecodedSpan> shared = archiveOnly ? null : tail.after(after, selection);
     if (shared != null) {
       return inMemory(new Found(Origin.TAIL, shared, committed), use);
     }
-    return ArchiveNeeded.ifSo(
-        Tasks.run(Tasks.now(), account.auditors(), () -> use.apply(fromDisk(after, selection))),
-        () ->
-            Tasks.run(
-                Tasks.now(),
-                account.archiveReaders(),
-                () -> use.apply(fromArchive(after, selection))));
+    return host.run(Lane.LOG, () -> fromDisk(after, selection).map(use))
+        .thenCompose(
+            local ->
+                local.isPresent()
+                    ? CompletableFuture.completedFuture(local.get())
+                    : host.run(Lane.ARCHIVE, () -> use.apply(fromArchive(after, selection))));
   }
 
   private <T> CompletableFuture<T> inMemory(Found found, Function<Found, T> use) {
-    return Tasks.run(Tasks.now(), account.liveFeeds(), () -> use.apply(unlessPaused(found)));
+    return host.run(Lane.TAIL, () -> use.apply(unlessPaused(found)));
   }
 
   /** The caller's other feeds may have filled its share while this one waited for a thread. */
   private Found unlessPaused(Found found) {
-    return account.bufferBytes().isWithinShare()
-        ? found
-        : new Found(Origin.PAUSED, List.of(), found.committed);
+    return host.hasRoom() ? found : new Found(Origin.PAUSED, List.of(), found.committed);
   }
 
-  private Found fromDisk(FeedPosition after, Selection selection) {
-    if (archiveOnly) {
-      throw new ArchiveNeeded();
-    }
+  /** Empty if the archive is needed. */
+  private Optional<Found> fromDisk(FeedPosition after, Selection selection) {
     try {
-      return ownRead(status -> tail.replay(after, selection, status));
+      return archiveOnly
+          ? Optional.empty()
+          : Optional.of(ownRead(status -> tail.replay(after, selection, status)));
     } catch (TrimmedException _) {
-      throw new ArchiveNeeded();
+      return Optional.empty();
     }
   }
 
   private Found fromArchive(FeedPosition after, Selection selection) {
+    LogReader withArchive = host.logWithArchive();
     try {
       return ownRead(
           status -> DecodedSpan.read(withArchive, after.passedSeqno(), status, selection));
@@ -109,7 +102,7 @@ final class FeedLog {
   }
 
   private Found ownRead(Function<ReplicaStatus, @Nullable DecodedSpan> read) {
-    ReplicaStatus status = sources.replica().replicaStatus();
+    ReplicaStatus status = replica.replicaStatus();
     status.requireServing();
     DecodedSpan span = read.apply(status);
     return unlessPaused(

@@ -1,4 +1,4 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.feed;
 
 import com.google.protobuf.Message;
 import io.tidemark.replica.answer.ReadRights;

@@ -1,4 +1,4 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.feed;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -17,20 +17,19 @@ import io.tidemark.wire.v1.EventPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The pages of one application's events, as one reader may see them. */
 final class EventPages implements FeedPages<EventPage> {
-  private static final Logger LOG = LoggerFactory.getLogger(EventPages.class);
   private static final Comparator<LoggedEvent> LOG_ORDER =
       Comparator.comparing(LoggedEvent::row, LoggedRow.LOG_ORDER);
 
   private final String application;
+  private final FeedHost host;
   private EventPage.Builder page = EventPage.newBuilder();
   private long bytes;
 
-  EventPages(String application) {
+  EventPages(String application, FeedHost host) {
+    this.host = host;
     this.application = application;
   }
 
@@ -68,7 +67,7 @@ final class EventPages implements FeedPages<EventPage> {
         throw e;
       }
       // The cause may quote another member's row, so only the log has it.
-      LOG.warn("Application {} failed to make an event after {}", application, after, e);
+      host.warn("Application %s failed to make an event after %s".formatted(application, after), e);
       throw new TidemarkException(
           ErrorCode.PROCEDURE_FAILED,
           "application %s failed to make an event after %s; see this node's log"

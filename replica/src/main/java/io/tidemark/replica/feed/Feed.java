@@ -1,26 +1,25 @@
-package io.tidemark.server.front.operation;
+package io.tidemark.replica.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.ReadSources;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.tail.CommittedTail;
 import io.tidemark.replica.tail.DecodedSpan;
 import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.replica.tail.Selection;
 import io.tidemark.replica.tail.Viewer;
-import io.tidemark.server.front.request.CallContext;
-import io.tidemark.server.front.request.Caller;
-import io.tidemark.server.front.request.Source;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.Deployment;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +29,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <P> a page
  */
-final class Feed<P extends Message> implements Source<P> {
+public final class Feed<P extends Message> {
   private static final long HEARTBEAT_NANOS = CommittedTail.HEARTBEAT.toNanos();
+
+  /** How soon a feed that is stuck or paused looks again. */
+  private static final Duration RETRY = Duration.ofMillis(20);
+
+  /** A page of this size may count against its caller's share, which is charged in 32 KiB units. */
+  private static final int LARGE_PAGE_BYTES = 16 << 10;
 
   /** A feed checks its caller and the catalog when it wakes, so a change of either wakes it. */
   private static final Set<String> ALWAYS_WATCHED =
       Set.of(Revocations.TABLE, Deployment.TABLE.name());
 
-  private final Sources sources;
+  private final ReadSources sources;
   private final FeedLog log;
-  private final Caller caller;
+  private final FeedHost host;
+  private final CertifiedCaller caller;
   private final FeedPages<P> pages;
-  private final Consumer<Caller> check;
   private final Viewer viewer;
 
   /** Completes when it is worth reading again, with the place to read after. */
@@ -66,33 +71,31 @@ final class Feed<P extends Message> implements Source<P> {
   private volatile boolean closed;
 
   Feed(
-      Sources sources,
+      ReadSources sources,
       FeedLog log,
-      Caller caller,
+      FeedHost host,
       FeedPages<P> pages,
-      CompletableFuture<FeedPosition> after,
-      Consumer<Caller> check) {
+      CompletableFuture<FeedPosition> after) {
     this.sources = sources;
     this.log = log;
-    this.caller = caller;
+    this.host = host;
+    this.caller = host.caller();
     this.pages = pages;
     this.resume = after;
-    this.check = check;
     this.viewer = new Viewer(caller.principal());
   }
 
-  @Override
+  /** The next page, or nothing once closed. Call it again only when that has completed. */
   public CompletableFuture<Optional<P>> next() {
     if (catalog == null) {
-      CompletableFuture<FeedPosition> after = resume;
-      resume = Tasks.run(after, caller.account().readers(), () -> begin(after.join()));
+      resume = resume.thenCompose(after -> host.run(FeedHost.Lane.START, () -> begin(after)));
     }
     var page = new CompletableFuture<Optional<P>>();
     poll(page);
     return page;
   }
 
-  @Override
+  /** Any thread may call this, at any time. */
   public void close() {
     closed = true;
   }
@@ -127,7 +130,7 @@ final class Feed<P extends Message> implements Source<P> {
   private Optional<P> step(FeedPosition after, FeedLog.Found found) {
     requireServing();
     FeedPosition through = gather(after, found);
-    long nowNanos = System.nanoTime();
+    long nowNanos = host.nanoTime();
     boolean moved = !through.equals(reached);
     reached = through;
     boolean behind = through.passedSeqno() < found.committed().seqno();
@@ -144,13 +147,13 @@ final class Feed<P extends Message> implements Source<P> {
         || nowNanos - pageAtNanos >= HEARTBEAT_NANOS / 2) {
       page = Optional.of(pages.finish(through));
       pageAtNanos = nowNanos;
-      pageDue = page.get().getSerializedSize() >= CallContext.UNIT_BYTES / 2;
+      pageDue = page.get().getSerializedSize() >= LARGE_PAGE_BYTES;
     }
 
     if (pageDue || (behind && moved && found.origin() == FeedLog.Origin.OWN_READ)) {
       resume = completedFuture(through);
     } else if (obstacle != null || found.origin() == FeedLog.Origin.PAUSED) {
-      resume = Tasks.after(FeedTicker.PERIOD).thenApply(_ -> through);
+      resume = host.after(RETRY).thenApply(_ -> through);
     } else {
       resume = log.tail().await(through, selection, Sets.union(ALWAYS_WATCHED, viewer.consulted()));
     }
@@ -189,7 +192,7 @@ final class Feed<P extends Message> implements Source<P> {
   }
 
   private void requireServing() {
-    check.accept(caller);
+    host.requireAdmitted();
     sources.replica().replicaStatus().requireServing();
   }
 

@@ -1,0 +1,41 @@
+package io.tidemark.replica.feed;
+
+import io.tidemark.log.LogReader;
+import io.tidemark.replica.answer.CertifiedCaller;
+import io.tidemark.replica.answer.Deadlines;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The caller, threads and clock around one {@link Feed}: a real node's, or the simulator's. */
+public interface FeedHost extends Deadlines {
+  /** Each lane has its own threads, so that a reader of old log never holds up a live one. */
+  enum Lane {
+    /** Checks the request before the first page. */
+    START,
+    /** Makes pages from the shared tail. */
+    TAIL,
+    /** Reads this node's log. */
+    LOG,
+    /** Reads the archive, which may hang. The host sets a deadline. */
+    ARCHIVE
+  }
+
+  /** Runs the work on another thread, or fails with {@code OVERLOADED}. */
+  <T> CompletableFuture<T> run(Lane lane, Supplier<T> work);
+
+  CertifiedCaller caller();
+
+  /** Throws unless the caller may still use this node, as when its certificate has expired. */
+  void requireAdmitted();
+
+  /** False while the pages that the caller has not taken fill its share of the memory. */
+  boolean hasRoom();
+
+  /** This node's log, continued backwards by the archive's. Only for {@link Lane#ARCHIVE}. */
+  LogReader logWithArchive();
+
+  long nanoTime();
+
+  /** Writes a failure to the node's log. */
+  void warn(String message, Throwable cause);
+}
