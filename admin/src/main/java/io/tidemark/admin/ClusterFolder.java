@@ -112,6 +112,7 @@ public final class ClusterFolder {
     for (String revoked : revokedIn(root)) {
       renewed.noteRevoked(revoked);
     }
+    ForkNote.copy(root, folder);
     return renewed;
   }
 
@@ -144,6 +145,7 @@ public final class ClusterFolder {
             StandardCopyOption.REPLACE_EXISTING);
       }
     }
+    ForkNote.copy(root, folder);
     return open(folder);
   }
 
@@ -253,8 +255,11 @@ public final class ClusterFolder {
     return root.resolve(CERTS).resolve(REVOKED).resolve("keys");
   }
 
-  /** Leaves all that this folder knows to be revoked beside a node's configuration. */
-  public void listRevokedFor(String node) throws IOException {
+  /**
+   * Leaves the revocations and any fork that this folder knows of beside a node's configuration.
+   */
+  public void leaveNotesForRestore(String node) throws IOException {
+    ForkNote.copy(root, root.resolve(node));
     Files.write(configFile(node).resolveSibling(REVOKED), revokedIn(root));
   }
 
@@ -278,7 +283,7 @@ public final class ClusterFolder {
     return identities;
   }
 
-  /** What {@link #listRevokedFor} wrote, if anything. */
+  /** The revocations that {@link #leaveNotesForRestore} wrote, if any. */
   public static List<String> revokedBeside(Path configFile) throws IOException {
     return linesOf(configFile.resolveSibling(REVOKED));
   }
@@ -297,7 +302,9 @@ public final class ClusterFolder {
   /** What a new cluster of these nodes makes in its folder. None of it may be there before. */
   public static List<Path> parts(Path folder, List<String> nodes) {
     return Stream.concat(
-            Stream.of(Inventory.NAME, CERTS, SERVICE_NAMES, HistoryPin.FILE_NAME), nodes.stream())
+            Stream.of(
+                Inventory.NAME, CERTS, SERVICE_NAMES, HistoryPin.FILE_NAME, ForkNote.FILE_NAME),
+            nodes.stream())
         .map(folder::resolve)
         .toList();
   }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * later ID alone replaces nothing either: a cluster that went back may commit 4.6 and lack 3.24.
  *
  * <p>A head that is no longer shown, because one of a later term stands for it or the cluster has
- * given it up, is still remembered. Nodes that were restored from one side of a fork take the other
- * side's commits for Invalid, and only such a head can tell the client otherwise.
+ * given it up, is still remembered. Nodes that were restored from one side of an unnoticed fork
+ * take the other side's commits for Invalid, and only such a head can tell the client otherwise.
  */
 public final class KeptHeads {
   public static final KeptHeads NONE = new KeptHeads(List.of(), List.of(), List.of());

@@ -63,6 +63,11 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     return new LogPosition(entry.lastId(), next, termsAfter, membersAfter);
   }
 
+  /** This restore's mark, with terms that {@linkplain TermHistory#knowingOfFork know of a fork}. */
+  public LogPosition knowingOfFork(long forkedTerm) {
+    return new LogPosition(id, hash, terms.knowingOfFork(forkedTerm), members);
+  }
+
   /** The claim that this history is Committed through here. */
   public Head head(HistoryId history) {
     return terms.head(history, id.seqno(), hash);

@@ -144,6 +144,24 @@ public final class TermHistory {
     return longer;
   }
 
+  /**
+   * This history, which ends at a restore's mark, in the knowledge that the restored one has
+   * forked. The other side may have committed any ID that this side lacks, and nothing shows where
+   * the two parted, so the gap reaches back over all terms.
+   *
+   * @param forkedTerm a term of either side, or 0 if no fork is known. A fork that an earlier
+   *     recovery or restore has ended changes nothing
+   */
+  public TermHistory knowingOfFork(long forkedTerm) {
+    int mark = size() - 1;
+    if (forkedTerm == 0 || forkedTerm < resized(mark).breakTerm()) {
+      return this;
+    }
+    TermHistory copy = resized(size());
+    copy.reaches[mark] = mark;
+    return copy;
+  }
+
   /** This history after the entry at {@code seqno}, which names the history that it begins. */
   public TermHistory withFounding(long seqno, HistoryId id) {
     return withFoundings(

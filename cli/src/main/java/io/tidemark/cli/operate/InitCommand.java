@@ -270,7 +270,7 @@ public final class InitCommand implements Callable<Integer> {
     cluster.writeAll(
         configs, roundTrips.isEmpty() ? RoundTrips.REFERENCE : new RoundTrips(roundTrips));
     for (int i = 0; from != null && i < members.size(); i++) {
-      cluster.listRevokedFor(members.get(i).name());
+      cluster.leaveNotesForRestore(members.get(i).name());
     }
     return cluster;
   }

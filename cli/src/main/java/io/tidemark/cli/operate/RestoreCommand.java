@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.ForkNote;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.founding.FoundingOrder.Restore;
@@ -16,6 +17,7 @@ import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Restoration;
+import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.EngineException;
 import java.io.FilterInputStream;
@@ -88,6 +90,13 @@ public final class RestoreCommand implements Callable<Integer> {
   boolean withoutRetired;
 
   @Option(
+      names = "--forked",
+      description =
+          "The old history has forked, though neither its archive nor this node's folder says so."
+              + " Every old ID that the restored state lacks is then LOST, and none is Invalid.")
+  boolean forked;
+
+  @Option(
       names = "--here",
       description =
           "The node runs on this machine, though its host is no address of it, as behind NAT or in"
@@ -118,12 +127,14 @@ public final class RestoreCommand implements Callable<Integer> {
     for (String key : ClusterFolder.revokedBeside(files.getLast())) {
       revoked.put(Bytes.utf8(key), Bytes.utf8("init"));
     }
+    long forkedTerm = forked ? Long.MAX_VALUE : ForkNote.termIn(files.getLast().resolveSibling(""));
+    var noted = new Hindsight(revoked, forkedTerm);
     LoopbackOrder order = LoopbackOrder.around(files.getLast());
     order.withdraw();
     try {
       succession.check(config, archive);
       Restoration done =
-          archive == null ? fromBackup(config, revoked) : fromArchive(archive, config, revoked);
+          archive == null ? fromBackup(config, noted) : fromArchive(archive, config, noted);
       String next = order.write(new Restore(config.name(), done.position(), done.parent()));
       command
           .getOut()
@@ -166,13 +177,14 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restoration fromBackup(NodeConfig config, Map<Bytes, Bytes> revoked) throws IOException {
+  private Restoration fromBackup(NodeConfig config, Hindsight noted) throws IOException {
+    Hindsight since = noted;
     ArchiveConfig own = config.archive();
     if (own != null && config.incarnation() > 0) {
       Archive later = Archive.open(own.url(), own.key(), config);
       long archivedTerm;
       try (var _ = later.store()) {
-        revoked.putAll(later.revocations());
+        since = noted.plus(hindsightIn(later));
         archivedTerm = Succession.of(later).highestTerm();
       } catch (IOException e) {
         throw new IOException(
@@ -196,14 +208,13 @@ public final class RestoreCommand implements Callable<Integer> {
             return count;
           }
         }) {
-      return Restoration.run(in, config, revoked, withoutRetired);
+      return Restoration.run(in, config, since, withoutRetired);
     } catch (FormatException e) {
       throw new IOException(files.getFirst() + ": " + e.getMessage(), e);
     }
   }
 
-  private Restoration fromArchive(URI url, NodeConfig config, Map<Bytes, Bytes> revoked)
-      throws IOException {
+  private Restoration fromArchive(URI url, NodeConfig config, Hindsight noted) throws IOException {
     ArchiveConfig own = config.archive();
     if (own == null || config.incarnation() == 0) {
       throw new IOException(
@@ -214,11 +225,10 @@ public final class RestoreCommand implements Callable<Integer> {
     try (var _ = source.store();
         var helpers = Executors.newCachedThreadPool()) {
       ArchiveRestore restore = plan(source);
-      revoked.putAll(source.revocations());
       return Restoration.run(
           config,
           Restoration.firstTerm(config, config.cluster(), Succession.of(source).highestTerm()),
-          revoked,
+          noted.plus(hindsightIn(source)),
           engine ->
               restore.into(
                   engine,
@@ -226,6 +236,10 @@ public final class RestoreCommand implements Callable<Integer> {
                   AtOnce.withinHeap(helpers),
                   progress()));
     }
+  }
+
+  private static Hindsight hindsightIn(Archive archive) throws IOException {
+    return new Hindsight(archive.revocations(), Succession.of(archive).forkedTerm());
   }
 
   private ArchiveRestore plan(Archive source) throws IOException {

@@ -1,10 +1,13 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.admin.ForkNote;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.NodeStop;
 import io.tidemark.wire.v1.Replica;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -58,6 +61,13 @@ record StopStatus(String kind, String reason, List<Missing> missing, List<String
             .toList();
     return new StopStatus(
         stops.getFirst().getKind(), stops.getFirst().getReason(), missing, silent);
+  }
+
+  /** Leaves word of a fork in the cluster's folder, for a later restore. */
+  void noteForkIn(Path folder) throws IOException {
+    if (kind.equals("FORKED") && !missing.isEmpty()) {
+      ForkNote.note(folder, missing.getLast().txid().term());
+    }
   }
 
   List<List<String>> lines() {

@@ -91,6 +91,31 @@ class LostIdsTest {
     assertThat(stored.truncateAfter(42).isLost(TxId.parse("2002.41"))).isFalse();
   }
 
+  /** The kept side went back to 1.2, and on from 2.3. The other side had committed 1.3. */
+  @Test
+  void aRestoreThatKnowsOfAForkCallsNoOldIdInvalid() {
+    TermHistory kept = TermHistory.EMPTY.with(1, 1).with(2, 3).with(4, 6);
+    TermHistory terms = kept.afterGap(Gap.RESTORE, 900, 8).knowingOfFork(1).with(901, 9);
+    var restored = replicaStatus(terms, new TxId(901, 12));
+
+    for (String id : List.of("1.3", "1.500", "2.2", "2.6", "3.4", "4.5", "4.8")) {
+      assertThatThrownBy(() -> restored.status(TxId.parse(id), 0), id)
+          .hasMessageContaining("was lost");
+    }
+    for (String id : List.of("1.2", "2.3", "4.7")) {
+      assertThat(restored.status(TxId.parse(id), 0)).isEqualTo(TxStatus.COMMITTED);
+    }
+    assertThat(restored.status(new TxId(900, 9), 0)).isEqualTo(TxStatus.INVALID);
+  }
+
+  @Test
+  void aForkThatARecoveryHasEndedDoesNotAffectALaterRestore() {
+    TermHistory restored = TERMS.afterGap(Gap.RESTORE, 9000, 41);
+    assertThat(restored.knowingOfFork(0)).isEqualTo(restored);
+    assertThat(restored.knowingOfFork(1999)).isEqualTo(restored);
+    assertThat(restored.knowingOfFork(2000).isLost(new TxId(2000, 31))).isTrue();
+  }
+
   @Test
   void aCursorIsToldToRetryOnlyWhileItsIdCanStillArrive() {
     assertThat(List.of("3.21", "900.26", "2001.31", "2002.40", "2002.41", "2003.9"))

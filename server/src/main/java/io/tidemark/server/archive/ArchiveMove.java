@@ -108,7 +108,7 @@ public final class ArchiveMove {
     for (ArchiveIdentity.Entry record : old.records()) {
       if (record.incarnation() < source.incarnation()
           ? record.kind() != Kind.LEFT && record.kind() != Kind.ARRIVING
-          : isOwn && record.kind() == Kind.LOST) {
+          : isOwn && (record.kind() == Kind.LOST || record.kind() == Kind.FORKED)) {
         target.put(record.nameIn(target), contentOf(source, record));
       }
     }

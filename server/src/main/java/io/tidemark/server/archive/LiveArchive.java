@@ -216,6 +216,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
         return STARTING_PAUSE;
       }
       watch.look(self(ancestry, replicaStatus), before);
+      Stop stop = replicaStatus.stop();
+      if (stop != null && watch.allows(Use.WRITES)) {
+        Succession.of(archive).noteFork(stop.forkedTerm());
+      }
       if (!watch.allows(Use.WRITES) || lackedEnd().isPresent()) {
         return BUSY_PAUSE;
       }

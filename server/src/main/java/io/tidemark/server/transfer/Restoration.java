@@ -36,6 +36,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +60,29 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
   }
 
   /**
+   * What has become known since the restored point, and holds in the new cluster all the same.
+   *
+   * @param revoked rows of the table of revocations
+   * @param forkedTerm the last term in which the old history was seen to have forked, or 0
+   */
+  public record Hindsight(Map<Bytes, Bytes> revoked, long forkedTerm) {
+    public static final Hindsight NONE = new Hindsight(Map.of(), 0);
+
+    /** All that either of the two knows. */
+    public Hindsight plus(Hindsight more) {
+      var all = new TreeMap<>(revoked);
+      all.putAll(more.revoked);
+      return new Hindsight(all, Math.max(forkedTerm, more.forkedTerm));
+    }
+  }
+
+  /**
    * Restores a backup. After a failure the node refuses to start, until a restore succeeds.
    *
    * @param withoutRetired whether to go on even if this cluster can never read its retired rows
    */
   public static Restoration run(
-      InputStream in, NodeConfig config, Map<Bytes, Bytes> revoked, boolean withoutRetired)
+      InputStream in, NodeConfig config, Hindsight since, boolean withoutRetired)
       throws IOException {
     var backup = new Restore(in);
     requireOnePast(backup, config);
@@ -93,7 +111,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
                           : Ancestry.withStoredIds(terms, backup.cluster()))
               .orElse(TermHistory.EMPTY);
         };
-    Restoration done = run(config, term, revoked, loader);
+    Restoration done = run(config, term, since, loader);
     return new Restoration(backup.version(), done.position(), done.retired(), done.parent());
   }
 
@@ -119,14 +137,10 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
     }
   }
 
-  /**
-   * Restores whatever the loader supplies, and resumes in {@code term}.
-   *
-   * @param revoked rows of the table of revocations, which hold even if they are of a later time
-   */
-  public static Restoration run(
-      NodeConfig config, long term, Map<Bytes, Bytes> revoked, Loader loader) throws IOException {
-    requireUnrevokedMembers(config, revoked::containsKey);
+  /** Restores whatever the loader supplies, and resumes in {@code term}. */
+  public static Restoration run(NodeConfig config, long term, Hindsight since, Loader loader)
+      throws IOException {
+    requireUnrevokedMembers(config, since.revoked()::containsKey);
     try (var data = DataFolder.openToRestore(config.data(), config.lineage(), config.name())) {
       Folders.deleteTree(data.enginePath());
       Folders.deleteTree(data.logLinksPath());
@@ -143,7 +157,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
         }
         restored = engine.position();
         retired = retiredIn(engine);
-        start = resume(engine, terms, term, revoked);
+        start = resume(engine, terms, term, since.revoked()).knowingOfFork(since.forkedTerm());
       }
       startLog(data, start);
       data.finishRestore();

@@ -10,6 +10,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.TestNetwork;
+import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.batch.BatchWriter;
@@ -57,7 +58,7 @@ class RestorationTest {
 
   private Restoration restore(byte[] bytes, String node) throws IOException {
     return Restoration.run(
-        new ByteArrayInputStream(bytes), network.certified(node), Map.of(), false);
+        new ByteArrayInputStream(bytes), network.certified(node), Hindsight.NONE, false);
   }
 
   @Test
@@ -107,7 +108,7 @@ class RestorationTest {
 
     assertThatThrownBy(() -> restore(lacking, "n1")).hasMessageContaining("--without-retired");
     var in = new ByteArrayInputStream(lacking);
-    assertThat(Restoration.run(in, network.certified("n1"), Map.of(), true).retired())
+    assertThat(Restoration.run(in, network.certified("n1"), Hindsight.NONE, true).retired())
         .isEqualTo(retired);
   }
 
@@ -116,13 +117,13 @@ class RestorationTest {
     for (boolean withoutRetired : new boolean[] {false, true}) {
       var foreign = new ByteArrayInputStream(backup);
       assertThatThrownBy(
-              () -> Restoration.run(foreign, successorOf("c1"), Map.of(), withoutRetired))
+              () -> Restoration.run(foreign, successorOf("c1"), Hindsight.NONE, withoutRetired))
           .hasMessageContainingAll("of cluster c0", "continues cluster c1", "without --from");
     }
     assertThat(network.config("n1").data()).doesNotExist();
 
     var own = new ByteArrayInputStream(backup);
-    assertThat(Restoration.run(own, successorOf("c0"), Map.of(), false).restored())
+    assertThat(Restoration.run(own, successorOf("c0"), Hindsight.NONE, false).restored())
         .isEqualTo(new TxId(7, 20));
   }
 
@@ -146,7 +147,10 @@ class RestorationTest {
   void aClusterWithAMemberWhoseNameIsRevokedIsNotRestored() throws IOException {
     Bytes key = Bytes.utf8("name/n2");
     var in = new ByteArrayInputStream(backup);
-    assertThatThrownBy(() -> Restoration.run(in, network.certified("n1"), Map.of(key, key), false))
+    assertThatThrownBy(
+            () ->
+                Restoration.run(
+                    in, network.certified("n1"), new Hindsight(Map.of(key, key), 0), false))
         .hasMessageContaining("n2 was revoked by name");
 
     var writer = new BatchWriter();
@@ -166,7 +170,7 @@ class RestorationTest {
     NodeConfig next = network.certified("n2").withData(network.config("n1").data());
     assertThatThrownBy(() -> new Machine(next)).hasMessageContaining("empty it");
 
-    Restoration.run(new ByteArrayInputStream(backup), next, Map.of(), false);
+    Restoration.run(new ByteArrayInputStream(backup), next, Hindsight.NONE, false);
 
     try (var restored = new Machine(next)) {
       assertThat(restored.digest().keys()).isEqualTo(20);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -79,7 +80,7 @@ final class Aftermath {
       Violation.unless(lostOf(proved).isEmpty(), Rule.SILENT_LOSS, lostOf(proved));
       world.tally().count(hadStopped ? "ended by a holder's return" : "ended with no stop");
     } else if (allDisksAreEmpty() || world.chance(0.2)) {
-      backup.restore(cluster, branches);
+      sideOfAFork().orElse(backup).restore(cluster, branches);
       requireService();
       requireNotInvalid(lostOf(proved));
       world.tally().count("ended by a restore");
@@ -90,6 +91,20 @@ final class Aftermath {
     settledHeads = keepers.kept().size();
     keepers.keepHeadOf(leader());
     contract.setSound(true);
+  }
+
+  /** If the history has forked, then half the time a backup that was taken of one side. */
+  private Optional<Backup> sideOfAFork() {
+    List<Node> sides =
+        cluster.nodes().stream()
+            .filter(node -> Backup.forkedTermOf(node) > 0)
+            .filter(node -> node.machine().folder().engine().position().seqno() > 0)
+            .toList();
+    if (sides.isEmpty() || world.chance(0.5)) {
+      return Optional.empty();
+    }
+    world.tally().count("restore of one side of a fork");
+    return Optional.of(Backup.of(world.pick(sides), branches));
   }
 
   private void showAllHeads() {

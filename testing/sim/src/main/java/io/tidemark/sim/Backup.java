@@ -1,6 +1,7 @@
 package io.tidemark.sim;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.SegmentedLog;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
 
 /** One node's committed state, from which the whole cluster can be restored. */
 record Backup(List<TxBatch> state, TermHistory terms, Point end) {
-  /** Backs up a node that serves. */
+  /** Backs up what a node has committed. */
   static Backup of(Node node, Branches branches) {
     node.storage().store().drain();
     var engine = node.machine().folder().engine();
@@ -28,10 +29,17 @@ record Backup(List<TxBatch> state, TermHistory terms, Point end) {
         branches.ancestorAt(branches.lastOn(node), position.seqno()));
   }
 
+  /** What a node that has stopped at a fork tells the archive and the operator. Otherwise 0. */
+  static long forkedTermOf(Node node) {
+    Stop stop = node.replicaStatus().stop();
+    return stop == null ? 0 : stop.forkedTerm();
+  }
+
   /** Empties all machines, restores one of them, and founds the cluster on that. */
   void restore(Cluster cluster, Branches branches) {
     World world = cluster.world();
     List<Machine> all = cluster.machines();
+    long forkedTerm = cluster.nodes().stream().mapToLong(Backup::forkedTermOf).max().orElse(0);
     all.forEach(Machine::powerOff);
     all.forEach(Machine::wipe);
     world.run(Duration.ofSeconds(1));
@@ -40,7 +48,8 @@ record Backup(List<TxBatch> state, TermHistory terms, Point end) {
     Machine.Folder folder = first.folder();
     folder.engine().replaceWith(state);
     long term = first.wallClock().toEpochMilli();
-    LogPosition mark = Restoration.resume(folder.engine(), terms, term, Map.of());
+    LogPosition mark =
+        Restoration.resume(folder.engine(), terms, term, Map.of()).knowingOfFork(forkedTerm);
     try (var files = SegmentedLog.open(folder.disk(), cluster.profile().log(), world.random(), 0)) {
       files.log().saveVote(new Vote(term, null));
       files.log().reset(mark);

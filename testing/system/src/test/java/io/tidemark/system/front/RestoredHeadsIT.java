@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A restore is rehearsed while production runs. Both trust one authority, so each can verify the
- * other's heads, and each lacks commits that those prove.
+ * What a restored cluster says of commits that it lacks. It shares an authority with its parent, so
+ * each can verify the other's heads.
  */
 @Timeout(400)
 class RestoredHeadsIT {
@@ -63,6 +63,58 @@ class RestoredHeadsIT {
           .doesNotContain("LOST");
       assertThat(put("live", "late")).doesNotContain("warning");
     }
+  }
+
+  @Test
+  void aRestoreOfOneSideOfAForkCallsTheOtherSidesCommitLostToACallerWithoutHeads()
+      throws IOException {
+    shell.ok(
+        "tidemark init --dir live --archive file://%s/archive live=127.0.0.1:%d"
+            .formatted(shell.folder(), Ports.find(3)));
+    String paid = forkAndBackUpTheSideThatLacksACommit();
+
+    // Each restore can learn of the fork in one way only.
+    assertRestoreCallsLost(paid, "by-archive", "", "");
+    assertRestoreCallsLost(paid, "by-option", "--no-archive", "--forked");
+    try (var _ = shell.start("tidemark start live/live-1/node.toml")) {
+      shell.eventually("tidemark status --dir live --no-heads", "has forked");
+    }
+    assertRestoreCallsLost(paid, "by-folder", "--no-archive", "");
+  }
+
+  /** Sets the machine and its archive back to an image. Returns the ID that was displaced. */
+  private String forkAndBackUpTheSideThatLacksACommit() throws IOException {
+    String paid;
+    try (var node = shell.start("tidemark start live/live-1/node.toml")) {
+      shell.eventually("tidemark archive sync --dir live --no-heads", "through");
+      shell.ok(
+          "sh -c 'kill -STOP %d; tar cSf image.tar live/live-1/data archive; kill -CONT %1$d'"
+              .formatted(node.process().pid()));
+      paid = put("live", "paid").split(" ", 2)[0];
+    }
+    shell.ok("rm -r live/live-1/data archive .logbooks");
+    shell.ok("tar xf image.tar --exclude 'born-*'");
+    deleteWitnesses();
+    try (var _ = shell.start("tidemark start live/live-1/node.toml")) {
+      awaitWrites("live");
+      shell.ok("tidemark backup --dir live saved");
+      shell.eventually("tidemark tx --dir live --heads paid " + paid, "LOST");
+      shell.eventually("ls archive/*/identity", "-forked-");
+    }
+    return paid;
+  }
+
+  private void assertRestoreCallsLost(
+      String id, String cluster, String initOptions, String restoreOptions) throws IOException {
+    shell.ok(
+        "tidemark init --dir %s --from live %s copy=127.0.0.1:%d"
+            .formatted(cluster, initOptions, Ports.find(3)));
+    shell.ok("tidemark restore %s saved %s/copy-1/node.toml".formatted(restoreOptions, cluster));
+    try (var _ = shell.start("tidemark start %s/copy-1/node.toml".formatted(cluster))) {
+      awaitWrites(cluster);
+      assertThat(curl(cluster, "", "/v1/tx/" + id).text("error")).as(cluster).isEqualTo("LOST");
+    }
+    deleteWitnesses();
   }
 
   private void awaitWrites(String cluster) {
