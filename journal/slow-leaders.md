@@ -1,6 +1,6 @@
 # Slow leaders and starved nodes
 
-**Decided:** a leader whose link, disk, processor or engine is slow hands over to a member that is not. A starved node lengthens its timeouts by its own pauses.
+**Decided:** a leader whose link, disk, processor or engine is slow hands over to a member that is not. A starved node lengthens its timeouts by its own pauses, and a starved leader proves its office after it has decided, not before.
 **Still holds:** yes.
 **Superseded by:** nothing.
 
@@ -35,7 +35,33 @@ Three simulated nodes each run for 50 ms and then wait for 250 to 500. The figur
 | A starved leader sends a round at each step, at most one a millisecond | 0 | 1.5 | 5 |
 
 The last row is within the noise. On 150 other seeds it gave 28 over 2 s against 37, and the same median.
-So `starvedNodesGoOnCommitting` would still fail on about one seed in five, and any change of the random stream can flip it.
-
-What remains is the lease. A leader that wakes after 400 ms has none, and may issue no ID until a round is answered in time.
+So `starvedNodesGoOnCommitting` passed only by its seed. It now runs thirty.
 Lengthening timeouts after each short term was not built: it needs an election to happen first.
+
+### Deciding without the lease
+
+What remained was the lease. A leader that woke after 400 ms had none, sent a round, and was asleep again before the answer came. Writes were sequenced
+only in a slice that followed a short pause.
+
+The lease is not needed to append, only to say what was decided. So a starved leader sequences at once, and `HeldAnswers` keeps each outcome until a majority has acknowledged
+a later round or entry. That proves the same thing afterwards: no later leader existed at the decision. A sound leader still waits for its lease, because a write that it returns
+can be offered to its successor, while one that it has sequenced in silence may end as `UNKNOWN`.
+A longer lease was not built. A follower's longer promise would have to outlast its restart, and so be on its disk.
+
+Each row adds one change. The figures are the seeds with a gap over the test's limit, and the median of the longest gaps.
+
+| Change | No step, over 2 s | A hand-over, over 2 s | The leader restarts, over 3 s |
+| --- | --- | --- | --- |
+| Before | 27 of 150; 1.6 s | 63 of 150; 1.9 s | 89 of 150; 3.1 s |
+| Decide without the lease | 0 of 150; 1.2 s | 23 of 150; 1.5 s | 76 of 150; 3.0 s |
+| The test no longer waits for a lease before its step | | 103 of 300; 1.7 s | 222 of 300; 3.4 s |
+| A follower that has read its sockets allows for one pause, not two | 0 of 300 | | 139 of 300; 2.9 s |
+| The old leader votes for its successor unasked | | 49 of 300; 1.4 s | |
+| It first sequences what arrived during its pause | | 16 of 300; 1.3 s | |
+| It announces its last commit before it steps down | 0 of 1,000; 1.2 s | 0 of 1,000; 1.3 s | 489 of 1,000; 3.0 s |
+
+After the first change all three tests passed on their one seed, the restart with 2.4 s. That was luck again.
+The last change mends every hand-over: followers used to learn of the old term's last commit only with the new term's first.
+
+**The restart is still open.** Each round trip between such nodes takes 0.4 to 0.6 s. The gap holds up to a second before the death, a second of silence, and four round trips: the pre-vote,
+the vote, the first entry and the write. Holding the pre-vote during the silence would save one, and was not built: by that sum, it would not suffice.

@@ -17,7 +17,7 @@ Kind: promise. State: open.
 **Cause.** On real nodes it was not traced. In the last run a node's log showed it losing its leader every second or two, as it must if either gets no processor for the lease of 400 ms. A node that has just started also needs far more
 processor time than a warm one.
 
-**Fix.** In part: [starved nodes allow for their own pauses](../slow-leaders.md), and no longer keep electing. A longer lease would make every failover slower.
+**Fix.** In part: [starved nodes allow for their own pauses](../slow-leaders.md), and no longer keep electing, and their leader decides without waiting for its lease. A longer lease would make every failover slower.
 
 **In the simulator.** Each process runs for 50 ms at a time, and is paused in between. These are the longest gaps between commits on three nodes, in one exploring run each. Seven nodes were much the same.
 
@@ -29,8 +29,8 @@ processor time than a warm one.
 
 So the trouble begins where a pause can outlast the lease. With pauses of up to 700 ms, an idle cluster went through twelve terms in a minute.
 
-**What remains.** With pauses of 250 to 500 ms, a hand-over still stopped commits for 3.0 s and a restart for 3.8, on one seed.
+**What remains.** With pauses of 250 to 500 ms, a hand-over now stops commits for under 2 s on each of 1,000 seeds. The leader's death stops them for over 3 s on half of the seeds.
 
-**Tests.** In `OutageTest`, `nodesThatAreAllStarvedAlikeKeepTheirLeader` passes. `andSoTheyDoThroughAHandOver` and `andThroughARestartOfTheLeader` are known issues, and `starvedNodesGoOnCommitting` is their control.
+**Tests.** In `OutageTest`, `nodesThatAreAllStarvedAlikeKeepTheirLeader`, `starvedNodesGoOnCommitting` and `starvedNodesGoOnCommittingThroughAHandOver` pass. `starvedNodesGoOnCommittingThroughARestartOfTheLeader` is a known issue.
 With processors to spare, `handOversStopCommitsOnlyForMoments` finds gaps of 0.2 s on seven nodes.
 That no write fails is [another page](hand-over-fails-writes.md).

@@ -173,8 +173,18 @@ public final class Consensus {
   }
 
   /**
-   * Appends a batch of this term that follows the log's last entry. {@link #canPropose()} must have
-   * been true since the last input. The next {@link #advance()} sends it.
+   * Whether this member may propose though its lease has run out. It must then tell nobody of the
+   * outcomes until a majority has acknowledged a later round or entry.
+   */
+  public boolean canProposeWithoutLease() {
+    return roles.current() instanceof Leader leader
+        && leader.canProposeWithoutLease(clock.getAsLong());
+  }
+
+  /**
+   * Appends a batch of this term that follows the log's last entry. {@link #canPropose()} or {@link
+   * #canProposeWithoutLease()} must have been true since the last input. The next {@link
+   * #advance()} sends it.
    */
   public void propose(LogEntry entry) {
     Check.that(

@@ -75,6 +75,11 @@ public final class Health {
     return starvation.allowance(now);
   }
 
+  /** What to add to the wait for a heartbeat while this member is short of a processor. */
+  public long silenceAllowance(long now) {
+    return starvation.silenceAllowance(now);
+  }
+
   public void onStopping() {
     stopping = true;
   }

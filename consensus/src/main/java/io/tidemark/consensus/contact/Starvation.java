@@ -44,4 +44,13 @@ final class Starvation {
     long lasts = repeated ? Math.min(longestWait, timing.lease()) : timing.slow();
     return now - resumedAt < lasts ? 2 * longestWait : 0;
   }
+
+  /**
+   * How much longer than usual a member may be silent that sends unasked. Once this one has had
+   * time to read what arrived during its own wait, only the sender's wait is left to allow for.
+   */
+  long silenceAllowance(long now) {
+    boolean hasRead = repeated && now - resumedAt > timing.waking();
+    return hasRead ? allowance(now) / 2 : allowance(now);
+  }
 }

@@ -56,6 +56,7 @@ public final class LeaderTransfer {
   private @Nullable Attempt attempt;
   private @Nullable Progress requested;
   private long requestedUntil;
+  private long begunAt;
   private long stayUntil;
   private long wellPlacedAt;
   private long reviewedAt;
@@ -102,6 +103,11 @@ public final class LeaderTransfer {
     return attempt != null;
   }
 
+  /** A starved leader first takes the writes that came while it waited for a processor. */
+  public boolean pausesWrites(long now) {
+    return handingOver() && (now - begunAt >= timing.waking() || !health.isStarved(now));
+  }
+
   /** An operator's request. Writes pause only once the successor keeps up. */
   public boolean request(String name, long now) {
     if (name.equals(state.origin().member())) {
@@ -135,7 +141,7 @@ public final class LeaderTransfer {
    *
    * @param commitLagNanos for how long the oldest entry that is not committed has waited
    */
-  public @Nullable String advance(long commitLagNanos, long now) {
+  public @Nullable Progress advance(long commitLagNanos, long now) {
     commitLag = commitLagNanos;
     if (attempt == null && now - reviewedAt >= timing.hello()) {
       reviewedAt = now;
@@ -145,14 +151,14 @@ public final class LeaderTransfer {
       return null;
     }
     Progress successor = attempt.successor();
-    if (log.committed().equals(log.last()) && successor.hasAll()) {
+    if (pausesWrites(now) && log.committed().equals(log.last()) && successor.hasAll()) {
       long term = state.term();
       var handover = new Handover(state.origin(), successor.boot(), term, attempt.pinned());
       host.send(successor.name(), handover);
       if (attempt.cause() == Cause.SLOW) {
         roster.withdraw(now);
       }
-      return successor.name();
+      return successor;
     }
     if (log.committed().seqno() + successor.durable() != progress) {
       progress = log.committed().seqno() + successor.durable();
@@ -245,6 +251,7 @@ public final class LeaderTransfer {
     boolean drains = cause != Cause.OTHER && commitLag > timing.lease() / 2;
     attempt =
         new Attempt(successor, cause, now + (drains ? timing.commitLag() : timing.patience()));
+    begunAt = now;
     progressedAt = now;
   }
 }

@@ -60,6 +60,11 @@ public record Timing(long lease) {
     return lease * 3 / 20;
   }
 
+  /** How long a member needs to read what arrived while it had no processor: 10 ms. */
+  public long waking() {
+    return lease / 40;
+  }
+
   /** How long a poll may take: 300 ms. */
   public long poll() {
     return lease * 3 / 4;

@@ -112,6 +112,13 @@ public final class Heartbeats {
     }
   }
 
+  /** Ends a hand-over. Followers would otherwise hear of that commit only from the successor. */
+  public void announceLastCommit(long now) {
+    if (log.committed().seqno() > announcedSeqno) {
+      send(now);
+    }
+  }
+
   private void send(long now) {
     sent = now;
     urgent = false;

@@ -212,7 +212,7 @@ public final class Follower implements RaftRole {
 
   @Override
   public RaftRole advance(long now) {
-    if (now - heardAt >= timing.promise() + roster.allowance(now)) {
+    if (now - heardAt >= timing.promise() + health.silenceAllowance(now)) {
       host.note("has lost the leader " + leader);
       if (backlogged) {
         roster.standAside(timing.aside(), now);

@@ -17,6 +17,7 @@ import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.consensus.membership.Reconfiguration;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Archived;
+import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.rejoin.Boots;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.consensus.replication.DiskReads;
@@ -177,18 +178,19 @@ public final class Leader implements RaftRole {
       return stepDown("a majority answers, but its entries do not commit", now);
     }
 
-    String successor = transfer.advance(commitLag.behindFor(now), now);
+    Progress successor = transfer.advance(commitLag.behindFor(now), now);
     if (successor != null) {
-      return stepDown("it has handed over to " + successor, now);
+      heartbeats.announceLastCommit(now);
+      next.voteForSuccessor(new Origin(successor.node(), successor.boot(), null));
+      return stepDown("it has handed over to " + successor.name(), now);
     }
     if (!transfer.handingOver()) {
       admitBoots();
       reconfiguration.advance(now);
     }
     if (health.isStarved(now)) {
-      heartbeats
-          .hurry(); // The later its last round before a pause, the likelier its lease outlasts
-      // that.
+      // The later its last round before a pause, the likelier its lease outlasts the pause.
+      heartbeats.hurry();
     }
     heartbeats.sendIfDue(now);
     if (replicator.send(now)) {
@@ -228,10 +230,16 @@ public final class Leader implements RaftRole {
   }
 
   public boolean canPropose(long now) {
-    return now < leaseUntilNanos()
-        && !transfer.handingOver()
-        && !diskIsBehind()
-        && !isBacklogged(now);
+    return now < leaseUntilNanos() && takesEntries(now);
+  }
+
+  /** A starved leader's lease often runs out while it waits for a processor. */
+  public boolean canProposeWithoutLease(long now) {
+    return health.isStarved(now) && log.committed().seqno() >= firstSeqno && takesEntries(now);
+  }
+
+  private boolean takesEntries(long now) {
+    return !transfer.pausesWrites(now) && !diskIsBehind() && !isBacklogged(now);
   }
 
   /** More entries would only wait longer, and a successor would have to work them all off. */

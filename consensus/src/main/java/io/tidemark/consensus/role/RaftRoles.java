@@ -129,6 +129,16 @@ public final class RaftRoles implements Transitions {
     return new Leader(settings, state, log, roster, health, reads, host, this, pinned, now);
   }
 
+  @Override
+  public void voteForSuccessor(Origin successor) {
+    long term = state.term() + 1;
+    state.enter(term);
+    var _ =
+        ballots.grant(
+            new VoteRequest(
+                successor, term, Poll.HANDOVER, log.last(), List.of(), floors.proofs()));
+  }
+
   private RaftRole unattachedAfter(long nanos) {
     long now = clock.getAsLong();
     return unattached(now + nanos + roster.turn(now));

@@ -1,5 +1,6 @@
 package io.tidemark.consensus.role;
 
+import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Poll;
 
 /** Makes the role that comes next, so that a role needs nothing of what its successor needs. */
@@ -11,6 +12,9 @@ interface Transitions {
 
   /** Starts a poll. A {@code pinned} candidate is an operator's choice. */
   RaftRole candidate(Poll poll, boolean pinned, long now);
+
+  /** Votes as if the successor had asked already, which spares it a round trip. */
+  void voteForSuccessor(Origin successor);
 
   RaftRole leader(boolean pinned, long now);
 }

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's side of the write path. It takes {@link Proposal}s from every node's proposer, its
  * own included, gives their writes to the sequencer, and answers with {@link Sequenced} messages
- * that also carry credit. The sequencer runs only while this node may propose to the log, so every
- * outcome, a conflict included, was computed under the lease.
+ * that also carry credit. The sequencer runs only while this node may propose to the log. Every
+ * outcome, a conflict included, was computed under the lease, or waits in {@link HeldAnswers}.
  */
 public final class WritePath {
   /** An entry waits for the last one's sync here if commits do too, but no longer than this. */
@@ -127,7 +127,9 @@ public final class WritePath {
   public boolean sequence(long nowNanos) {
     followRole();
     TxId last = log.last();
-    able = consensus.canPropose() && environment.knowsTime() && store.head().equals(last);
+    boolean leased = consensus.canPropose();
+    able = leased || consensus.canProposeWithoutLease();
+    able = able && environment.knowsTime() && store.head().equals(last);
     able = able && store.knowsLatestDate() && !isStoppedByDamage();
     boolean hasRoom = able && !store.isFull();
     if (hasRoom || !consensus.isLeader()) {
@@ -138,7 +140,11 @@ public final class WritePath {
         term.returnWaiting();
       }
       if (able) {
+        long decisions = term.decisions;
         term.sequence(nowNanos);
+        if (!leased && term.decisions > decisions) {
+          term.held.onUnleasedDecision(consensus.beginRead(), last.seqno() + 1);
+        }
       }
     }
     return log.last().seqno() > last.seqno();
@@ -221,6 +227,8 @@ public final class WritePath {
 
     private final List<Delegated> delegated = new ArrayList<>();
     private final Queue<Rerun<Slot>> returned = new ArrayDeque<>();
+    private final HeldAnswers held = new HeldAnswers(environment::send);
+    private long decisions;
     private long waitingBytes;
     private long committedSeqno;
     private boolean closed;
@@ -335,6 +343,7 @@ public final class WritePath {
     @SuppressWarnings("ReferenceEquality") // Only the very result that was proposed goes unsaid.
     public void outcome(Slot slot, Outcome outcome) {
       Answers proposalAnswers = requireNonNull(slot.proposalAnswers);
+      decisions++;
       switch (outcome) {
         case Outcome.Applied applied
             when applied.result() == slot.proposed && !applied.duplicate() ->
@@ -377,6 +386,7 @@ public final class WritePath {
         committedSeqno = replicaStatus.committed().seqno();
       }
       stages.onCommitted(committedSeqno, nowNanos);
+      held.release(closed ? 0 : consensus.confirmedRead(), committedSeqno);
       long credit = credit();
       for (ProposalDeduplicator proposer : proposers.values()) {
         if (closed) {
@@ -384,8 +394,11 @@ public final class WritePath {
         }
         Sequenced news;
         while ((news = proposer.news(credit, busyPercent, committedSeqno, nowNanos)) != null) {
-          environment.send(proposer.node(), news);
+          held.send(proposer.node(), news);
         }
+      }
+      if (closed) {
+        held.discard();
       }
       if (!delegated.isEmpty()) {
         environment.delegate(List.copyOf(delegated));
@@ -452,6 +465,7 @@ public final class WritePath {
 
       @Override
       public void passed(int index, int count, long firstSeqno) {
+        decisions++;
         for (int i = 0; i < count; i++) {
           answers.pass(index + i, firstSeqno + i);
         }

@@ -47,4 +47,8 @@ public record Sequenced(
     /** Its run was made by other code, or by a clock that differs from the leader's. */
     FOREIGN
   }
+
+  public Sequenced withAnswers(List<Answer> others) {
+    return new Sequenced(term, boot, serial, credit, busyPercent, committedSeqno, others);
+  }
 }

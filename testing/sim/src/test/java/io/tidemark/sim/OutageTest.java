@@ -104,35 +104,81 @@ class OutageTest {
 
   @Test
   void starvedNodesGoOnCommitting() {
-    assertThat(longestGapWhileStarved(_ -> {})).isLessThan(ofSeconds(2));
+    assertGapsWhileStarvedAreUnder(ofSeconds(2), _ -> {});
   }
 
   @Test
-  @KnownIssue("on starved machines, a hand-over stops commits for seconds")
-  void andSoTheyDoThroughAHandOver() {
-    Duration gap =
-        longestGapWhileStarved(
-            s -> {
-              String next = s.allBut(s.leader()).getFirst().name();
-              var _ = s.leader().running().service().transferLeadership(next);
-            });
-
-    assertThat(gap).isLessThan(ofSeconds(2));
+  void starvedNodesGoOnCommittingThroughAHandOver() {
+    assertGapsWhileStarvedAreUnder(
+        ofSeconds(2),
+        s -> {
+          Machine leader = leaderWithOrWithoutLease(s);
+          String next = s.allBut(leader).getFirst().name();
+          var _ = leader.running().service().transferLeadership(next);
+        });
   }
 
   @Test
   @KnownIssue("on starved machines, a restart of the leader stops commits for seconds")
-  void andThroughARestartOfTheLeader() {
-    Duration gap =
-        longestGapWhileStarved(
-            s -> {
-              Machine leader = s.leader();
-              leader.kill();
-              leader.start();
-            });
-
+  void starvedNodesGoOnCommittingThroughARestartOfTheLeader() {
     // A second more, which is what a leader's death may cost on any machine.
-    assertThat(gap).isLessThan(ofSeconds(3));
+    assertGapsWhileStarvedAreUnder(
+        ofSeconds(3),
+        s -> {
+          Machine leader = leaderWithOrWithoutLease(s);
+          leader.kill();
+          leader.start();
+        });
+  }
+
+  /** Such a leader gives IDs without a lease. Here those IDs are Invalid before they are given. */
+  @Test
+  void aStarvedLeaderThatHasBeenDeposedTellsNoOutcome() {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    Node node = old.running();
+    node.pause();
+    s.run(ofMillis(200));
+    node.resume();
+    s.run(ofMillis(50));
+    node.pause();
+    s.isolate(old);
+    s.commit(s.leaderAmong(s.allBut(old)));
+    TxId before = node.replicaStatus().applied();
+
+    node.resume();
+    s.run(ofMillis(5));
+    Attempt late = s.clients.write(node);
+    s.await("it gives an ID", () -> node.replicaStatus().applied().compareTo(before) > 0);
+    s.healAndSettle();
+
+    assertThat(late.status()).isEqualTo(TxStatus.COMMITTED);
+    assertThat(late.id().term()).isGreaterThan(before.term());
+  }
+
+  @Test
+  void starvedNodesKeepTheContractWhileLeadersAreCutOffAndHandOver() {
+    for (long seed = 1; seed <= 10; seed++) {
+      var s = new Scenario(Profile.reference(seed % 2 == 0 ? 3 : 5), seed);
+      s.cluster.machines().forEach(machine -> starve(s, machine, 500));
+      s.clients.startAllKinds(20 * World.MS);
+
+      for (int round = 0; round < 6; round++) {
+        s.await("a leader", () -> s.cluster.nodes().stream().anyMatch(OutageTest::leads));
+        Machine leader = leaderWithOrWithoutLease(s);
+        if (s.world.chance(0.5)) {
+          String next = s.world.pick(s.allBut(leader)).name();
+          var _ = leader.running().service().transferLeadership(next);
+        }
+        s.run(Duration.ofNanos(s.world.millis(0, 1000)));
+        s.isolate(leader);
+        s.run(Duration.ofNanos(s.world.millis(300, 4000)));
+        s.cluster.heal(s.cluster.machines());
+        s.run(ofSeconds(2));
+      }
+
+      assertThat(s.clients.attempts()).anyMatch(each -> each.status() == TxStatus.COMMITTED);
+    }
   }
 
   @Test
@@ -148,8 +194,23 @@ class OutageTest {
         .containsOnly(term);
   }
 
-  private static Duration longestGapWhileStarved(Consumer<Scenario> step) {
-    var s = new Scenario(3);
+  private static void assertGapsWhileStarvedAreUnder(Duration limit, Consumer<Scenario> step) {
+    for (long seed = 1; seed <= 30; seed++) {
+      assertThat(longestGapWhileStarved(seed, step)).as("seed %d", seed).isLessThan(limit);
+    }
+  }
+
+  /** A wait for a lease would stop the traffic, and put the step at a kind moment. */
+  private static Machine leaderWithOrWithoutLease(Scenario s) {
+    return s.cluster.nodes().stream().filter(OutageTest::leads).findFirst().orElseThrow().machine();
+  }
+
+  private static boolean leads(Node node) {
+    return node.replicaStatus().leading();
+  }
+
+  private static Duration longestGapWhileStarved(long seed, Consumer<Scenario> step) {
+    var s = new Scenario(Profile.reference(3), seed);
     Machine writer = s.allBut(s.leader()).getLast();
     s.cluster.machines().forEach(machine -> starve(s, machine, 500));
     var traffic = new Traffic(s, writer, Write.Wait.FINAL);
