@@ -28,9 +28,9 @@ It is a few small objects, each written once. Who may write follows from their n
 | **One founder, once, on the founding order** | Chosen. At most one place ever gets the identity, and for all others an empty place is down |
 
 The price is that this founder may be the one with a missing mount or a wrong key, which the vote would have outvoted. The other nodes then report the archive as down and keep their logs.
-Nothing retires, and `archive sync` fails, until a second node has stored a head in the same place. So it costs an operator's attention and no data. A cluster of one has nobody to compare with.
+Nothing retires, and `archive sync` fails, until a majority of the voters [reach the same place](#no-archive-is-its-own-witness). So it costs an operator's attention and no data. A cluster of one has nobody to compare with.
 
-That second node's head is also what lets a larger cluster [fill a hole](bugs/leader-alone-vouches-for-a-hole.md).
+That proof is also what lets a larger cluster [fill a hole](bugs/leader-alone-vouches-for-a-hole.md).
 
 ## Take-overs
 
@@ -54,13 +54,33 @@ A head carries the node's signed note, as clients get it. Nodes do not go by tha
 
 After a roll call the cluster waits for that floor, where 0.2.0 gave up after 3 s. A power cut with the archive down therefore needs an operator now, who runs `archive waive`.
 
+## No archive is its own witness
+
+The first version left four gaps with one cause: it judged a place by what was in it. An emptied place looks new, a copy looks like the original, and an archive that has lost its last chunks with their heads looks whole. Each now has evidence from elsewhere, or from earlier.
+
+| Question | The evidence |
+| --- | --- |
+| [Is this empty place the parent's?](bugs/rehearsal-occupies-an-emptied-archive.md) | The parent's URL, which `init --from` hands to the restore |
+| [Did the log go further?](bugs/write-once-bucket-hides-a-missing-end.md) | The reach that `archive sync` and `status` note in the cluster's folder, handed on in the same file |
+| [Is this place a copy?](bugs/stale-copy-passes-for-the-archive.md) | A new token, which a majority of the voters must read |
+| [What did an unreadable last chunk hold?](bugs/unreadable-last-chunk-stops-the-archive.md) | Its announcement, which is stored before the chunk |
+
+| Proof of a shared place, by reasoning | Verdict |
+| --- | --- |
+| Another node's head, as at first | A copy has one |
+| Another node's head that is newer than the reading | A bucket that is replicated one way has those too, and a quiet cluster makes none |
+| A token that the others find by listing, and answer in the archive | Every node would list every second, and a sync would wait for that |
+| **A token that the others are asked for over the peer links** | Chosen. It takes a majority, since a whole region may mount the same copy |
+
+A head before the chunk, in place of an announcement, would have made every restore refuse whose cluster died between the two.
+
 ## Cost
 
-A chunk costs up to three small puts in place of one, and each look at the archive lists the identity and the newest heads. None of that is on a commit's path. It was not timed.
+A chunk costs up to four small puts in place of one, and each look at the archive lists the identity and the newest heads. None of that is on a commit's path. It was not timed.
 Heads stay until the retention deletes their chunks.
 
 ## What is left
 
-- A leader whose `url` leads to a stale copy of the whole archive finds an identity and other nodes' heads there. Rows that it stores to fill a hole are then only in that copy.
-- A restore begins an archive if its own place is empty. A rehearsal can therefore occupy the place of an archive that has been emptied, and production then needs another place.
+- If all nodes are lost, and the archive loses chunks and heads from after the folder's last `sync` or `status`, it looks like that of a cluster which stopped earlier. Clients' heads then get `LOST`.
+- An unreadable last chunk that 0.2.0 wrote, or whose head and announcement are both gone too, still keeps a node waiting that has not read it. `archive move` leaves it behind.
 - The parent learns of a take-over only from the archive. What it commits until then, or while it cannot reach the archive, is not in its successor.

@@ -10,6 +10,6 @@ Kind: loss. State: fixed.
 
 **First fix.** Clusters of more than one node filled no hole, and retired nothing past it, so their disks grew again.
 
-**Fix.** A local folder has no [identity](../archive-identity.md), so the leader takes it to be down. It also retires nothing until it has opened another node's head in that place.
+**Fix.** A local folder has no [identity](../archive-identity.md), so the leader takes it to be down. It also retires nothing until [a majority of the voters reach that place](stale-copy-passes-for-the-archive.md).
 
 **Test.** `UnbrokenLogTest.nothingRetiresToAPlaceThatOnlyTheLeaderOfSeveralHasReached` and `aHoleIsFilledInAClusterOfSeveralToo`.

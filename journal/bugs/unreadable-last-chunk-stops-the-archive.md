@@ -13,8 +13,9 @@ Kind: promise. State: fixed.
 **Restores too.** A model testing the fixes at 0b9e599 showed that such a chunk also stopped the restore of a backup, or to an earlier ID, since each looks for the archive's highest term. That now goes by an earlier chunk, the receipt or a copy of the state, and fails only if there is none. A restore that needs the chunk names the last ID before it.
 
 **Second fix.** That left a chunk which was beyond every starting node's bookmark. The writer now stores [a head after each chunk](../archive-identity.md#a-head-for-each-chunk), and any log that contains the head writes the chunk again.
-A node still waits if the writer died between the chunk and its head, and that very chunk is unreadable: nothing then shows what it held.
 
-**Test.** `MissingEndTest.anUnreadableLastChunkIsWrittenAgainFromALogThatHasItsHead`, `aLastChunkThatHasNoHeadAndCannotBeReadIsPassedOnlyByANodeThatHasReadIt` and `anUnreadableLastChunkStopsOnlyTheRestoresThatNeedIt`.
+**Third fix.** That left a writer which died between the chunk and its head. It now announces the chunk's position in the log before it stores the chunk.
 
-**Cost.** One small object for each chunk.
+**Test.** `MissingEndTest.anUnreadableLastChunkIsWrittenAgainFromALogThatHasItsHead`, `anUnreadableLastChunkIsWrittenAgainThoughItsWriterDiedBeforeTheHead`, `aLastChunkThatHasNoHeadAndCannotBeReadIsPassedOnlyByANodeThatHasReadIt` and `anUnreadableLastChunkStopsOnlyTheRestoresThatNeedIt`.
+
+**Cost.** Two small objects for each chunk.

@@ -10,7 +10,7 @@ Kind: loss. State: fixed.
 
 **Fix.** [Every head has a name of its own](../archive-identity.md#a-head-for-each-chunk). Repairs overwrote too, so where that is refused they now store a spare under a new name.
 
-**What it cannot see.** An archive that has lost its last heads together with their chunks looks like one whose cluster stopped earlier. The restore prints the ID that it reached.
+**Second fix.** An archive that has lost its last heads together with their chunks looks like one whose cluster stopped earlier, and so does an old copy. The restore now also compares its end with [what the cluster's folder has seen](../archive-identity.md#no-archive-is-its-own-witness). `ArchiveOwnerIT.aRestoreNoticesALostEndAndARehearsalLeavesAnEmptiedPlaceEmpty` tests that.
 
 **Test.** `MissingEndTest.aRestoreToTheEndDoesNotStopShortInSilence` and `anUnreadableLastChunkIsWrittenAgainFromALogThatHasItsHead`, each with a store that overwrites and one that does not.
 

@@ -87,6 +87,7 @@ public final class ArchiveCommand {
       TxId committed = client().version(View.LINEARIZABLE);
       TxId through = sync(committed);
       requireFoldersArchiveKey();
+      noteArchivesReach(nodeStatuses());
       print(new Synced(through), () -> "The archive holds everything through " + through + ".");
       return Exit.OK;
     }

@@ -3,6 +3,7 @@ package io.tidemark.cli.operate;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.RoundTrips;
+import io.tidemark.admin.SeenArchive;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
@@ -270,7 +271,10 @@ public final class InitCommand implements Callable<Integer> {
     cluster.writeAll(
         configs, roundTrips.isEmpty() ? RoundTrips.REFERENCE : new RoundTrips(roundTrips));
     for (int i = 0; from != null && i < members.size(); i++) {
-      cluster.leaveNotesForRestore(members.get(i).name());
+      String node = members.get(i).name();
+      cluster.leaveNotesForRestore(node);
+      ArchiveConfig parents = old.getFirst().archive();
+      SeenArchive.handOn(from, parents == null ? null : parents.url(), cluster.configFile(node));
     }
     return cluster;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.ForkNote;
+import io.tidemark.admin.SeenArchive;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.founding.FoundingOrder.Restore;
@@ -156,7 +157,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 done.retired())
             .flush();
       }
-      command.getOut().append(succession.record(config, archive, done)).flush();
+      command.getOut().append(succession.record(files.getLast(), config, archive, done)).flush();
       return 0;
     } catch (EngineException e) {
       throw new IOException(e.getMessage(), e);
@@ -244,7 +245,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private ArchiveRestore plan(Archive source) throws IOException {
     if (to == null) {
-      return until(source, Long.MAX_VALUE);
+      ArchiveRestore restore = until(source, Long.MAX_VALUE);
+      restore.requireEndAtOrAfter(
+          SeenArchive.ofParent(files.getLast()).map(SeenArchive::reached).orElse(TxId.ZERO));
+      return restore;
     }
     if (to.matches("[0-9.]+")) {
       return ArchiveRestore.to(source, TxId.parse(to));

@@ -1,5 +1,6 @@
 package io.tidemark.cli.operate;
 
+import io.tidemark.admin.SeenArchive;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.Succession;
 import io.tidemark.server.config.ArchiveConfig;
@@ -7,11 +8,19 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Restoration;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Settles whether a restored cluster writes to its parent's archive, or only reads it. */
 final class RestoreSuccession {
+  private static final String REHEARSAL =
+      ("This cluster will only read its parent's archive, and archive nothing, as suits a rehearsal."
+              + "%nIf it is the real one, run 'tidemark archive take-over' once it is up, or"
+              + " 'tidemark archive move --lost' if that archive is gone.%n")
+          .formatted();
+
   @Option(
       names = "--take-over",
       description =
@@ -40,10 +49,16 @@ final class RestoreSuccession {
   }
 
   /** Records a finished restore in the archive, unless it is a rehearsal. Returns what to print. */
-  String record(NodeConfig config, @Nullable URI source, Restoration done) throws IOException {
+  String record(Path configFile, NodeConfig config, @Nullable URI source, Restoration done)
+      throws IOException {
     ArchiveConfig own = config.archive();
     if (own == null || config.incarnation() == 0) {
       return "";
+    }
+    // The parent's place stays the parent's, even while it is empty or not mounted.
+    Optional<SeenArchive> parent = SeenArchive.ofParent(configFile);
+    if (!takesOver && (parent.isEmpty() || parent.get().mayBeAt(own.url()))) {
+      return REHEARSAL;
     }
     Archive archive = Archive.open(own.url(), own.key(), config);
     Archive parents = Archive.open(source == null ? own.url() : source, own.key(), config);
@@ -53,9 +68,7 @@ final class RestoreSuccession {
       archive.store().create();
       Succession succession = Succession.of(archive);
       if (!takesOver && !succession.isEmpty()) {
-        return ("This cluster will only read its parent's archive, and archive nothing, as suits a rehearsal."
-                + "%nIf it is the real one, run 'tidemark archive take-over' once it is up.%n")
-            .formatted();
+        return REHEARSAL;
       }
       succession.takeOver(term, done.restored());
       if (!takesOver) {

@@ -3,6 +3,7 @@ package io.tidemark.cli.user;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.SeenArchive;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
@@ -14,12 +15,16 @@ import io.tidemark.client.KeptHeads;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -166,6 +171,37 @@ public abstract class ClientCommand implements Callable<Integer> {
         remark(
             "tidemark: warning: the revocations were not copied to the cluster's folder: "
                 + e.getMessage());
+      }
+    }
+  }
+
+  /**
+   * Notes in the administrator's folder how far the archive reaches, so that a restore notices if
+   * it has lost its end. A failure is no failure of the verb.
+   */
+  protected final void noteArchivesReach(Collection<NodeStatus> nodes) {
+    if (connection.direct != null) {
+      return;
+    }
+    try {
+      Path folder = connection.folder.path();
+      long incarnation = connection.folder.cluster().incarnation();
+      Optional<SeenArchive> furthest =
+          nodes.stream()
+              .filter(node -> node.getIncarnation() == incarnation)
+              .map(NodeStatus::getArchive)
+              .filter(archive -> archive.getWrites() && archive.getRestorable())
+              .map(
+                  archive ->
+                      new SeenArchive(
+                          Wire.txId(archive.getThrough()), URI.create(archive.getUrl())))
+              .max(Comparator.comparing(SeenArchive::reached));
+      if (furthest.isPresent() && Files.isWritable(folder)) {
+        furthest.get().noteIn(folder);
+      }
+    } catch (IOException e) {
+      if (!json) {
+        warn("the archive's reach was not noted in the cluster's folder: " + e.getMessage());
       }
     }
   }

@@ -50,6 +50,7 @@ public final class StatusCommand extends ClientCommand {
         return Exit.UNHEALTHY;
       }
       copyRevocations();
+      noteArchivesReach(answers.values());
     }
     return status.writable() ? Exit.OK : Exit.UNHEALTHY;
   }

@@ -11,6 +11,7 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.stream.Stream;
  * <pre>
  * CLUSTER/INCARNATION/log/BILLIONS/MILLIONS/LAST-FIRST   a {@link LogChunk}
  * CLUSTER/INCARNATION/appends/BILLIONS/MILLIONS/LAST-FIRST  an {@link AppendsChunk}, for a hole
+ * CLUSTER/INCARNATION/announced/BILLIONS/MILLIONS/LAST-FIRST  where that chunk ends in the log
  * CLUSTER/INCARNATION/checked/...                        a {@link ChunkHead}
  * CLUSTER/INCARNATION/pieces/NODE/HASH                   a part of a file of the state
  * CLUSTER/INCARNATION/state/SEQNO-TERM-NODE              a {@link StateCopy}, which lists pieces
@@ -76,6 +78,11 @@ public record Archive(
   /** The same archive, at the chunks that have only appended rows. */
   Archive appends() {
     return new Archive(store, key, cluster, incarnation, "appends");
+  }
+
+  /** The same archive, at the chunks' announcements. */
+  Archive announcements() {
+    return new Archive(store, key, cluster, incarnation, "announced");
   }
 
   /** The incarnations that have written here, oldest first. */
@@ -225,6 +232,22 @@ public record Archive(
     put(nameOf(new Span(chunk.firstSeqno(), chunk.end().seqno())), chunk.encode());
   }
 
+  /**
+   * Says where a chunk ends, before it is stored. If the writer dies before the chunk's head, and
+   * the chunk cannot be read, any log that contains this position can still write it again.
+   */
+  void announce(Span span, LogPosition end) throws IOException {
+    put(announcements().nameOf(span), end.encode());
+  }
+
+  private Optional<LogPosition> announcedEnd(Span span) throws IOException {
+    try {
+      return Optional.of(LogPosition.decode(ByteBuffer.wrap(get(announcements().nameOf(span)))));
+    } catch (DamagedObjectException | NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
   LogChunk get(Span span) throws IOException {
     return LogChunk.decode(get(nameOf(span)));
   }
@@ -294,7 +317,8 @@ public record Archive(
   }
 
   /**
-   * The last commit that the archive proves, by its newest head or its last whole chunk.
+   * The last commit that the archive proves, by its newest head, its last whole chunk, or the
+   * announcement of a last chunk that cannot be read.
    *
    * @param checked the caller has compared the chunks through here with its log, so it knows what
    *     one that ends here holds, even if that cannot be read now
@@ -305,11 +329,11 @@ public record Archive(
       return Stream.concat(head.stream(), lastChunk().map(LogChunk::position).stream())
           .max(Comparator.comparingLong(LogPosition::seqno));
     } catch (DamagedObjectException e) {
-      long last = lastSpan().orElseThrow(() -> e).last();
-      if (last != checked.seqno() && last > head.map(LogPosition::seqno).orElse(0L)) {
-        throw e;
-      }
-      return head;
+      Span last = lastSpan().orElseThrow(() -> e);
+      return last.last() == checked.seqno()
+              || last.last() <= head.map(LogPosition::seqno).orElse(0L)
+          ? head
+          : Optional.of(announcedEnd(last).orElseThrow(() -> e));
     }
   }
 

@@ -165,6 +165,17 @@ public final class ArchiveRestore {
     }
   }
 
+  /** Refuses a restore to the archive's end, if the archive is known to have gone further. */
+  public void requireEndAtOrAfter(TxId reached) throws IOException {
+    var end = new TxId(terms.termAt(lastSeqno), lastSeqno);
+    if (end.compareTo(reached) < 0) {
+      throw new IOException(
+          ("the old cluster's archive once reached %s, and this one ends at %s. It has lost its"
+                  + " end, or is an old copy. To do without the rest, restore to %2$s")
+              .formatted(reached, end));
+    }
+  }
+
   /** That of the last chunk through a sequence number that is whole and has a time, or 0. */
   private static long latestMillis(Archive part, long seqno) throws IOException {
     return lastDatedChunk(part, part.lastSpanBefore(seqno + 1)).map(LogChunk::millis).orElse(0L);

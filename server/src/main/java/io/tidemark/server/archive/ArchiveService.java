@@ -9,6 +9,7 @@ import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.heads.HeadSigner;
+import io.tidemark.server.peer.Peers;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.io.IOException;
@@ -23,12 +24,17 @@ import java.util.function.Supplier;
 public interface ArchiveService extends AutoCloseable {
   /** The clock is the one that leases run on. */
   static ArchiveService of(
-      NodeConfig config, Engine engine, LogReader log, HeadSigner signer, LongSupplier clock)
+      NodeConfig config,
+      Engine engine,
+      LogReader log,
+      HeadSigner signer,
+      Peers peers,
+      LongSupplier clock)
       throws IOException {
     ArchiveConfig archive = config.archive();
     return archive == null
         ? new NoArchive(log)
-        : new LiveArchive(config, archive, engine, log, signer, clock);
+        : new LiveArchive(config, archive, engine, log, signer, peers, clock);
   }
 
   /**

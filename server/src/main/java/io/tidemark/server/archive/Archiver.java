@@ -451,8 +451,9 @@ public final class Archiver {
   }
 
   private Span write(LogChunk chunk) throws IOException {
-    archive.put(chunk);
     var span = new Span(chunk.firstSeqno(), chunk.end().seqno());
+    archive.announce(span, chunk.position());
+    archive.put(chunk);
     unreadable.remove(span);
     return span;
   }

@@ -24,6 +24,9 @@ import io.tidemark.server.archive.ArchiveAccess.Use;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.heads.HeadSigner;
+import io.tidemark.server.peer.Calls;
+import io.tidemark.server.peer.Peers;
+import io.tidemark.server.peer.Topic;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
@@ -41,6 +44,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -61,7 +65,7 @@ import org.slf4j.LoggerFactory;
  * Gives the {@link Archiver}, the {@link StateCopier}, the {@link UnbrokenLog} and the {@link
  * RestoreCheck} a thread each.
  */
-final class LiveArchive implements ArchiveService, Archiver.Host {
+final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Voters {
   private static final Logger LOG = LoggerFactory.getLogger(LiveArchive.class);
   private static final Duration BUSY_PAUSE = Duration.ofSeconds(1);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(3);
@@ -74,6 +78,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private static final String SURVEY_JOB = "reading what is due to retire";
   private static final String REVOCATIONS_JOB = "reading the revocations";
   private static final String SYNC_JOB = "reading what a restore needs";
+  private static final String PLACE_JOB = "comparing its place with the other nodes'";
+  private static final Duration PLACE_RETRY = Duration.ofSeconds(30);
+  private static final Duration PLACE_PAUSE = Duration.ofHours(1);
+  private static final Duration TOKEN_WAIT = Duration.ofSeconds(10);
   private static final Duration REVOCATIONS_PAUSE = Duration.ofMinutes(1);
 
   /** Well within a client's usual deadline, so that the client learns the reason. */
@@ -97,6 +105,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
   private final ArchivedLog archived;
   private final ArchiveRetention retention;
   private final SharedPlace shared;
+  private final Calls tokens;
   private final UnbrokenLog unbroken;
   private final Archiver archiver;
   private final StateCopier copier;
@@ -116,6 +125,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
       Engine engine,
       LogReader log,
       HeadSigner signer,
+      Peers peers,
       LongSupplier clock)
       throws IOException {
     this.config = config;
@@ -133,12 +143,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
     retention = new ArchiveRetention(archive, settings.retention(), lasting);
-    // Release 0.2.0 began an archive only once a majority had reached it.
-    shared =
-        new SharedPlace(
-            archive,
-            config.name(),
-            () -> isFromEarlierRelease(replicaStatus()) || voters().size() == 1);
+    shared = new SharedPlace(archive, config.name(), this);
     unbroken = new UnbrokenLog(archive, retention, engine, shared, clock, health::damaged);
     TxId through = bookmark.read().orElse(log.base());
     archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
@@ -157,6 +162,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
             health::damaged);
     restoreCheck =
         new RestoreCheck(archive, archiver, copier, AtOnce.withinHeap(threads), this::damaged);
+    tokens = peers.openCalls(Topic.ARCHIVE, (_, token) -> lookFor(token));
   }
 
   @Override
@@ -168,6 +174,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     threads.execute(
         () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
     threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
+    // At a start, the links to the other nodes may still be opening.
+    CompletableFuture.delayedExecutor(PLACE_RETRY.toNanos(), TimeUnit.NANOSECONDS, threads)
+        .execute(() -> repeat(PLACE_JOB, this::comparePlaces, new Semaphore(0)));
   }
 
   private Instant lastingTime(Engine engine) {
@@ -286,6 +295,15 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
         : BUSY_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
+  /** Has the status name a node that is pointed at a copy, long before anything depends on it. */
+  private Duration comparePlaces() throws IOException {
+    if (!mayWrite()) {
+      return PLACE_RETRY;
+    }
+    shared.require();
+    return PLACE_PAUSE;
+  }
+
   /** Every restore needs them all, and no copy of the state replaces them. */
   private Duration mendRevocations(Supplier<List<Row>> revocations) throws IOException {
     long start = System.nanoTime();
@@ -306,9 +324,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
     }
     TxId id = asked.stream().map(Sync::archived).max(Comparator.naturalOrder()).orElseThrow();
     try {
-      if (!shared.isProven()) {
-        throw new IOException("no other node has been seen to reach the same place with this key");
-      }
+      shared.require();
       var _ = mendRevocations(revocations);
       TxId through = restoreCheck.require(id);
       asked.forEach(sync -> sync.answer().complete(through));
@@ -584,7 +600,29 @@ final class LiveArchive implements ArchiveService, Archiver.Host {
         .indexOf(config.name());
   }
 
-  private List<String> voters() {
+  @Override
+  public boolean knowTokens() {
+    ReplicaStatus replicaStatus = replicaStatus();
+    return replicaStatus.head() != null || !isFromEarlierRelease(replicaStatus);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> ask(String voter, UUID token) {
+    byte[] text = Bytes.utf8(token.toString()).array();
+    return tokens.call(voter, text, TOKEN_WAIT).thenApply(reply -> reply.length > 0);
+  }
+
+  /** Answers with the token if this node finds it, and else with nothing. */
+  private CompletableFuture<byte[]> lookFor(byte[] text) {
+    var token = UUID.fromString(Bytes.wrap(text).asUtf8());
+    // While the archive hangs, each question would take another thread.
+    return health.isSilent()
+        ? CompletableFuture.completedFuture(new byte[0])
+        : CompletableFuture.supplyAsync(() -> shared.finds(token) ? text : new byte[0], threads);
+  }
+
+  @Override
+  public List<String> names() {
     return members().stream()
         .filter(member -> member.suffrage().votes())
         .map(Overview.Member::name)

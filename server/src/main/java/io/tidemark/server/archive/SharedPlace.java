@@ -1,30 +1,100 @@
 package io.tidemark.server.archive;
 
 import java.io.IOException;
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
- * Finds out whether other nodes reach the same archive as this one. A founder whose mount was
- * missing, or whose key was wrong, has begun an archive that only it can read. No row may retire to
- * that, and no sync may vouch for it. Thread-safe.
+ * Finds out whether this node's URL leads to the cluster's archive, which is the one place that a
+ * majority of the voters reach with one key. Nothing in a place can show that, since a stale copy
+ * has the same identity and heads. So the node stores a new token, and asks the voters to read it.
+ * No row retires to any other place, and no sync vouches for one. Thread-safe.
  */
-final class SharedPlace {
-  private final Archive archive;
-  private final String node;
-  private final BooleanSupplier needsNoWitness;
-  private volatile boolean wasSeen;
+public record SharedPlace(Archive archive, String node, Voters voters) {
+  /** The cluster's voters, as this node reaches them. */
+  public interface Voters {
+    /** None if they are not known at the moment. */
+    List<String> names();
 
-  SharedPlace(Archive archive, String node, BooleanSupplier needsNoWitness) {
-    this.archive = archive;
-    this.node = node;
-    this.needsNoWitness = needsNoWitness;
+    /** False while some may run release 0.2.0, which does not know the question. */
+    boolean knowTokens();
+
+    /** Has a voter call {@link SharedPlace#finds} on its own archive. It ends within seconds. */
+    CompletableFuture<Boolean> ask(String voter, UUID token);
   }
 
-  /** Whether another node has stored a head there that this node's key opens. */
-  boolean isProven() throws IOException {
-    if (!wasSeen && ChunkHead.newest(archive, head -> !head.node().equals(node)).isPresent()) {
-      wasSeen = true;
+  /**
+   * Whether {@link #require} proves anything. Until it does, only what every node has checked for
+   * itself may count, which is the ordinary log.
+   */
+  boolean canBeProved() {
+    return voters.knowTokens() || voters.names().equals(List.of(node));
+  }
+
+  /** Throws unless a majority of the voters reach this place now. */
+  void require() throws IOException {
+    List<String> names = voters.names();
+    if (!voters.knowTokens() || names.equals(List.of(node))) {
+      return;
     }
-    return wasSeen || needsNoWitness.getAsBoolean();
+    var token = UUID.randomUUID();
+    archive.put(nameOf(token), new byte[0]);
+    Set<String> finders = findersOf(token, names);
+    try {
+      archive.store().delete(nameOf(token));
+    } catch (IOException _) {
+      // Without a retention, the credentials need not allow that.
+    }
+    if (2 * finders.size() <= names.size()) {
+      throw new IOException(
+          ("only %s of the voters %s found what %s has just stored there. Unless the others are"
+                  + " down, its url leads to a copy of the archive, or its key is not theirs")
+              .formatted(finders, names, node));
+    }
+  }
+
+  /** Whether this node finds another's token in its own archive, and can open it. */
+  public boolean finds(UUID token) {
+    try {
+      var _ = archive.get(nameOf(token));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Waits until a majority has found the token, or all have answered. */
+  private Set<String> findersOf(UUID token, List<String> names) {
+    Set<String> finders = new ConcurrentSkipListSet<>();
+    var majority = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] answers =
+        names.stream()
+            .map(
+                voter ->
+                    ask(voter, token)
+                        .thenAccept(
+                            found -> {
+                              if (found
+                                  && finders.add(voter)
+                                  && 2 * finders.size() > names.size()) {
+                                majority.complete(true);
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.anyOf(majority, CompletableFuture.allOf(answers)).join();
+    return finders;
+  }
+
+  private CompletableFuture<Boolean> ask(String voter, UUID token) {
+    return voter.equals(node)
+        ? CompletableFuture.completedFuture(true)
+        : voters.ask(voter, token).exceptionally(_ -> false);
+  }
+
+  private String nameOf(UUID token) {
+    return archive.folder("tokens") + token;
   }
 }

@@ -309,6 +309,7 @@ public final class StateCopier {
     // The chunk with the copy's own position stays, as a restore to it needs its term history.
     archive.deleteChunksThrough(seqno - 1);
     archive.appends().deleteChunksThrough(seqno - 1);
+    archive.announcements().deleteChunksThrough(seqno - 1);
     ChunkHead.deleteThrough(archive, seqno - 1);
     Set<String> unused = new HashSet<>(archive.listAll(StateCopy.pieceFolder(archive, node)));
     for (StateCopy.Listed kept : copies) {

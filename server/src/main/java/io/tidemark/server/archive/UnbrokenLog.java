@@ -94,12 +94,9 @@ final class UnbrokenLog {
       if (through > 0) {
         searchRetired(terms);
       }
-      if (limit > known && !shared.isProven()) {
-        return false;
-      }
       long listed = listedThrough(terms, asked.after, known);
       found = new Found(new Stretch(asked.after, listed), sinceNanos, doubted);
-      reached = readOn(terms, listed, limit);
+      reached = listed < limit ? readInSharedPlace(terms, listed, limit) : listed;
       return reached > listed;
     } finally {
       found = new Found(new Stretch(asked.after, reached), sinceNanos, doubted);
@@ -181,13 +178,21 @@ final class UnbrokenLog {
     return next > seqno ? next : retention.givenUpThrough(terms);
   }
 
+  /** A mount can change at any time, so the place is proved both before the reading and after. */
+  private long readInSharedPlace(TermHistory terms, long after, long limit) throws IOException {
+    shared.require();
+    long reached = readOn(terms, after, limit);
+    shared.require();
+    return reached;
+  }
+
   private long readOn(TermHistory terms, long after, long limit) throws IOException {
     long reached = after;
     for (int i = 0; i < CHUNKS_IN_A_SURVEY && reached < limit; i++) {
       long next = readAfter(terms, reached);
       next = next > reached ? next : retention.givenUpThrough(terms);
       if (next <= reached) {
-        if (!fill(terms, reached, limit)) {
+        if (!shared.canBeProved() || !fill(terms, reached, limit)) {
           break;
         }
         next = readAfter(terms, reached);

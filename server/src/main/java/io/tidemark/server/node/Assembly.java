@@ -142,7 +142,12 @@ final class Assembly implements AutoCloseable {
       archive =
           own(
               ArchiveService.of(
-                  config, storage.engine(), storage.log().reader(), signer, BootClock::nowNanos));
+                  config,
+                  storage.engine(),
+                  storage.log().reader(),
+                  signer,
+                  peers,
+                  BootClock::nowNanos));
       var core = new CoreThread(peers.loop(), onFailure);
       var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());
       var transfers =

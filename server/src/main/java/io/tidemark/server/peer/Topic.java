@@ -22,7 +22,9 @@ public enum Topic {
   /** Which versions of applications a node holds, from every node to every other. */
   APPLICATIONS(Lane.CONTROL),
   /** The oldest version that is pinned at a node, or 0.0, from every node to every other. */
-  PINS(Lane.CONTROL);
+  PINS(Lane.CONTROL),
+  /** Whether a node finds another's token in its own archive. */
+  ARCHIVE(Lane.CALLS);
 
   private final Lane lane;
 

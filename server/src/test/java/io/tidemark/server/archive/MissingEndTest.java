@@ -117,6 +117,7 @@ class MissingEndTest {
     cluster.settle();
     TxId last = cluster.committed.position();
     store.names("/checked/").forEach(store.objects::remove);
+    store.names("/announced/").forEach(store.objects::remove); // Release 0.2.0 wrote neither.
     assertThat(archive.end(early)).map(LogPosition::id).contains(last);
     store.unreadable.add(store.names("/log/").getLast());
 
@@ -199,6 +200,32 @@ class MissingEndTest {
 
     assertThatCode(() -> archive.end(lastRead)).doesNotThrowAnyException();
     TxId last = cluster.committed.position();
+    assertThat(archive.end(lastRead)).map(LogPosition::id).contains(last);
+
+    cluster.nodes.forEach(node -> node.restart(lastRead));
+    cluster.settle();
+    assertThat(restored(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnreadableLastChunkIsWrittenAgainThoughItsWriterDiedBeforeTheHead(boolean isWriteOnce)
+      throws IOException {
+    store.isWriteOnce = isWriteOnce;
+    ArchivedCluster cluster = founded();
+    cluster.commit();
+    cluster.settle();
+    TxId lastRead = cluster.committed.position();
+    List<String> heads = store.names("/checked/");
+    cluster.commit();
+    TxId last = cluster.committed.position();
+    ArchivedCluster.Node writer = cluster.nodes.getFirst();
+    writer.catchUp(Long.MAX_VALUE);
+    writer.archiver.hurry(last.seqno());
+    writer.run();
+    assertThat(store.names("/checked/")).isEqualTo(heads);
+    store.unreadable.add(store.names("/log/").getLast());
+
     assertThat(archive.end(lastRead)).map(LogPosition::id).contains(last);
 
     cluster.nodes.forEach(node -> node.restart(lastRead));

@@ -1,6 +1,7 @@
 package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +41,11 @@ class UnbrokenLogTest {
   private final Archive archive = new Archive(store, ArchiveKey.generate(), "c", 0);
   private final ArchiveHealth health = new ArchiveHealth(Duration.ofSeconds(10));
   private ArchivedCluster cluster;
-  private boolean alone = true;
+
+  /** The archive that each voter reaches. The leader is n0. */
+  private final Map<String, Archive> voters = new TreeMap<>(Map.of("n0", archive));
+
+  private boolean isUpgraded = true;
   @TempDir Path scratch;
 
   @BeforeEach
@@ -92,16 +99,46 @@ class UnbrokenLogTest {
 
   @Test
   void nothingRetiresToAPlaceThatOnlyTheLeaderOfSeveralHasReached() throws IOException {
-    alone = false;
     cluster.nodes.subList(1, 3).clear();
     emptyTheArchive();
+    var empty = new Archive(new FaultyStore(random), archive.key(), "c", 0);
+    voters.putAll(Map.of("n1", empty, "n2", new Archive(store, ArchiveKey.generate(), "c", 0)));
 
+    assertNothingRetires();
+  }
+
+  @Test
+  void nothingRetiresToAFullCopyOfTheArchiveThatOnlyAMinorityReaches() throws IOException {
+    emptyTheArchive();
+    var real = new FaultyStore(random);
+    real.objects.putAll(store.objects);
+    var theirs = new Archive(real, archive.key(), "c", 0);
+    voters.putAll(Map.of("n1", archive, "n2", theirs, "n3", theirs));
+
+    assertNothingRetires();
+    assertThat(store.objects.keySet()).isEqualTo(real.objects.keySet());
+  }
+
+  private void assertNothingRetires() {
+    UnbrokenLog unbroken = unbroken(cluster.committed, null);
+    assertThatThrownBy(() -> retirable(unbroken)).hasMessageContaining("leads to a copy");
+    assertThat(unbroken.reachAfter(0, last())).isZero();
+  }
+
+  @Test
+  void noHoleIsFilledWhileSomeVotersCannotBeAskedForAToken() throws IOException {
+    voters.putAll(Map.of("n1", archive, "n2", archive));
+    isUpgraded = false;
+    assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
+
+    emptyTheArchive();
     assertThat(retirable(unbroken(cluster.committed, null))).isZero();
   }
 
   @Test
   void aHoleIsFilledInAClusterOfSeveralToo() throws IOException {
-    alone = false;
+    var empty = new Archive(new FaultyStore(random), archive.key(), "c", 0);
+    voters.putAll(Map.of("n1", archive, "n2", empty));
     emptyTheArchive();
 
     assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
@@ -221,9 +258,27 @@ class UnbrokenLogTest {
         cluster.archive,
         retention,
         state,
-        new SharedPlace(cluster.archive, "n0", () -> alone),
+        new SharedPlace(cluster.archive, "n0", new AskedVoters()),
         () -> cluster.millis * 1_000_000,
         health::damaged);
+  }
+
+  private final class AskedVoters implements SharedPlace.Voters {
+    @Override
+    public List<String> names() {
+      return List.copyOf(voters.keySet());
+    }
+
+    @Override
+    public boolean knowTokens() {
+      return isUpgraded;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> ask(String voter, UUID token) {
+      return CompletableFuture.completedFuture(
+          new SharedPlace(voters.get(voter), voter, this).finds(token));
+    }
   }
 
   private long retirable(UnbrokenLog unbroken) throws IOException {

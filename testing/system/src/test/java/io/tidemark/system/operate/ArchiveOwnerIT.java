@@ -72,6 +72,32 @@ class ArchiveOwnerIT {
   }
 
   @Test
+  void aRestoreNoticesALostEndAndARehearsalLeavesAnEmptiedPlaceEmpty() throws IOException {
+    try (var _ = options(1).archive(url("archive"), null).start()) {
+      shell.ok("tidemark put --dir old notes k first");
+      shell.ok("tidemark archive sync --dir old");
+      shell.ok("cp -r archive stale");
+      shell.ok("tidemark put --dir old notes k second");
+      shell.ok("tidemark archive sync --dir old");
+    }
+    shell.ok("sh -c 'rm -r archive/*'");
+    String restore = "tidemark restore --archive %s ".formatted(url("stale"));
+
+    shell.ok("tidemark init --dir new --from old");
+    Shell.Result toTheEnd = shell.run(restore + "new/east-1/node.toml");
+    assertThat(toTheEnd.exitCode()).isOne();
+    assertThat(toTheEnd.output()).contains("once reached", "is an old copy");
+
+    String toWhatIsLeft = toTheEnd.output().strip().replaceFirst("(?s).*restore to ", "--to ");
+    assertThat(shell.ok(restore + toWhatIsLeft + " new/east-1/node.toml"))
+        .contains("archive nothing");
+    shell.ok("tidemark init --dir apart --from old --archive " + url("own"));
+    assertThat(shell.ok(restore + toWhatIsLeft + " apart/east-1/node.toml"))
+        .contains("Began a new archive");
+    assertThat(folder.resolve("archive")).isEmptyDirectory();
+  }
+
+  @Test
   void anArchiveIsAddedWaitedForWaivedAndMoved() throws IOException {
     try (var cluster = options(3).start()) {
       List<String> nodes = cluster.file().names();
