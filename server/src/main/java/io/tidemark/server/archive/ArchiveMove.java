@@ -181,7 +181,7 @@ public final class ArchiveMove {
         source.incarnations().stream()
             .filter(each -> each < own || (isOwn && each == own))
             .toList();
-    for (String kind : List.of("appends", "log", "pieces", "state", "checked")) {
+    for (String kind : List.of("appends", "announced", "log", "pieces", "state", "checked")) {
       for (long incarnation : incarnations) {
         boolean isWhole = incarnation < own || kept == Long.MAX_VALUE || kind.equals("pieces");
         copy(
@@ -219,6 +219,7 @@ public final class ArchiveMove {
     return source
         .spanOf(name)
         .or(() -> source.appends().spanOf(name))
+        .or(() -> source.announcements().spanOf(name))
         .map(Archive.Span::last)
         .or(
             () ->
