@@ -103,6 +103,28 @@ in 1,500 seeds, eight runs reached the leader of another term, all passed that c
 The bug needs a follower that is cut off with the old leader, runs on its doomed tail, and rejoins while that run is held. Chance had supplied that ten times in 4,000 seeds before the rewrite; which change ended it was not traced.
 The plot `STRANDED_RUN` now arranges it, and seed 416 catches the bug as `SERIALIZABLE`.
 
+## Why `roll-call-once` got away
+
+Its scenario in `RejoinTest` had stopped failing with the patch too, and nobody had noticed. Two later rules hid it. Emptied disks count as lost, so a caller that hears of three
+waits for an operator. And a holder that knows of the commit passes it on as a floor. The second pass still matters where the disks go back to images that look intact, and only the dead leader knew of the commit.
+The scenario now has that case, and so have the seeds of `--disasters`.
+
+## The archive and the revocations
+
+The seeds of `--archive` are a kind of their own, so that they make no other fault rarer. To run there, a node's turn at the archive moved out of the class that has the threads, into `ArchiveCycle`.
+
+| Patch | The bug | Caught by |
+| --- | --- | --- |
+| `archive-permit-is-kept` | The founder begins an archive in an empty mount point | `ONE_ARCHIVE` |
+| `rehearsal-writes-to-archive` | A restored cluster archives without a take-over | `ONE_ARCHIVE` |
+| `take-over-forgotten-at-start` | A restart without the archive lifts the stop | `ONE_ARCHIVE` |
+| `two-nodes-prove-a-copy` | A minority proves its copy to be the archive | `ONE_ARCHIVE` |
+| `repair-trusts-ids` | A state is rebuilt from another history's log | `ONCE_ONLY` |
+| `loss-needs-no-confirmation` | Banks are served straight after a lossy recovery | `RIGHTS` |
+| `revocation-not-archived` | A revocation counts as archived before it is stored | `RIGHTS` |
+
+Each was caught within 40 seeds. The seeds found no fault in the product. They leave out copies of the state, retiring, and a repair's check that the node's own log is intact.
+
 ## What the first round taught
 
 At first, seven bugs survived 10,000 seeds: `commit-earlier-term`, `count-unconfirmed`,

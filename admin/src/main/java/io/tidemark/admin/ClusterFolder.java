@@ -302,7 +302,13 @@ public final class ClusterFolder {
   /** What a new cluster of these nodes makes in its folder. None of it may be there before. */
   public static List<Path> parts(Path folder, List<String> nodes) {
     return Stream.concat(
-            Stream.of(Inventory.NAME, CERTS, SERVICE_NAMES, HistoryPin.FILE_NAME, ForkNote.FILE_NAME, SeenArchive.OWN),
+            Stream.of(
+                Inventory.NAME,
+                CERTS,
+                SERVICE_NAMES,
+                HistoryPin.FILE_NAME,
+                ForkNote.FILE_NAME,
+                SeenArchive.OWN),
             nodes.stream())
         .map(folder::resolve)
         .toList();

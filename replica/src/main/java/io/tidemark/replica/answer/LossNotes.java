@@ -35,6 +35,7 @@ public final class LossNotes {
         .filter(key -> key.startsWith(LOST))
         .map(loss -> CONFIRMED + loss.substring(LOST.length()))
         .filter(confirmation -> !keys.contains(confirmation))
+        .sorted()
         .toList();
   }
 }

@@ -17,6 +17,7 @@ import io.tidemark.store.txn.Mutation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -91,19 +92,28 @@ public final class Revocations {
   }
 
   /**
-   * Throws while some revocations may be unknown here. An administrator is let in, as on a node
-   * with an empty disk, because it may take {@code recover} for the node to catch up.
+   * Why the caller is not served while some revocations may be unknown here. An administrator is
+   * let in, as on a node with an empty disk, because it may take {@code recover} for the node to
+   * catch up.
    */
-  public void requireCompleteFor(Principal caller) {
+  public Optional<String> doubtAbout(Principal caller) {
     if (caller.role() == Role.ADMIN) {
-      return;
+      return Optional.empty();
     }
     if (!owedConfirmations.isEmpty()) {
-      throw TidemarkException.unavailable(UNCONFIRMED);
+      return Optional.of(UNCONFIRMED);
     }
-    if (!complete) {
-      throw TidemarkException.unavailable(
-          "this node's list of revocations was damaged, and is being rebuilt; ask another node");
+    return complete
+        ? Optional.empty()
+        : Optional.of(
+            "this node's list of revocations was damaged, and is being rebuilt; ask another node");
+  }
+
+  /** Throws if there is a {@link #doubtAbout} the caller. */
+  public void requireCompleteFor(Principal caller) {
+    Optional<String> doubt = doubtAbout(caller);
+    if (doubt.isPresent()) {
+      throw TidemarkException.unavailable(doubt.get());
     }
   }
 
@@ -121,7 +131,7 @@ public final class Revocations {
   public synchronized List<String> missing(int limit) {
     return revoked.size() == stored.size()
         ? List.of()
-        : Sets.difference(revoked, stored).stream().limit(limit).toList();
+        : Sets.difference(revoked, stored).stream().sorted().limit(limit).toList();
   }
 
   /** {@link #isRevoked} knows of all revocations up to this sequence number, which is Committed. */

@@ -1,5 +1,7 @@
 package io.tidemark.server.archive;
 
+import static io.tidemark.server.archive.ArchiveCycle.BUSY_PAUSE;
+import static io.tidemark.server.archive.ArchiveCycle.IDLE_PAUSE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -10,9 +12,6 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.history.ArchiveEvidence;
-import io.tidemark.consensus.history.Missing;
-import io.tidemark.consensus.history.Stop;
-import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
@@ -40,7 +39,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -55,21 +53,17 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives the {@link Archiver}, the {@link StateCopier}, the {@link UnbrokenLog} and the {@link
+ * Gives the {@link ArchiveCycle}, the {@link StateCopier}, the {@link UnbrokenLog} and the {@link
  * RestoreCheck} a thread each.
  */
 final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Voters {
   private static final Logger LOG = LoggerFactory.getLogger(LiveArchive.class);
-  private static final Duration BUSY_PAUSE = Duration.ofSeconds(1);
-  private static final Duration IDLE_PAUSE = Duration.ofSeconds(3);
-  private static final Duration STARTING_PAUSE = Duration.ofMillis(200);
   private static final Duration SYNC_WAIT = Duration.ofSeconds(2);
   private static final Duration SYNC_POLL = Duration.ofMillis(20);
 
@@ -101,7 +95,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final Archive archive;
   private final ArchiveWatch watch;
   private final ArchiveHealth health;
-  private final Bookmark bookmark;
+  private final ArchiveCycle cycle;
   private final ArchivedLog archived;
   private final ArchiveRetention retention;
   private final SharedPlace shared;
@@ -115,9 +109,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory());
   private final Semaphore wake = new Semaphore(0);
   private final Semaphore wakeSyncs = new Semaphore(0);
-  private final Set<String> savedRevocations = new HashSet<>();
   private volatile @Nullable ReplicaService replica;
-  private volatile long revocationsSeqno;
 
   LiveArchive(
       NodeConfig config,
@@ -134,19 +126,16 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     this.signer = signer;
     this.clock = clock;
     archive = Archive.open(settings.url(), settings.key(), config);
-    Path folder = NewArchive.of(config).folder();
-    var notes = new FileDisk(folder);
-    watch =
-        new ArchiveWatch(archive, new ArchiveAccess(archive, NewArchive.of(config)), notes, clock);
+    Path folder = NewArchive.folderOf(config);
     health = new ArchiveHealth(settings.delay());
-    bookmark = new Bookmark(notes, settings.url());
+    cycle = new ArchiveCycle(archive, settings, new FileDisk(folder), log, this, threads);
+    watch = cycle.watch();
+    archiver = cycle.archiver();
     archived = new ArchivedLog(archive, this::damaged);
     InstantSource lasting = () -> lastingTime(engine);
     retention = new ArchiveRetention(archive, settings.retention(), lasting);
     shared = new SharedPlace(archive, config.name(), this);
     unbroken = new UnbrokenLog(archive, retention, engine, shared, clock, health::damaged);
-    TxId through = bookmark.read().orElse(log.base());
-    archiver = new Archiver(archive, log, this, through, settings.delay(), threads);
     Trees.delete(folder.resolve("state"));
     copier =
         new StateCopier(
@@ -213,75 +202,17 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   }
 
   private Duration takeLog(Supplier<List<Row>> revocations) throws IOException {
-    TxId before = archiver.progress().through();
     health.asking(true);
     try {
-      ReplicaStatus replicaStatus = replicaStatus();
-      Ancestry ancestry = replicaStatus.ancestry();
-      // A log that is empty, or that ends at a restore's mark, has no history of its own yet.
-      TermHistory terms = replicaStatus.terms();
-      if (ancestry == null
-          || terms.lastTerm() <= Math.max(terms.incarnation().term(), config.incarnation())) {
-        return STARTING_PAUSE;
-      }
-      watch.look(self(ancestry, replicaStatus), before);
-      Stop stop = replicaStatus.stop();
-      if (stop != null && watch.allows(Use.WRITES)) {
-        Succession.of(archive).noteFork(stop.forkedTerm());
-      }
-      if (!watch.allows(Use.WRITES) || lackedEnd().isPresent()) {
-        return BUSY_PAUSE;
-      }
-      if (!replicaStatus.serving()) {
-        return STARTING_PAUSE;
-      }
-      saveRevocations(revocations.get());
-      revocationsSeqno = replicaStatus.committed().seqno();
-      boolean moved = archiver.step();
-      watch.noteContradiction(null);
-      if (moved) {
-        return Duration.ZERO;
-      }
-      return archivedSeqno() < replicaStatus.committed().seqno() ? BUSY_PAUSE : IDLE_PAUSE;
-    } catch (IOException e) {
-      savedRevocations.clear();
-      if (e instanceof Archiver.AheadException ahead) {
-        watch.noteContradiction(ahead.archived());
-      }
-      throw e;
+      return cycle.step(revocations);
     } finally {
       health.asking(false);
       archived.releaseIdle();
-      if (!archiver.progress().through().equals(before)) {
-        bookmark.write(archiver.progress().through());
-      }
     }
   }
 
-  private ArchiveAccess.Self self(Ancestry ancestry, ReplicaStatus replicaStatus) {
-    return new ArchiveAccess.Self(
-        ancestry.id(),
-        replicaStatus.terms().incarnation().term(),
-        isFromEarlierRelease(replicaStatus),
-        replicaStatus.head() != null,
-        bookmark.exists());
-  }
-
-  private boolean isFromEarlierRelease(ReplicaStatus replicaStatus) {
-    Ancestry ancestry = replicaStatus.ancestry();
-    return ancestry != null
-        && ancestry
-            .id()
-            .equals(Ancestry.derivedId(config.cluster(), replicaStatus.terms().incarnation()));
-  }
-
-  /** Every job that stores or deletes anything asks this first. */
-  private boolean mayWrite() {
-    return watch.allows(Use.WRITES) && replicaStatus().serving() && aheadBy().isEmpty();
-  }
-
   private Duration takeState() throws IOException {
-    if (mayWrite()) {
+    if (cycle.mayWrite()) {
       copier.step();
     }
     return BUSY_PAUSE;
@@ -290,14 +221,15 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private Duration survey() throws IOException {
     long start = System.nanoTime();
     ReplicaStatus replicaStatus = replicaStatus();
-    return unbroken.survey(replicaStatus.terms(), replicaStatus.leading() ? archivedSeqno() : 0)
+    return unbroken.survey(
+            replicaStatus.terms(), replicaStatus.leading() ? cycle.archivedSeqno() : 0)
         ? Duration.ZERO
         : BUSY_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
   /** Has the status name a node that is pointed at a copy, long before anything depends on it. */
   private Duration comparePlaces() throws IOException {
-    if (!mayWrite()) {
+    if (!cycle.mayWrite()) {
       return PLACE_RETRY;
     }
     shared.require();
@@ -307,7 +239,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   /** Every restore needs them all, and no copy of the state replaces them. */
   private Duration mendRevocations(Supplier<List<Row>> revocations) throws IOException {
     long start = System.nanoTime();
-    if (!mayWrite()) {
+    if (!cycle.mayWrite()) {
       return BUSY_PAUSE;
     }
     for (Row row : revocations.get()) {
@@ -343,7 +275,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   }
 
   private CompletableFuture<TxId> whenRevocationsSaved(TxId id, long pollsLeft) {
-    if (revocationsSeqno >= id.seqno() || watch.allows(Use.READS)) {
+    if (cycle.revocationsSeqno() >= id.seqno() || watch.allows(Use.READS)) {
       return CompletableFuture.completedFuture(id);
     }
     if (pollsLeft == 0) {
@@ -369,34 +301,15 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   private Set<String> revocationKeys(Set<String> known) {
     try {
-      if (Succession.of(archive).isEmpty()) {
-        throw ArchiveAccess.notThere();
-      }
-      return archive.revocationsOtherThan(known).keySet().stream()
-          .map(Bytes::asUtf8)
-          .collect(Collectors.toSet());
+      return cycle.revocationKeys(known);
     } catch (IOException e) {
       throw TidemarkException.unavailable(ArchiveHealth.reasonOf(e));
     }
   }
 
-  private void saveRevocations(List<Row> rows) throws IOException {
-    if (savedRevocations.isEmpty() && !rows.isEmpty()) {
-      savedRevocations.addAll(archive.listAll(archive.revocationFolder()));
-    }
-    for (Row row : rows) {
-      if (savedRevocations.add(archive.revocationName(row.key()))) {
-        archive.putRevocation(row.key(), row.value());
-      }
-    }
-  }
-
   @Override
   public long logNeededAfter() {
-    if (watch.allows(Use.READS)) {
-      return Long.MAX_VALUE;
-    }
-    long through = archiver.progress().through().seqno();
+    long through = cycle.logNeededAfter();
     if (replica != null) {
       health.sample(
           replicaStatus().committed().seqno(), through, config.data().toFile().getUsableSpace());
@@ -406,13 +319,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   @Override
   public long retirableAfter(long seqno, long due) {
-    return Math.min(unbroken.reachAfter(seqno, due), archivedSeqno());
-  }
-
-  /** A restore from the archive can reach this sequence number. */
-  private long archivedSeqno() {
-    Archiver.Progress progress = archiver.progress();
-    return progress.restorable() && watch.allows(Use.WRITES) ? progress.through().seqno() : 0;
+    return Math.min(unbroken.reachAfter(seqno, due), cycle.archivedSeqno());
   }
 
   @Override
@@ -499,7 +406,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   /** What was found before the question does not count: the archive may have gone since. */
   private CompletableFuture<TxId> whenArchived(TxId id, long looksBefore, long pollsLeft) {
     if (archiver.checks() > looksBefore
-        && Math.min(archivedSeqno(), revocationsSeqno) >= id.seqno()) {
+        && Math.min(cycle.archivedSeqno(), cycle.revocationsSeqno()) >= id.seqno()) {
       return CompletableFuture.completedFuture(id);
     }
     if (pollsLeft == 0) {
@@ -529,7 +436,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             .setKeyFingerprint(archive.key().fingerprint())
             .setWrites(watch.allows(Use.WRITES))
             .setReadOnly(watch.allows(Use.READS))
-            .setAhead(aheadBy().filter(id -> !replicaStatus().terms().isLost(id)).isPresent())
+            .setAhead(cycle.aheadBy().filter(id -> !replicaStatus().terms().isLost(id)).isPresent())
             .setProblem(problem())
             .setFirstTerm(
                 config.incarnation() == 0 ? 0 : replicaStatus().terms().incarnation().term());
@@ -544,7 +451,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       case NONE, TAKEN_OVER -> evidence.detail();
       case WAIVED -> "an administrator has waived the wait for it: " + health.problem();
       case NOT_REACHED -> health.problem();
-      case REACHED -> aheadBy().map(this::describeAhead).orElseGet(health::problem);
+      case REACHED -> cycle.aheadBy().map(this::describeAhead).orElseGet(health::problem);
     };
   }
 
@@ -554,25 +461,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
                 + " 'tidemark archive move' to another place")
             .formatted(archivedId)
         : "the archive is ahead: it holds %s, which this cluster lacks".formatted(archivedId);
-  }
-
-  private Optional<TxId> aheadBy() {
-    return watch.contradiction().map(LogPosition::id).or(this::lackedEnd);
-  }
-
-  /** A node that lacks the archive's end may only be behind, until it has passed it or stopped. */
-  private Optional<TxId> lackedEnd() {
-    Optional<TxId> end = watch.end().map(LogPosition::id);
-    ReplicaStatus replicaStatus = replicaStatus();
-    TxId committed = replicaStatus.committed();
-    Stop stop = replicaStatus.stop();
-    return end.filter(
-        id ->
-            id.seqno() <= committed.seqno()
-                ? replicaStatus.terms().termAt(id.seqno()) != id.term()
-                : committed.term() > id.term()
-                    || (stop != null
-                        && stop.missing().stream().map(Missing::id).anyMatch(id::equals)));
   }
 
   @Override
@@ -603,7 +491,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   @Override
   public boolean knowTokens() {
     ReplicaStatus replicaStatus = replicaStatus();
-    return replicaStatus.head() != null || !isFromEarlierRelease(replicaStatus);
+    return replicaStatus.head() != null || !cycle.isFromEarlierRelease(replicaStatus);
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.api.history.HistoryId;
+import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Optional;
@@ -20,14 +20,14 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The permit is an empty file, so it has no content that could be damaged.
  *
- * @param folder where the node keeps its notes on the archive
+ * @param notes where the node keeps its notes on the archive
  */
-public record NewArchive(Path folder) {
+public record NewArchive(Disk notes) {
   private static final String FILE = "permit";
   private static final long PATIENCE_SECONDS = 5;
 
-  static NewArchive of(NodeConfig config) {
-    return new NewArchive(config.data().resolve("archive"));
+  static Path folderOf(NodeConfig config) {
+    return config.data().resolve("archive");
   }
 
   /**
@@ -38,7 +38,7 @@ public record NewArchive(Path folder) {
     if (config.archive() != null
         && config.incarnation() == 0
         && config.name().equals(Collections.min(config.memberNames()))) {
-      of(config).grant();
+      new NewArchive(new FileDisk(folderOf(config))).grant();
     }
   }
 
@@ -83,17 +83,18 @@ public record NewArchive(Path folder) {
         : Optional.empty();
   }
 
-  void grant() {
-    new FileDisk(folder).replace(FILE, ByteBuffer.allocate(0));
+  public void grant() {
+    notes.replace(FILE, ByteBuffer.allocate(0));
   }
 
   boolean isPermitted() {
-    return Files.exists(folder.resolve(FILE));
+    return notes.list().contains(FILE);
   }
 
-  void spend() throws IOException {
-    if (Files.deleteIfExists(folder.resolve(FILE))) {
-      FileDisk.sync(folder);
+  void spend() {
+    if (isPermitted()) {
+      notes.delete(FILE);
+      notes.syncFolder();
     }
   }
 }

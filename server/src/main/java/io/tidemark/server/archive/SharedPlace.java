@@ -35,7 +35,7 @@ public record SharedPlace(Archive archive, String node, Voters voters) {
   }
 
   /** Throws unless a majority of the voters reach this place now. */
-  void require() throws IOException {
+  public void require() throws IOException {
     List<String> names = voters.names();
     if (!voters.knowTokens() || names.equals(List.of(node))) {
       return;

@@ -10,6 +10,7 @@ import io.tidemark.server.config.ConfigFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The file by which a cluster's folder remembers its history, so that it never founds another. */
@@ -25,12 +26,12 @@ public final class HistoryPin {
    */
   public record Pinned(HistoryId history, @Nullable FoundingOrder pending) {}
 
+  private final FileDisk folder;
   private final MetaFile<Pinned> file;
 
   public HistoryPin(Path clusterFolder) {
-    file =
-        MetaFile.ofText(
-            new FileDisk(clusterFolder), FILE_NAME, FORMAT, HistoryPin::format, HistoryPin::parse);
+    folder = new FileDisk(clusterFolder);
+    file = named(FILE_NAME);
   }
 
   /** The pin of the cluster's folder in which a node's configuration lies, if it lies in one. */
@@ -58,15 +59,27 @@ public final class HistoryPin {
 
   /** Call it before any node is given the order. */
   public void pinPending(FoundingOrder order) {
-    file.write(new Pinned(order.history(), order));
+    write(new Pinned(order.history(), order));
   }
 
   /** Forgets the order, so that not even old images of the disks that it named can be given it. */
   public void pin(HistoryId history) {
     var pinned = new Pinned(history, null);
     if (!file.read().ifSound().equals(Optional.of(pinned))) {
-      file.write(pinned);
+      write(pinned);
     }
+  }
+
+  /** Nodes and commands may write at the same moment, so each has a draft of its own. */
+  private void write(Pinned pinned) {
+    String draft = FILE_NAME + "." + UUID.randomUUID();
+    named(draft).write(pinned);
+    folder.rename(draft, FILE_NAME);
+    folder.syncFolder();
+  }
+
+  private MetaFile<Pinned> named(String name) {
+    return MetaFile.ofText(folder, name, FORMAT, HistoryPin::format, HistoryPin::parse);
   }
 
   private static String format(Pinned pinned) {

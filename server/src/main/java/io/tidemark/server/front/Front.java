@@ -129,7 +129,11 @@ public final class Front implements AutoCloseable {
     var front = new Front(parts);
     try {
       front.replica.afterStep(front::noticeLeadership);
-      var revoker = new Revoker(parts.config().get().name(), parts.sources());
+      var revoker =
+          new Revoker(
+              parts.config().get().name(),
+              parts.sources().replica(),
+              parts.sources().revocations());
       front.every(Duration.ofMillis(250), revoker::refresh);
       front.feedTicker.start();
       front.every(Duration.ofMillis(250), front.sessions::refresh);

@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A copy of the revocations outside the state, since a node that has lost that still votes. */
-final class KeptRevocations {
+public final class KeptRevocations {
   private static final FileEnvelope FORMAT = new FileEnvelope("TMRV", 1, "list of revocations");
   private static final Logger LOG = LoggerFactory.getLogger(KeptRevocations.class);
 
@@ -22,7 +22,7 @@ final class KeptRevocations {
   private int savedCount;
 
   /** Tells {@code revocations} of what an earlier start knew. */
-  KeptRevocations(Disk disk, Revocations revocations) {
+  public KeptRevocations(Disk disk, Revocations revocations) {
     this.revocations = revocations;
     file = MetaFile.ofLines(disk, "revoked", FORMAT, key -> key, line -> line);
     Stored<Set<String>> found = file.read();
@@ -36,7 +36,7 @@ final class KeptRevocations {
   }
 
   /** Writes the file if there is anything new. A damaged one stays until all keys are known. */
-  void save() {
+  public void save() {
     try {
       if (revocations.isComplete()) {
         write(revocations.keys());

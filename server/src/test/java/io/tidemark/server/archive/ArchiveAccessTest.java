@@ -238,11 +238,11 @@ class ArchiveAccessTest {
 
   private ArchiveWatch watch(Archive place) {
     return new ArchiveWatch(
-        place, new ArchiveAccess(place, permit()), new FileDisk(permit().folder()), () -> nanos);
+        place, new ArchiveAccess(place, permit()), permit().notes(), () -> nanos);
   }
 
   private NewArchive permit() {
-    return new NewArchive(scratch.resolve("archive"));
+    return new NewArchive(new FileDisk(scratch.resolve("archive")));
   }
 
   private ArchivedCluster cluster() {

@@ -63,6 +63,7 @@ final class Cluster {
   private Files files = Files.EITHER;
   private final Map<String, Machine> byName = new HashMap<>();
   private @Nullable FoundingOrder order;
+  private final List<Consumer<Node>> startListeners = new ArrayList<>();
   private Tap tap = (_, _, _) -> true;
 
   /** Leaves the machines switched off. */
@@ -209,6 +210,15 @@ final class Cluster {
       machine.start();
       machine.running().resume();
     }
+  }
+
+  /** Has each process that starts from now on shown to the listener, before its first step. */
+  void onStart(Consumer<Node> listener) {
+    startListeners.add(listener);
+  }
+
+  void started(Node node) {
+    startListeners.forEach(listener -> listener.accept(node));
   }
 
   void setTap(Tap tap) {

@@ -3,11 +3,13 @@ package io.tidemark.sim;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
 import io.tidemark.consensus.membership.MemberChange;
+import io.tidemark.consensus.message.Message;
 import io.tidemark.sim.HeadKeepers.Signed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * One seed of faults that lose Committed writes, which {@link Nemesis} never does. Machines go back
@@ -55,6 +57,8 @@ final class Disasters {
       loseTheVotersThatStay();
     } else if (world.chance(0.2)) {
       stopTheClocksOfAMinority();
+    } else if (all.size() > 3 && world.chance(0.3)) {
+      moveACommitDuringARollCall();
     }
   }
 
@@ -204,6 +208,55 @@ final class Disasters {
       world.run(Duration.ofMillis(10));
     }
     world.tally().count("stopped clocks");
+  }
+
+  /**
+   * A machine on an old image calls the roll, while nobody can be elected. Each other holder of the
+   * last commits answers it just after going back to an image that looks intact, and then copies
+   * them back from the rest.
+   */
+  private void moveACommitDuringARollCall() {
+    Machine caller = aftermath.leader().machine();
+    List<Machine> others = shuffled(cluster.allBut(List.of(caller)));
+    List<Machine> holders = others.subList(0, cluster.quorum() - 1);
+    var audible = new ArrayList<>(others.subList(holders.size(), others.size()));
+    List<Machine.Image> images = all.stream().map(Machine::image).toList();
+    keepers.setSilent(true);
+    // The holders must not learn of the commit, or their heads would tell the caller of it.
+    Node leader = caller.running();
+    long sharedSeqno = leader.storage().log().last().seqno();
+    BooleanSupplier hasCommitted = () -> leader.replicaStatus().committed().seqno() > sharedSeqno;
+    cluster.setTap(
+        (from, to, _) ->
+            !from.equals(caller) || !(hasCommitted.getAsBoolean() || audible.contains(to)));
+    cluster.network().between(holders, audible, Network.Link::cut);
+    var _ = world.runUntil(hasCommitted, Duration.ofSeconds(2));
+    cluster.nodes().forEach(keepers::keepHeadOf);
+    contract.holdAllTo(aftermath.lastHeads().getLast().head());
+    inflict(Loss.IMAGE, caller, images.get(caller.index()));
+    cluster.setTap(
+        (from, to, message) ->
+            !(message instanceof Message.VoteRequest)
+                && !(message instanceof Message.Report
+                    && to.equals(caller)
+                    && !audible.contains(from))
+                && !(message instanceof Message.CopyReply && audible.contains(to)));
+    cluster.heal(all);
+    for (Machine holder : holders) {
+      run(500, 1500);
+      inflict(Loss.IMAGE, holder, images.get(holder.index()));
+      holder.start();
+      audible.add(holder);
+      run(150, 400);
+      audible.remove(holder);
+      if (!world.runUntil(() -> !holder.forgetful(), Duration.ofSeconds(5))) {
+        break;
+      }
+    }
+    cluster.isolate(holders);
+    cluster.setTap((_, _, _) -> true);
+    run(4000, 5000);
+    world.tally().count("commit moved during a roll call");
   }
 
   private void crash(Machine machine) {

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One process: the real replica, with events in place of its threads. */
 final class Node implements Core {
-  private static final Catalog CATALOG = Catalog.of(List.of(new Bank()));
+  static final Catalog CATALOG = Catalog.of(List.of(new Bank()));
   static final Instant EPOCH = Instant.parse("2030-01-01T00:00:00Z");
   private static final long REAL_TICK_NANOS = 5 * World.MS;
 
@@ -121,6 +121,7 @@ final class Node implements Core {
     service = new LocalReplicaService(replica, storage.store(), proposer, this, machine::clock);
     reads = new NodeReads(cluster, this, deployed == null ? CATALOG : deployed);
     deploying = deployed == null ? null : new Deploying(cluster, this, deployed);
+    cluster.started(this);
     stepWithin(0);
   }
 

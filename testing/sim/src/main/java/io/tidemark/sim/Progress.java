@@ -130,6 +130,12 @@ final class Progress {
   }
 
   private void require(BooleanSupplier goal, String failure) {
+    require(cluster, goal, failure);
+  }
+
+  /** Runs the world until the goal is reached, or fails the seed. */
+  static void require(Cluster cluster, BooleanSupplier goal, String failure) {
+    World world = cluster.world();
     long deadline = world.now() + LIMIT.toNanos();
     while (!goal.getAsBoolean()) {
       if (world.now() > deadline) {

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** An operator who runs {@code tidemark recover}, and gives up whatever its refusal lists. */
 final class Recoverer {
@@ -26,7 +28,15 @@ final class Recoverer {
   private final List<TxId> named = new ArrayList<>();
   private final List<TxId> reported = new ArrayList<>();
 
+  private final @Nullable BiConsumer<Node, RecoveryPlan> onPlan;
+
   Recoverer(Cluster cluster) {
+    this(cluster, null);
+  }
+
+  /** With {@code onPlan}, each node is first asked for its plan, as its client interface does. */
+  Recoverer(Cluster cluster, @Nullable BiConsumer<Node, RecoveryPlan> onPlan) {
+    this.onPlan = onPlan;
     this.cluster = cluster;
     world = cluster.world();
   }
@@ -47,7 +57,9 @@ final class Recoverer {
     Set<String> all = cluster.machines().stream().map(Machine::name).collect(toSet());
     for (Node node : cluster.nodes()) {
       CompletableFuture<Optional<RecoveryPlan>> answer =
-          node.service().recover(all, List.copyOf(named), node.machine().wallClock());
+          plan(node, all)
+              .thenCompose(
+                  _ -> node.service().recover(all, List.copyOf(named), node.machine().wallClock()));
       boolean answered = world.runUntil(answer::isDone, Duration.ofSeconds(5));
       Violation.unless(answered, Violation.Rule.PROGRESS, node, "does not answer recover");
       if (answer.isCompletedExceptionally()) {
@@ -59,6 +71,15 @@ final class Recoverer {
       world.run(Duration.ofNanos(world.millis(3, 1500)));
     }
     return true;
+  }
+
+  private CompletableFuture<?> plan(Node node, Set<String> all) {
+    BiConsumer<Node, RecoveryPlan> listener = onPlan;
+    return listener == null
+        ? CompletableFuture.completedFuture(all)
+        : node.service()
+            .planRecovery(all, List.copyOf(named))
+            .thenAccept(plan -> plan.ifPresent(made -> listener.accept(node, made)));
   }
 
   private void followAdvice(String refusal) {

@@ -7,48 +7,59 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: a few seconds of faults under traffic, and then the checks of progress. */
 final class Simulation {
+  /** Which faults a seed has. */
+  enum Kind {
+    /** Those of {@link Nemesis}, which lose nothing. */
+    USUAL(""),
+    /** See {@link Disasters}. */
+    DISASTERS("--disasters "),
+    /** See {@link ArchiveFaults}. */
+    ARCHIVE("--archive ");
+
+    private final String option;
+
+    Kind(String option) {
+      this.option = option;
+    }
+  }
+
   /**
    * How a seed ended.
    *
    * @param fingerprint the same whenever the seed is run on the same code
    */
   record Verdict(
-      long seed,
-      boolean ofDisasters,
-      @Nullable Violation violation,
-      Tally tally,
-      long fingerprint) {
+      long seed, Kind kind, @Nullable Violation violation, Tally tally, long fingerprint) {
     /** What went wrong, and the command that shows it again. */
     String describe() {
       return violation == null
           ? "seed " + seed + " passes"
           : "seed %d: %s%n  replay: bin/simulate %s--seed %d --trace"
-              .formatted(seed, violation.getMessage(), ofDisasters ? "--disasters " : "", seed);
+              .formatted(seed, violation.getMessage(), kind.option, seed);
     }
   }
 
   private Simulation() {}
 
   static Verdict run(long seed, @Nullable Consumer<String> trace) {
-    return run(seed, false, trace);
+    return run(seed, Kind.USUAL, trace);
   }
 
-  /** Runs a seed of the usual faults, or of {@link Disasters}. */
-  static Verdict run(long seed, boolean disasters, @Nullable Consumer<String> trace) {
+  static Verdict run(long seed, Kind kind, @Nullable Consumer<String> trace) {
     var world = new World(seed, trace);
     Violation violation = null;
     try {
-      if (disasters) {
-        new Disasters(world).run();
-      } else {
-        run(world, seed % 2 == 1);
+      switch (kind) {
+        case USUAL -> run(world, seed % 2 == 1);
+        case DISASTERS -> new Disasters(world).run();
+        case ARCHIVE -> new ArchiveFaults(world).run();
       }
     } catch (Violation broken) {
       violation = broken;
     } catch (RuntimeException thrown) {
       violation = new Violation(thrown);
     }
-    return new Verdict(seed, disasters, violation, world.tally(), world.fingerprint());
+    return new Verdict(seed, kind, violation, world.tally(), world.fingerprint());
   }
 
   private static void run(World world, boolean withJavaClient) {

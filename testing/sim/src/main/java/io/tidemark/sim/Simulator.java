@@ -30,6 +30,12 @@ public final class Simulator implements Callable<Integer> {
       description = "Lose Committed writes to snapshots and old images, then recover or restore.")
   private boolean disasters;
 
+  @Option(
+      names = "--archive",
+      description =
+          "Give the cluster an archive, then mislead it, repair from it and take it over.")
+  private boolean archive;
+
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   private boolean trace;
 
@@ -52,7 +58,7 @@ public final class Simulator implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     if (trace) {
-      Simulation.Verdict verdict = Simulation.run(firstSeed, disasters, System.out::println);
+      Simulation.Verdict verdict = Simulation.run(firstSeed, kind(), System.out::println);
       System.out.println(verdict.describe());
       if (verdict.violation() != null) {
         verdict.violation().printStackTrace(System.out);
@@ -75,11 +81,17 @@ public final class Simulator implements Callable<Integer> {
     return failed == 0 && finished == seeds ? 0 : 1;
   }
 
+  private Simulation.Kind kind() {
+    return disasters
+        ? Simulation.Kind.DISASTERS
+        : archive ? Simulation.Kind.ARCHIVE : Simulation.Kind.USUAL;
+  }
+
   private void work(AtomicLong next) {
     long seed;
     do {
       seed = next.getAndIncrement();
-    } while (seed < firstSeed + seeds && report(Simulation.run(seed, disasters, null)));
+    } while (seed < firstSeed + seeds && report(Simulation.run(seed, kind(), null)));
   }
 
   /** Takes one verdict, and says whether to go on. */

@@ -243,7 +243,7 @@ final class Storage {
   }
 
   /** As a real node does, it starts again on the copy, and replays its log from there. */
-  private void takeInPlaceOfLostState(List<TxBatch> state, LogPosition position) {
+  void takeInPlaceOfLostState(List<TxBatch> state, LogPosition position) {
     fetching = false;
     if (!machine.engineStalled()
         && position.seqno() >= files.reader().base().seqno()

@@ -49,6 +49,8 @@ final class Violation extends RuntimeException {
     HEAD_CONTRADICTED,
     /** 13, 14: a proved commit is given up only by an operator who has been told of it. */
     SILENT_LOSS,
+    /** 13: an archive has one place and one writing history, and a take-over stops any other. */
+    ONE_ARCHIVE,
     /** The node's own checks, and anything else that it throws. */
     NODE_STOPPED
   }

@@ -18,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that come back with their disk as it was, behind, empty or full. */
 class RejoinTest {
@@ -151,13 +153,19 @@ class RejoinTest {
             "roll call from west-1", "'tidemark recover' would lose any commit after " + last);
   }
 
-  @Test
-  void aRollCallIsNotFooledByACommitThatMovesWhileItIsCalled() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRollCallIsNotFooledByACommitThatMovesWhileItIsCalled(boolean disksLookIntact) {
     var s = new Scenario(5);
     Machine caller = s.leader();
     List<Machine> holders = s.allBut(caller).subList(0, 2);
     List<Machine> behind = s.allBut(caller).subList(2, 4);
+    holders.forEach(Machine::backUp);
     s.cluster.isolate(behind);
+    // The holders never learn of the commit, or their heads would tell the caller of it.
+    TxId before = s.cluster.history().watermark();
+    s.cluster.setTap(
+        (from, _, _) -> from.running().replicaStatus().committed().compareTo(before) <= 0);
     TxId id = s.commit(caller);
     caller.wipe();
     // Nobody is elected, and the caller hears each holder only just after that has lost its disk.
@@ -172,7 +180,12 @@ class RejoinTest {
     s.cluster.heal(s.cluster.machines());
     for (Machine holder : holders) {
       s.run(ofSeconds(1));
-      holder.wipe();
+      if (disksLookIntact) {
+        holder.powerOff();
+        holder.restoreBackup();
+      } else {
+        holder.wipe();
+      }
       holder.start();
       audible.add(holder);
       s.run(ofMillis(200));

@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   @Test
   void aFixedSetOfSeedsKeepsTheContractAndReachesTheHardCases() {
-    assertThat(tallyOfPassing(1500, false).counts())
+    assertThat(tallyOfPassing(1500, Simulation.Kind.USUAL).counts())
         .containsKeys(
             "runs with 3 voters",
             "runs with 5 voters",
@@ -50,13 +51,14 @@ class SimulationTest {
 
   @Test
   void aFixedSetOfDisastersContradictsNoHeadAndReachesEveryEnding() {
-    assertThat(tallyOfPassing(400, true).counts())
+    assertThat(tallyOfPassing(400, Simulation.Kind.DISASTERS).counts())
         .containsKeys(
             "loss by SNAPSHOT",
             "loss by IMAGE",
             "loss by EMPTY_DISK",
             "loss after a removal",
             "stopped clocks",
+            "commit moved during a roll call",
             "head CONTRADICTED",
             "head GIVEN_UP",
             "ended by a holder's return",
@@ -65,12 +67,23 @@ class SimulationTest {
             "ended by a restore");
   }
 
-  private static Tally tallyOfPassing(int seeds, boolean disasters) {
+  @Test
+  void aFixedSetOfClustersWithAnArchivePassesAndMeetsEveryFaultOfIt() {
+    assertThat(tallyOfPassing(100, Simulation.Kind.ARCHIVE).counts())
+        .containsKeys(
+            "empty mount points",
+            "copy of the archive mounted",
+            "state rebuilt from the archive",
+            "revocations confirmed",
+            "archive taken over");
+  }
+
+  private static Tally tallyOfPassing(int seeds, Simulation.Kind kind) {
     var tally = new Tally();
     List<Simulation.Verdict> verdicts =
         LongStream.rangeClosed(1, seeds)
             .parallel()
-            .mapToObj(seed -> Simulation.run(seed, disasters, null))
+            .mapToObj(seed -> Simulation.run(seed, kind, null))
             .toList();
     for (Simulation.Verdict verdict : verdicts) {
       if (verdict.violation() != null) {
@@ -107,20 +120,20 @@ class SimulationTest {
    */
   @Test
   void theDisasterThatOnceHungARecoveryPasses() {
-    assertThat(Simulation.run(1741, true, null).violation()).isNull();
+    assertThat(Simulation.run(1741, Simulation.Kind.DISASTERS, null).violation()).isNull();
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSeedReplaysExactlyWhetherOrNotItIsTraced(boolean disasters) {
+  @EnumSource
+  void aSeedReplaysExactlyWhetherOrNotItIsTraced(Simulation.Kind kind) {
     for (long seed = 1; seed <= 20; seed++) {
       var first = new ArrayList<String>();
       var second = new ArrayList<String>();
-      Simulation.run(seed, disasters, first::add);
-      long traced = Simulation.run(seed, disasters, second::add).fingerprint();
+      Simulation.run(seed, kind, first::add);
+      long traced = Simulation.run(seed, kind, second::add).fingerprint();
 
       assertThat(second).isNotEmpty().isEqualTo(first);
-      assertThat(Simulation.run(seed, disasters, null).fingerprint()).isEqualTo(traced);
+      assertThat(Simulation.run(seed, kind, null).fingerprint()).isEqualTo(traced);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.server.front.operation;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.NodeId;
 import io.tidemark.replica.answer.Revocations;
@@ -118,21 +119,14 @@ final class Administration {
     if (!request.getSerial().isEmpty() || !request.getName().isEmpty()) {
       throw TidemarkException.badRequest("revoke first, and confirm in a request of its own");
     }
-    // Procedures read the table, so a revoked bank's grants end only once its row is back.
-    if (!replica.replicaStatus().serving() || !revocations.missing(1).isEmpty()) {
-      throw TidemarkException.unavailable(
-          "the known revocations are not all Committed yet; ask again");
-    }
-    List<Mutation> rows =
-        revocations.owedConfirmations().stream()
-            .map(key -> Revocations.rowOf(key, caller.principal()))
-            .toList();
-    if (rows.isEmpty()) {
-      return CompletableFuture.completedFuture(done("no recovery waits for a confirmation"));
-    }
-    return OwnWrite.commit(replica, caller.principal(), caller.serial(), rows)
+    return new Revoker(config.get().name(), replica, revocations)
+        .confirm(caller.principal(), caller.serial())
         .thenApplyAsync(
-            id -> {
+            confirmed -> {
+              if (confirmed.isEmpty()) {
+                return done("no recovery waits for a confirmation");
+              }
+              TxId id = confirmed.get();
               LOG.warn("{} confirmed the revocations at {}", caller.principal().name(), id);
               revocations.refresh(replica.replicaStatus().committed());
               return done(

@@ -12,7 +12,6 @@ import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.disk.DiskFullException;
-import io.tidemark.replica.answer.LossNotes;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.front.forward.Forwarder;
@@ -152,12 +151,9 @@ final class Recoveries {
               var survivors =
                   new Survivors(answers, Duration.ofNanos(System.nanoTime() - startNanos));
               Instant date = survivors.date();
-              var keys = new HashSet<>(survivors.revoked(known.keys()));
-              boolean closes = planned.mayLoseCommits() && survivors.allTakeLossNotes();
-              if (closes) {
-                keys.add(LossNotes.newLoss(UUID.randomUUID()));
-              }
-              String remarks = known.remark() + (closes ? CONFIRM_NEXT : "");
+              Set<String> keys = survivors.keysInForce(planned, known.keys(), UUID.randomUUID());
+              String remarks =
+                  known.remark() + (survivors.needConfirmation(planned) ? CONFIRM_NEXT : "");
               var order = request.toBuilder().setChecked(true).addAllRevoked(keys).build();
               return takeUp(origin.caller(), keys)
                   .thenCompose(_ -> askAll(peers, origin, order))
@@ -185,12 +181,7 @@ final class Recoveries {
   }
 
   private Survivor describeSelf() {
-    return Survivor.newBuilder()
-        .setSerial(self.get().serial())
-        .addAllRevoked(sources.revocations().keys())
-        .setTakesLossNotes(true)
-        .setEpochMillis(System.currentTimeMillis())
-        .build();
+    return Survivors.answerOf(self.get().serial(), sources.revocations(), Instant.now());
   }
 
   private static Set<String> revokedIn(RecoverRequest request, Caller caller) {

@@ -2,10 +2,14 @@ package io.tidemark.server.front.operation;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.store.txn.Mutation;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +24,29 @@ public final class Revoker {
   private final Revocations revocations;
   private CompletableFuture<?> inFlight = Tasks.now();
 
-  public Revoker(String node, Sources sources) {
+  public Revoker(String node, ReplicaService replica, Revocations revocations) {
     self = new Principal(node, Role.NODE);
-    replica = sources.replica();
-    revocations = sources.revocations();
+    this.replica = replica;
+    this.revocations = revocations;
+  }
+
+  /**
+   * Commits an administrator's word that no revocation is missing. The answer is empty if no
+   * recovery waits for that. Any thread.
+   */
+  public CompletableFuture<Optional<TxId>> confirm(Principal administrator, String serial) {
+    // Procedures read the table, so a revoked bank's grants end only once its row is back.
+    if (!replica.replicaStatus().serving() || !revocations.missing(1).isEmpty()) {
+      throw TidemarkException.unavailable(
+          "the known revocations are not all Committed yet; ask again");
+    }
+    List<Mutation> rows =
+        revocations.owedConfirmations().stream()
+            .map(key -> Revocations.rowOf(key, administrator))
+            .toList();
+    return rows.isEmpty()
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : OwnWrite.commit(replica, administrator, serial, rows).thenApply(Optional::of);
   }
 
   /** Call it several times a second, from one thread at a time. It reads the store. */
@@ -42,12 +65,10 @@ public final class Revoker {
     if (!lost.isEmpty()) {
       inFlight =
           OwnWrite.commit(
-                  replica,
-                  self,
-                  "",
-                  lost.stream().map(key -> Revocations.rowOf(key, self)).toList())
-              .thenAcceptAsync(
-                  id -> LOG.warn("Committed at {} what a recovery put in force: {}", id, lost));
+              replica, self, "", lost.stream().map(key -> Revocations.rowOf(key, self)).toList());
+      var _ =
+          inFlight.thenAcceptAsync(
+              id -> LOG.warn("Committed at {} what a recovery put in force: {}", id, lost));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.server.front.operation;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.api.TidemarkException;
+import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.replica.answer.LossNotes;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.wire.v1.Survivor;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 
 /**
  * What the nodes that a recovery goes on with know between them.
@@ -21,9 +23,33 @@ import java.util.TreeSet;
  * @param answers by the node's name
  * @param askingTook how far apart their clocks may have been read
  */
-record Survivors(Map<String, Survivor> answers, Duration askingTook) {
+public record Survivors(Map<String, Survivor> answers, Duration askingTook) {
   /** Recoveries that are closer together than this are not ordered by their dates anyway. */
   private static final Duration AGREEMENT = Duration.ofSeconds(10);
+
+  /** What one node answers, given its certificate's serial number. */
+  public static Survivor answerOf(String serial, Revocations revocations, Instant now) {
+    return Survivor.newBuilder()
+        .setSerial(serial)
+        .addAllRevoked(revocations.keys())
+        .setTakesLossNotes(true)
+        .setEpochMillis(now.toEpochMilli())
+        .build();
+  }
+
+  /** The keys that each of them must have on its disk before the recovery. */
+  public Set<String> keysInForce(RecoveryPlan plan, Set<String> asked, UUID lossId) {
+    var keys = new TreeSet<>(revoked(asked));
+    if (needConfirmation(plan)) {
+      keys.add(LossNotes.newLoss(lossId));
+    }
+    return keys;
+  }
+
+  /** Whether they will serve only administrators, until one confirms the revocations. */
+  boolean needConfirmation(RecoveryPlan plan) {
+    return plan.mayLoseCommits() && allTakeLossNotes();
+  }
 
   /**
    * The median of their wall clocks, so that one wrong clock does not choose the new term. Throws
