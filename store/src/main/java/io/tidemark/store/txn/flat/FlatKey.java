@@ -109,7 +109,7 @@ public final class FlatKey {
   }
 
   /** Whether what the run read is still so, as of the last {@link #catchUp}. */
-  boolean isCurrent() {
+  public boolean isCurrent() {
     // An absent key has no version, so a delete leaves it as it was.
     boolean wasAbsent = has(RunFormat.FETCHED) && !has(RunFormat.FOUND);
     return !isRead()

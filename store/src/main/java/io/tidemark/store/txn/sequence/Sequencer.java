@@ -222,6 +222,7 @@ public final class Sequencer<T> {
     RangeCheck ranges = new RangeCheck(window, runs);
     ranges.catchUp(batch.lastSeqno());
     boolean allGotThrough = true;
+    boolean aPredictionFailed = false;
     for (int i = 0; i < runs.size(); i++) {
       Prepared<T> run = runs.get(i);
       WaitQueue<T> line = Objects.requireNonNull(run.attempt.line);
@@ -229,7 +230,13 @@ public final class Sequencer<T> {
       run.attempt.defeats += allGotThrough ? 1 : 0; // In case it loses now.
       Contender<T> contender = contenders.next();
       contender.open(run);
-      Fate fate = sequence(contender, ranges);
+      // A predicted write is checked by its value alone, and a client's conflict rests on a
+      // version.
+      boolean mayLackCause =
+          aPredictionFailed && run.isClientTransaction() && run.ending instanceof Ending.Failed;
+      Fate fate = mayLackCause ? lose(contender, null) : sequence(contender, ranges);
+      aPredictionFailed |=
+          fate != Fate.WROTE && contender.run.isTransaction() && rerun.wasForecastToWrite(i);
       if (fate != Fate.LOST) {
         run.attempt.defeats = defeats;
       }
@@ -499,7 +506,7 @@ public final class Sequencer<T> {
     Versioned newer = window.findAbove(stale, run.seqno());
     ByteSlice key = ByteSlice.of(stale.bytes());
     return (newer != null && WindowView.valueOf(newer) != null)
-        || run.keys().anyMatch(each -> each.isRead() && each.key().matches(key));
+        || run.keys().anyMatch(each -> each.key().matches(key) && !each.isCurrent());
   }
 
   private void hold(Prepared<T> prepared, Outcome outcome) {
