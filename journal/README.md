@@ -54,6 +54,7 @@ independent testers are given.
 | [The canonical form](batch-format.md) | Each transaction carries an envelope, and replicas derive its request row from that |
 | [The record](periods.md) | Appended rows lie in segments that are never merged, and retire in whole files, leaving a hash and totals |
 | [An index of the record](record-index.md) | Each node derives the rows and sums of each account, so a statement costs its own entries |
+| [Statements from the archive](statements-from-the-archive.md) | The index retires with its rows, and a query fetches single transactions |
 | [One cursor for all feeds](one-feed-cursor.md) | The log is decoded once and routed by owner, and events are made from its rows |
 | [The cost of a transaction](executor-cost.md) | Absent keys are proved absent in memory, and the sequencer prefetches |
 | [Parsing once](parsing-once.md) | One scan of the arguments gives the fingerprint and the record, and Jackson gets all that is unusual |

@@ -1,7 +1,7 @@
 # An index of the record by account
 
 **Decided:** Each node derives an index from the record, off the write path. For each account it has the places of its rows, and their running sum.
-**Still holds:** Yes. It does not reach the archive.
+**Still holds:** Yes. It [reaches the archive](statements-from-the-archive.md) too.
 
 ## The problem
 
@@ -48,7 +48,6 @@ So the index takes 20 bytes for each payment among 90,000 accounts. More account
 
 ## Not done
 
-- **Retired rows.** The index's files leave with their rows, or the disk would not be flat. So a statement from the archive still reads all the log from its start to the oldest row on the nodes. The cure is to archive the merged files in pieces by hash.
 - **A real month was not run.** Merges stop at 16 GiB, so a month at 40,000 a second would be about 400 files, and a statement looks into each of them three or four times. From a cold disk that would take more than 100 ms.
 - A rebuild goes oldest first, and a damaged file costs all later ones too. Newest first would help the statements that are most asked for sooner.
 - `status` does not count the index among what fills the disk.

@@ -1,7 +1,6 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
@@ -10,7 +9,7 @@ import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.api.procedure.Retired;
+import io.tidemark.api.procedure.RetiredRecord;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -23,14 +22,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one bank's records, in commit order. They lie under two owners for each other
- * bank, and three of its own, so this merges those. The rows of release 0.1.0 come first, in order
- * of arrival, which is all that their keys tell.
+ * The entries of one bank's records on this node, in commit order. They lie under two owners for
+ * each other bank, and three of its own, so this merges those. The rows of release 0.1.0 come
+ * first, in order of arrival, which is all that their keys tell.
  *
  * <p>Where the node has an index, this leaves out rows that cannot matter to one statement, and
  * sums later ones without reading them. A statement is the same with any index, or none.
  */
-final class BankRecords {
+final class BankRecords implements EntrySource {
   private static final int MOST_ROWS_AHEAD = 128;
 
   /**
@@ -45,6 +44,16 @@ final class BankRecords {
 
     Position {
       Require.present("suffix", suffix);
+    }
+
+    static Position in(OwnedRow row, int entry) {
+      var last = new LastRow(row.owner().table().name(), row.owner().key(), row.row().version());
+      return new Position(row.suffix(), entry, last);
+    }
+
+    /** Whether it lies past the rows of release 0.1.0, and so has a sequence number. */
+    boolean isStamp() {
+      return suffix.length() == RecordKey.STAMP_BYTES && RecordKey.isStamped(suffix);
     }
 
     static Position after(long seqno) {
@@ -66,6 +75,8 @@ final class BankRecords {
 
   private final Reader reader;
   private final List<RecordOwner> owners;
+  private final Statements.Query query;
+  private final Set<String> currencies;
   private final @Nullable StatementIndex index;
   private final PriorityQueue<Head> queue =
       new PriorityQueue<>(
@@ -77,6 +88,9 @@ final class BankRecords {
   private long bytesRead;
   private boolean needsOtherAccounts;
 
+  /** Set while it gives only the rows of release 0.1.0, because retired ones follow those. */
+  private @Nullable RetiredRecord beforeRetired;
+
   /** Whether the queue has the index as its only source, and not the owners. */
   private boolean readsIndex;
 
@@ -86,9 +100,19 @@ final class BankRecords {
   /** {@code currencies} are all in which the statement can have entries. */
   BankRecords(Transaction tx, Statements.Query query, Set<String> currencies) {
     reader = tx;
+    this.query = query;
+    this.currencies = currencies;
     owners = RecordOwner.allOf(query.owner(), Queries.banks(tx).banks());
     RecordIndex found = tx.recordIndex(Tables.PAYMENTS);
-    index = found == null ? null : new StatementIndex(tx, found, owners, query, currencies);
+    index = found == null ? null : indexOf(found);
+  }
+
+  List<RecordOwner> owners() {
+    return owners;
+  }
+
+  StatementIndex indexOf(RecordIndex any) {
+    return new StatementIndex(reader, any, owners, query, currencies);
   }
 
   /**
@@ -102,7 +126,10 @@ final class BankRecords {
     long seqno = low;
     if (Edges.isInOrder(LedgerTime.start(reader), atMs)) {
       low = Math.max(low, Listing.firstSeqnoKept(reader, atMs));
-      requireKept(Position.after(low));
+      long retired = reader.retired().through().seqno();
+      if (low < retired) {
+        return Position.after(Math.max(low, Math.min(retired, Seal.lastSeqnoBefore(reader, atMs))));
+      }
       seqno = seqnoBefore(atMs, low);
     }
     // Just before the record that was found, so that a cursor names it and notices if it is undone.
@@ -131,28 +158,32 @@ final class BankRecords {
   }
 
   /**
-   * Call it once, before the methods that follow.
+   * Goes to a place among the rows that have not retired. Call it before the methods that follow.
    *
-   * @param seal up to which no entry follows the place, if that is known
+   * @param kept a later suffix, if no entry is known to lie between the place and that
    * @param withOtherAccounts whether an account's statement needs its bank's other entries too
    */
-  void seek(Position place, @Nullable Seal seal, boolean withOtherAccounts) {
-    Bytes kept = seal == null ? null : seal.pastRetired(reader, place.suffix);
-    Position start = kept == null ? place : new Position(kept, -1, null);
-    requireKept(start);
+  void seek(Position place, @Nullable Bytes kept, boolean withOtherAccounts) {
+    beforeRetired = null;
+    startAt(place, kept == null ? place : new Position(kept, -1, null), withOtherAccounts);
+  }
+
+  /** Goes to a place among the rows of release 0.1.0, and will end after those. */
+  void seekInFirstFormat(Position place, RetiredRecord following) {
+    beforeRetired = following;
+    startAt(place, place, true);
+  }
+
+  private void startAt(Position place, Position start, boolean withOtherAccounts) {
     position = place;
     needsOtherAccounts = withOtherAccounts;
     enqueueFrom(start.suffix, start.last == null ? null : requireSeen(start, start.last));
     open(hasNext() && head().suffix().equals(start.suffix) ? start.entry + 1 : 0);
   }
 
-  /**
-   * For a reader that needs only the sums of all further entries. Once it has passed one of the
-   * index's marks, this moves past all entries that the index has, and adds them to the sums.
-   *
-   * @return whether it has moved
-   */
-  boolean skipIndexed(Map<String, Long> sums) {
+  /** Once it has passed one of the index's marks, it moves past all that the index has. */
+  @Override
+  public boolean skipIndexed(Map<String, Long> sums) {
     if (index == null || !isIndexed(head().suffix())) {
       return false;
     }
@@ -168,49 +199,40 @@ final class BankRecords {
     if (last != null && last.seqno() > mark) {
       // The cursor names the last row that was summed, so a version that lacks it is noticed.
       OwnedRow row = index.rowAt(last);
-      position = positionIn(row, Entry.in(row.owner().table(), row.row()).size() - 1);
+      position = Position.in(row, Entry.in(row.owner().table(), row.row()).size() - 1);
     }
     enqueueFrom(Position.after(index.through()).suffix, null);
     open(0);
     return true;
   }
 
-  boolean hasNext() {
+  @Override
+  public boolean hasNext() {
     return !queue.isEmpty();
   }
 
-  Entry peek() {
+  @Override
+  public Entry peek() {
     return ofHead.get(next);
   }
 
-  void advance() {
-    position = positionIn(head(), next);
+  @Override
+  public void advance() {
+    position = Position.in(head(), next);
     if (++next == ofHead.size()) {
       dropHead();
       open(0);
     }
   }
 
-  /** The size of the rows that it has fetched, those that lie ahead included. */
-  long bytesRead() {
+  @Override
+  public long bytesRead() {
     return bytesRead;
   }
 
-  Position position() {
+  @Override
+  public Position position() {
     return position;
-  }
-
-  /** A scan would refuse too, but its advice is for those who read tables. */
-  private void requireKept(Position start) {
-    Retired retired = reader.retired();
-    long through = retired.through().seqno();
-    if (through > 0 && start.suffix.compareTo(Position.after(through).suffix) < 0) {
-      throw TidemarkException.about(
-          ErrorCode.TOO_OLD,
-          retired.through(),
-          "entries up to %s (%s) are only in the archive. Give a later since or cycle, or use 'tidemark ledger statement', which reads the archive"
-              .formatted(retired.through(), retired.sealedAt()));
-    }
   }
 
   private RecordOwner requireSeen(Position start, LastRow last) {
@@ -236,11 +258,6 @@ final class BankRecords {
 
   private OwnedRow head() {
     return queue.element().first;
-  }
-
-  private static Position positionIn(OwnedRow row, int entry) {
-    var last = new LastRow(row.owner().table().name(), row.owner().key(), row.row().version());
-    return new Position(row.suffix(), entry, last);
   }
 
   private void dropHead() {
@@ -313,7 +330,11 @@ final class BankRecords {
     public @Nullable OwnedRow get() {
       if (rows.isEmpty() && !ended) {
         var rest = new KeyRange(from, RecordKey.after(owner.key(), 0).to());
-        rows.addAll(reader.scan(owner.table(), rest, ahead));
+        rows.addAll(
+            beforeRetired == null
+                ? reader.scan(owner.table(), rest, ahead)
+                : beforeRetired.scanKept(
+                    owner.table(), rest.intersect(owner.firstFormatRows()), ahead));
         rows.forEach(row -> bytesRead += row.value().length());
         ended = rows.size() < ahead;
         from = ended ? from : rows.getLast().key().successor();

@@ -1,15 +1,10 @@
 package io.tidemark.ledger;
 
-import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
-import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Reader;
-import io.tidemark.api.procedure.Table;
 import java.time.Instant;
-import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,27 +17,18 @@ import org.jspecify.annotations.Nullable;
  * every span of that year. So an earlier time counts from the start of the period that was open
  * then. Those periods' rows never change or retire, so the edge stays where it is.
  */
-public final class Edges {
+final class Edges {
   private static final long PERIOD_LIMIT = 1L << 32;
 
   private Edges() {}
-
-  /** The times of a span, either of which may be left open. */
-  public record Query(@Nullable Instant since, @Nullable Instant until) {}
-
-  /** For each time, the sequence number from which entries count. It is zero for an open end. */
-  public record From(long sinceSeqno, long untilSeqno) {}
-
-  static From of(Reader reader, Query query) {
-    return new From(countsFrom(reader, query.since()), countsFrom(reader, query.until()));
-  }
 
   /** Whether the time counts from the {@link LedgerTime.Start}, after which dates are in order. */
   static boolean isInOrder(LedgerTime.@Nullable Start start, long atMs) {
     return start != null && atMs > start.millis() + LedgerTime.OLD_DISORDER_MILLIS;
   }
 
-  private static long countsFrom(Reader reader, @Nullable Instant time) {
+  /** The sequence number from which entries count for a time. It is zero for an open end. */
+  static long countsFrom(Reader reader, @Nullable Instant time) {
     if (time == null) {
       return 0;
     }
@@ -90,11 +76,10 @@ public final class Edges {
     }
 
     private Seal.@Nullable Period period(long number) {
-      Bytes key = Bytes.utf8(String.format(Locale.ROOT, "%010d", number));
-      List<Row> rows = reader.scan(Table.PERIODS, KeyRange.only(key), 1);
-      return rows.isEmpty() || rows.get(0).version().seqno() >= startSeqno
+      Row row = Seal.rowOf(reader, number);
+      return row == null || row.version().seqno() >= startSeqno
           ? null
-          : Json.read(rows.get(0).value(), Seal.Period.class);
+          : Json.read(row.value(), Seal.Period.class);
     }
   }
 }

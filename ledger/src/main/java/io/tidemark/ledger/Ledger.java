@@ -108,9 +108,6 @@ public final class Ledger implements Application {
   /** Reads only: takes {@link Statements.Query} and returns {@link Statements.Page}. */
   public static final String STATEMENT = "ledger.statement";
 
-  /** Reads only: takes {@link Edges.Query} and returns {@link Edges.From}. */
-  public static final String EDGES = "ledger.edges";
-
   /** Reads only: takes {@link Queries.All} and returns {@link Queries.BankList}. */
   public static final String BANKS = "ledger.banks";
 
@@ -172,7 +169,6 @@ public final class Ledger implements Application {
             write(LAPSE, Release.class, Holds::lapse),
             Procedure.query(CHECK_NET, Netting.class, Settlement::check),
             Procedure.query(STATEMENT, Statements.Query.class, Statements::page),
-            Procedure.query(EDGES, Edges.Query.class, Edges::of),
             Procedure.query(ENDED_HOLDS, Queries.OfPair.class, Queries::endedHolds),
             Procedure.query(PLACED_HOLDS, Holdings.Query.class, Holdings::placedHolds),
             Procedure.query(BALANCES, Holdings.Query.class, Holdings::balances),

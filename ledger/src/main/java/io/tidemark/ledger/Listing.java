@@ -242,11 +242,15 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
       Reader reader, Table table, Bytes key, TxId txid, Predicate<Row> shown) {
     if (reader.scan(table, new KeyRange(key, key.successor()), 1).stream()
         .noneMatch(row -> row.version().equals(txid) && shown.test(row))) {
-      throw TidemarkException.about(
-          ErrorCode.UNAVAILABLE,
-          txid,
-          "the cursor follows %s, which is not here yet".formatted(txid));
+      throw notHereYet(txid);
     }
+  }
+
+  static TidemarkException notHereYet(TxId txid) {
+    return TidemarkException.about(
+        ErrorCode.UNAVAILABLE,
+        txid,
+        "the cursor follows %s, which is not here yet".formatted(txid));
   }
 
   /**

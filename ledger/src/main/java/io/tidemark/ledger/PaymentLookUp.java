@@ -1,15 +1,20 @@
 package io.tidemark.ledger;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.RetiredRecord;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a payment by the ID of its transaction. */
@@ -59,18 +64,15 @@ public final class PaymentLookUp {
     TxId id = query.txid();
     tx.requireReached(id);
     TxId retired = tx.retired().through();
-    if (id.seqno() > 0 && id.seqno() <= retired.seqno()) {
-      throw TidemarkException.about(
-          ErrorCode.TOO_OLD,
-          retired,
-          "payments up to %s are only in the archive, which the events and 'tidemark ledger statement' read"
-              .formatted(retired));
-    }
     List<RecordOwner> pairs = pairs(tx, query);
     List<Row> rows = new ArrayList<>();
-    for (RecordOwner pair : id.seqno() == 0 ? List.<RecordOwner>of() : pairs) {
-      var ofTransaction = RecordKey.between(pair.key(), id.seqno() - 1, id.seqno());
-      rows.addAll(tx.scan(Tables.PAYMENTS, ofTransaction, Integer.MAX_VALUE));
+    if (id.seqno() > retired.seqno()) {
+      for (RecordOwner pair : pairs) {
+        var ofTransaction = RecordKey.between(pair.key(), id.seqno() - 1, id.seqno());
+        rows.addAll(tx.scan(Tables.PAYMENTS, ofTransaction, Integer.MAX_VALUE));
+      }
+    } else if (id.seqno() > 0) {
+      rows.addAll(retiredRows(tx, pairs, id.seqno()));
     }
     List<Payment> visible =
         rows.stream()
@@ -84,6 +86,8 @@ public final class PaymentLookUp {
     if (index >= visible.size()) {
       if (visible.isEmpty() && retired.seqno() == 0) {
         requireLaterThanFirstRelease(tx, pairs, id);
+      } else if (visible.isEmpty() && id.seqno() > 0 && id.seqno() <= retired.seqno()) {
+        requireNothingOfFirstRelease(tx, pairs, id);
       }
       throw Declines.NO_SUCH_PAYMENT;
     }
@@ -98,6 +102,15 @@ public final class PaymentLookUp {
         paid.message(),
         paid.origin(),
         visible.size());
+  }
+
+  private static List<Row> retiredRows(Transaction tx, List<RecordOwner> pairs, long seqno) {
+    Set<Bytes> owners = pairs.stream().map(RecordOwner::key).collect(Collectors.toSet());
+    return StatementEntries.archiveOf(tx).read(seqno - 1, seqno).rows().stream()
+        .filter(appended -> appended.table().equals(Tables.PAYMENTS.name()))
+        .map(RetiredRecord.Appended::row)
+        .filter(row -> owners.contains(RecordOwner.keyOf(row)))
+        .toList();
   }
 
   private static List<RecordOwner> pairs(Transaction tx, Query query) {
@@ -131,9 +144,27 @@ public final class PaymentLookUp {
                 pair ->
                     tx.scan(Tables.PAYMENTS, RecordKey.between(pair.key(), 0, id.seqno()), 1)
                         .isEmpty())) {
-      throw new TidemarkException(
-          ErrorCode.TOO_OLD,
-          id + " may be of release 0.1.0, whose payments only a statement or a listing finds");
+      throw mayBeOfFirstRelease(id);
     }
+  }
+
+  /** The same for a retired ID, where no later row is at hand to show that it is younger. */
+  private static void requireNothingOfFirstRelease(
+      Transaction tx, List<RecordOwner> pairs, TxId id) {
+    LedgerTime.Start start = LedgerTime.start(tx);
+    RetiredRecord record = StatementEntries.archiveOf(tx);
+    if ((start == null || id.seqno() < start.seqno())
+        && pairs.stream()
+            .filter(pair -> Queries.reads(tx, Access.EITHER_BANK, pair.key()))
+            .anyMatch(
+                pair -> !record.scanKept(Tables.PAYMENTS, pair.firstFormatRows(), 1).isEmpty())) {
+      throw mayBeOfFirstRelease(id);
+    }
+  }
+
+  private static TidemarkException mayBeOfFirstRelease(TxId id) {
+    return new TidemarkException(
+        ErrorCode.TOO_OLD,
+        id + " may be of release 0.1.0, whose payments only a statement or a listing finds");
   }
 }

@@ -37,6 +37,11 @@ public record RecordOwner(Table table, Bytes key) implements Comparable<RecordOw
     return new KeyRange(key, RecordKey.of(key, 0, 0));
   }
 
+  /** The prefix of a row that was appended. */
+  static Bytes keyOf(Row appended) {
+    return appended.key().slice(0, appended.key().length() - RecordKey.STAMP_BYTES);
+  }
+
   /** A row's key without this prefix. */
   public Bytes suffixOf(Row row) {
     return row.key().slice(key.length(), row.key().length());

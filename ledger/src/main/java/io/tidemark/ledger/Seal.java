@@ -10,6 +10,7 @@ import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,30 @@ record Seal(Bytes key, TxId txid) {
   static long count(Reader reader) {
     Row row = newestRow(reader);
     return row == null ? 0 : Json.read(row.value(), Period.class).number() + 1;
+  }
+
+  /** A period's row, if it has been sealed. */
+  static @Nullable Row rowOf(Reader reader, long number) {
+    Bytes key = Bytes.utf8(String.format(Locale.ROOT, "%010d", number));
+    List<Row> rows = reader.scan(Table.PERIODS, KeyRange.only(key), 1);
+    return rows.isEmpty() ? null : rows.get(0);
+  }
+
+  /** The end of a period that was sealed before a time, and whose successor was not. Or zero. */
+  static long lastSeqnoBefore(Reader reader, long atMs) {
+    long seqno = 0;
+    for (long low = 0, high = count(reader); low < high; ) {
+      long middle = (low + high) >>> 1;
+      Row row = rowOf(reader, middle);
+      Period period = row == null ? null : Json.read(row.value(), Period.class);
+      if (period != null && period.sealedMs() < atMs) {
+        seqno = period.last().seqno();
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return seqno;
   }
 
   private static @Nullable Row newestRow(Reader reader) {

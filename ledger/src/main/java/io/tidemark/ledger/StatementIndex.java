@@ -81,6 +81,32 @@ final class StatementIndex {
     };
   }
 
+  /**
+   * The next transaction with one of the account's rows, or the greatest number if there is none.
+   */
+  long nextSeqno(long seqno) {
+    List<Place> next = index.rowsAfter(Objects.requireNonNull(account), seqno, 1);
+    return next.isEmpty() ? Long.MAX_VALUE : next.get(0).seqno();
+  }
+
+  /**
+   * A mark up to which the bank has no row after a sequence number, or else that number. An
+   * account's keys say nothing of its bank's other rows.
+   */
+  long quietUntil(long seqno) {
+    long quiet = seqno;
+    for (long step = 1; account == null && quiet < through(); step *= 4) {
+      long mark = markFrom(quiet + step);
+      Place last = lastRow(mark);
+      if (last != null && last.seqno() > seqno) {
+        break;
+      }
+      step = mark - quiet;
+      quiet = mark;
+    }
+    return quiet;
+  }
+
   /** The last row with one of the statement's entries, up to a mark. */
   @Nullable Place lastRow(long mark) {
     return keysByCurrency.values().stream()

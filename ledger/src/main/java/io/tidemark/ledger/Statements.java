@@ -8,7 +8,6 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.LedgerTime;
-import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -146,85 +145,25 @@ public final class Statements {
     }
   }
 
-  /**
-   * Makes the part of a statement that lies in the archive, which a query cannot read, from rows
-   * that a client has fetched. The query then goes on from there.
-   */
-  public static final class Archived {
-    private final Query query;
-    private final @Nullable TxId end;
-    private final boolean foldsOpenings;
-    private final Map<String, Long> within = new TreeMap<>();
-    private final Map<String, Long> after = new TreeMap<>();
-    private final Edges.From edges;
-    private Part part = Part.BEFORE;
-
-    /**
-     * {@code cycle} is the one that the query names, if any, and {@code edges} are of its times.
-     */
-    public Archived(Query query, Cycles.@Nullable Closed cycle, Edges.From edges) {
-      this.query = query;
-      end = cycle == null ? null : cycle.txid();
-      foldsOpenings = foldsOpenings(query, cycle == null ? null : cycle.previousTxid());
-      this.edges = edges;
-    }
-
-    /**
-     * Takes the next row, and returns those of its entries that the statement lists. Rows come in
-     * the statement's order, from the cycle's start or else the very first. They may be any bank's.
-     */
-    public List<Entry> add(Table table, Row row) {
-      List<Entry> listed = new ArrayList<>();
-      for (Entry entry : Entry.in(table, row)) {
-        if (Keys.bankOf(entry.account()).equals(query.owner())
-            && entry.txid().seqno() >= edges.sinceSeqno()) {
-          part = partOf(entry, part, query, end, edges.untilSeqno());
-          boolean folded = part == Part.WITHIN && foldsOpenings && entry.opensAccount();
-          if (part != Part.BEFORE && !folded && isAskedFor(entry, query)) {
-            (part == Part.WITHIN ? within : after)
-                .merge(entry.currency(), entry.amount(), Long::sum);
-            if (part == Part.WITHIN) {
-              listed.add(entry);
-            }
-          }
-        }
-      }
-      return listed;
-    }
-
-    /** The query for the rest, once all rows up to and with this transaction have been added. */
-    public Query rest(TxId through) {
-      var position = BankRecords.Position.after(Math.max(through.seqno(), edges.sinceSeqno() - 1));
-      return query.at(
-          Json.write(
-              new Place(
-                  question(query),
-                  position,
-                  part,
-                  end,
-                  edges.untilSeqno(),
-                  foldsOpenings,
-                  within,
-                  after,
-                  null)));
-    }
-  }
-
   static Page page(Transaction tx, Query query) {
     Map<String, Long> balances = balances(tx, query);
-    var records = new BankRecords(tx, query, balances.keySet());
-    Place place = query.cursor() == null ? start(tx, query, records) : resume(query);
+    var kept = new BankRecords(tx, query, balances.keySet());
+    Place place = query.cursor() == null ? start(tx, query, kept) : resume(query);
     if (query.cycle() != null && place.end != null) {
       Listing.requireVersion(tx, Tables.CYCLES, Bytes.utf8(query.cycle()), place.end, row -> true);
     }
-    records.seek(place.position, place.seal, hasEdgeOutOfOrder(tx, query, place));
+    long sinceMs = place.part == Part.BEFORE && query.since() != null ? millis(query.since()) : 0;
+    var all =
+        new StatementEntries(
+            tx, kept, place.position, place.seal, hasEdgeOutOfOrder(tx, query, place), sinceMs);
     Part part = place.part;
     List<Entry> entries = new ArrayList<>();
     int limit = Objects.requireNonNullElse(query.limit(), DEFAULT_LIMIT);
     int room =
         (query.limit() == null ? Limits.RESULT_BYTES : Limits.QUERY_RESULT_BYTES) - SPARE_BYTES;
-    for (int seen = 0; records.hasNext() && seen < MOST_SEEN; seen++) {
-      if (seen > 0 && records.bytesRead() > MOST_READ_BYTES) {
+    for (int seen = 0; seen < MOST_SEEN; seen++) {
+      EntrySource records = all.next();
+      if (records == null || (seen > 0 && records.bytesRead() > MOST_READ_BYTES)) {
         break;
       }
       Entry entry = records.peek();
@@ -250,17 +189,17 @@ public final class Statements {
         Json.write(
             new Place(
                 place.question,
-                records.position(),
+                all.position(),
                 part,
                 place.end,
                 place.untilAfter,
                 place.foldsOpenings,
                 place.within,
                 place.after,
-                records.hasNext() ? null : Seal.newest(tx)));
+                all.hasMore() ? null : Seal.newest(tx)));
     Instant until = query.until();
     Boolean provisional = (until == null || isFinal(tx, millis(until), part)) ? null : true;
-    if (records.hasNext()) {
+    if (all.hasMore()) {
       return new Page(entries, next, true, null, null, provisional);
     }
     Map<String, Long> closing = less(balances, place.after);
@@ -310,21 +249,20 @@ public final class Statements {
     var position = BankRecords.Position.START;
     TxId end = null;
     TxId previous = null;
-    Edges.From edges = Edges.of(tx, new Edges.Query(query.since(), query.until()));
     if (query.cycle() != null) {
       Row close = Cycles.find(tx, query.cycle());
       previous = Cycles.previousClose(tx, close);
       position = previous == null ? position : BankRecords.Position.after(previous.seqno());
       end = close.version();
     } else if (query.since() != null) {
-      position = records.before(millis(query.since()), edges.sinceSeqno());
+      position = records.before(millis(query.since()), Edges.countsFrom(tx, query.since()));
     }
     return new Place(
         question(query),
         position,
         Part.BEFORE,
         end,
-        edges.untilSeqno(),
+        Edges.countsFrom(tx, query.until()),
         foldsOpenings(query, previous),
         Map.of(),
         Map.of(),

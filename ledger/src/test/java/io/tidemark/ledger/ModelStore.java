@@ -16,8 +16,10 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Retired;
+import io.tidemark.api.procedure.RetiredRecord;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.math.BigInteger;
@@ -50,6 +52,10 @@ final class ModelStore {
 
   Bytes requestIdPrefix = Bytes.utf8("r");
   int readsOfLastCall;
+
+  /** Whether procedures can read the retired rows, one transaction for each page. */
+  boolean hasArchive;
+
   private Retired retired = Retired.NOTHING;
 
   /** The result, the reason for a decline, or "ok". Arguments and results pass through JSON. */
@@ -315,6 +321,47 @@ final class ModelStore {
         }
       }
       return matching(table, Row::key, range, order, null, limit);
+    }
+
+    @Override
+    public RetiredRecord retiredRecord(Table table) {
+      return hasArchive ? new UnindexedArchive() : null;
+    }
+
+    private final class UnindexedArchive implements RetiredRecord {
+      @Override
+      public Part read(long after, long through) {
+        List<Appended> rows = new ArrayList<>();
+        for (Table table : Entry.TABLES) {
+          for (Row row : scanKept(table, KeyRange.ALL, Integer.MAX_VALUE)) {
+            if (RecordKey.isStamped(row.key()) && RecordKey.seqno(row.key()) == after + 1) {
+              rows.add(new Appended(table.name(), row));
+            }
+          }
+        }
+        rows.sort(Comparator.comparingInt(each -> RecordKey.number(each.row().key())));
+        return new Part(rows, after + 1);
+      }
+
+      @Override
+      public RecordIndex indexAfter(long seqno) {
+        return null;
+      }
+
+      @Override
+      public long givenUpBefore(long millis) {
+        return 0;
+      }
+
+      @Override
+      public List<Row> scanKept(Table table, KeyRange range, int limit) {
+        return matching(table, Row::key, range, Order.FORWARD, null, limit);
+      }
+
+      @Override
+      public boolean isTimeUp() {
+        return true;
+      }
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.api.Row;
 import io.tidemark.api.procedure.RecordKey;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +17,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementsTest extends LedgerFixture {
   private static final Statements.Query OF_A1 =
@@ -210,11 +211,9 @@ class StatementsTest extends LedgerFixture {
     store.runEarlierRelease();
     payAndSealAtJumps(
         start, 10, 20, 1_000_000, 30, 40, 110, 120, 130, -1_000_000, 140, 150, 210, 220, 230);
-    List<Row> rows = new ArrayList<>();
-    store
-        .rows(Tables.PAYMENTS)
-        .forEach(
-            (key, value) -> rows.add(new Row(key, value, store.version(Tables.PAYMENTS, key))));
+    store.rows(Tables.FUNDINGS).clear(); // Only the payments are of interest.
+    store.retire(store.seal());
+    store.hasArchive = true;
 
     List<Integer> sizes = new ArrayList<>();
     Map<String, Long> balance = Map.of("EUR", 100L);
@@ -222,10 +221,8 @@ class StatementsTest extends LedgerFixture {
       Instant since = start.plusSeconds(second);
       var query =
           new Statements.Query("a/1", null, null, since, since.plusSeconds(100), null, null);
-      var edges = (Edges.From) store.call(A, Ledger.EDGES, new Edges.Query(since, query.until()));
-      var archived = new Statements.Archived(query, null, edges);
-      sizes.add(rows.stream().mapToInt(row -> archived.add(Tables.PAYMENTS, row).size()).sum());
-      var rest = whole(A, archived.rest(rows.getLast().version()));
+      var rest = whole(A, query);
+      sizes.add(rest.entries().size());
       assertThat(rest.opening()).isEqualTo(balance);
       balance = rest.closing();
     }
@@ -266,8 +263,9 @@ class StatementsTest extends LedgerFixture {
     }
   }
 
-  @Test
-  void entriesOfTheFirstReleaseAreInEverySpanThatCoversThem() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesOfTheFirstReleaseAreInEverySpanThatCoversThem(boolean laterOnesHaveRetired) {
     Instant old = store.now.minusSeconds(60);
     store.rows(Tables.FUNDINGS).clear(); // That release kept no record of an opening.
     // Rows under different owners may have the same time and request ID.
@@ -277,6 +275,10 @@ class StatementsTest extends LedgerFixture {
     paidByFirstRelease("b", "a", old.plusSeconds(2), 8);
     transfer(A, "a/1", "b/1", 16);
     store.call(OPERATOR, Ledger.CLOSE, new Close("first"));
+    if (laterOnesHaveRetired) {
+      store.retire(store.seal());
+      store.hasArchive = true;
+    }
 
     for (String cycle : Arrays.asList(null, "first")) {
       var all = whole(A, new Statements.Query("a/1", null, cycle, null, null, null, 1));

@@ -58,6 +58,15 @@ public interface Transaction extends Reader {
     return null;
   }
 
+  /**
+   * The retired rows of the application that declares a record table. It is null unless this is a
+   * query on a node with an archive. Ask only once you need them, since the query then starts again
+   * on a thread that may wait.
+   */
+  default @Nullable RetiredRecord retiredRecord(Table table) {
+    return null;
+  }
+
   void put(Table table, Bytes key, Bytes value);
 
   void delete(Table table, Bytes key);

@@ -29,23 +29,10 @@ final class RetiredRows {
       ProgressBar progress,
       BiConsumer<Table, Row> action)
       throws InterruptedException {
-    return read(client, tables, after, through, Instant.EPOCH, progress, action);
-  }
-
-  /** The same, where rows from before a time may be missing. */
-  static long read(
-      TidemarkClient client,
-      List<Table> tables,
-      TxId after,
-      TxId through,
-      Instant since,
-      ProgressBar progress,
-      BiConsumer<Table, Row> action)
-      throws InterruptedException {
     Map<String, Table> byName = tables.stream().collect(toMap(Table::name, table -> table));
     long rows = 0;
     try (progress;
-        Feed feed = client.appends(after, List.copyOf(byName.keySet()), since)) {
+        Feed feed = client.appends(after, List.copyOf(byName.keySet()), Instant.EPOCH)) {
       while (feed.position().seqno() < through.seqno()) {
         for (Change change : feed.poll(Duration.ofSeconds(1))) {
           // The rows that release 0.1.0 put are never retired, so the scan had them.

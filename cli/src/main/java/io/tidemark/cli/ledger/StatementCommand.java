@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
-/** Lists entries. They come from the ledger's query, after any part that is only in the archive. */
+/** Lists entries. They come from the ledger's query, a page at a time. */
 @Command(
     name = "statement",
     description = "List an account's or a bank's entries in commit order, with its balances.")
@@ -130,21 +130,11 @@ final class StatementCommand extends ClientCommand {
    */
   private Statements.Query printSpan(
       Statements.Query query, Snapshot pinned, boolean ended, StatementPrinter printer)
-      throws IOException, InterruptedException {
+      throws IOException {
     List<Entry> waiting = new ArrayList<>();
     Consumer<Entry> listed = query.account() == null ? printer::entry : waiting::add;
     View view = View.at(pinned.version());
-    Statements.Page page;
-    try {
-      page = pageOf(client().query(Ledger.STATEMENT, query, view));
-    } catch (TidemarkException e) {
-      if (e.code() != ErrorCode.TOO_OLD) {
-        throw e;
-      }
-      var archived = new ArchivedStatement(client(), pinned, query, listed);
-      var rest = archived.read(size -> progress("Reading the archive", size));
-      page = pageOf(client().query(Ledger.STATEMENT, rest, view));
-    }
+    Statements.Page page = pageOf(client().query(Ledger.STATEMENT, query, view));
     page.entries().forEach(listed);
     while (page.more()) {
       page = pageOf(client().query(Ledger.STATEMENT, query.at(page.next()), view));

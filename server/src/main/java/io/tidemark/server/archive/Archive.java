@@ -11,7 +11,6 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,8 +34,9 @@ import java.util.stream.Stream;
  * <pre>
  * CLUSTER/INCARNATION/log/BILLIONS/MILLIONS/LAST-FIRST   a {@link LogChunk}
  * CLUSTER/INCARNATION/appends/BILLIONS/MILLIONS/LAST-FIRST  an {@link AppendsChunk}, for a hole
- * CLUSTER/INCARNATION/announced/BILLIONS/MILLIONS/LAST-FIRST  where that chunk ends in the log
+ * CLUSTER/INCARNATION/announced/BILLIONS/MILLIONS/LAST-FIRST  its {@link ChunkOutline}
  * CLUSTER/INCARNATION/checked/...                        a {@link ChunkHead}
+ * CLUSTER/INCARNATION/index/..., index-pieces/...        the {@link ArchivedIndex}
  * CLUSTER/INCARNATION/pieces/NODE/HASH                   a part of a file of the state
  * CLUSTER/INCARNATION/state/SEQNO-TERM-NODE              a {@link StateCopy}, which lists pieces
  * CLUSTER/revoked/HASH                                   a revocation, of any incarnation
@@ -232,22 +232,6 @@ public record Archive(
     put(nameOf(new Span(chunk.firstSeqno(), chunk.end().seqno())), chunk.encode());
   }
 
-  /**
-   * Says where a chunk ends, before it is stored. If the writer dies before the chunk's head, and
-   * the chunk cannot be read, any log that contains this position can still write it again.
-   */
-  void announce(Span span, LogPosition end) throws IOException {
-    put(announcements().nameOf(span), end.encode());
-  }
-
-  private Optional<LogPosition> announcedEnd(Span span) throws IOException {
-    try {
-      return Optional.of(LogPosition.decode(ByteBuffer.wrap(get(announcements().nameOf(span)))));
-    } catch (DamagedObjectException | NoSuchFileException _) {
-      return Optional.empty();
-    }
-  }
-
   LogChunk get(Span span) throws IOException {
     return LogChunk.decode(get(nameOf(span)));
   }
@@ -333,7 +317,7 @@ public record Archive(
       return last.last() == checked.seqno()
               || last.last() <= head.map(LogPosition::seqno).orElse(0L)
           ? head
-          : Optional.of(announcedEnd(last).orElseThrow(() -> e));
+          : Optional.of(ChunkOutline.of(this, last).orElseThrow(() -> e).end());
     }
   }
 

@@ -3,14 +3,15 @@ package io.tidemark.server.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import com.google.crypto.tink.StreamingAead;
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
+import com.google.crypto.tink.subtle.StreamSegmentDecrypter;
 import io.tidemark.log.disk.FileDisk;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,7 +31,7 @@ public final class ArchiveKey {
   private static final int SEGMENT_BYTES = 64 << 10;
 
   private final byte[] secret;
-  private final StreamingAead cipher;
+  private final AesGcmHkdfStreaming cipher;
 
   private ArchiveKey(byte[] secret) {
     this.secret = secret;
@@ -88,6 +89,33 @@ public final class ArchiveKey {
       throw new IOException("cannot encrypt " + name, e);
     }
     return sealed.toByteArray();
+  }
+
+  /** The number of the segment that holds this byte of an object's content. */
+  int segmentAt(int offset) {
+    return (offset + cipher.getCiphertextOffset()) / cipher.getPlaintextSegmentSize();
+  }
+
+  int plainStartOf(int segment) {
+    return Math.max(0, segment * cipher.getPlaintextSegmentSize() - cipher.getCiphertextOffset());
+  }
+
+  /** Where a segment lies in the stored object. The header is all that comes before the first. */
+  int sealedStartOf(int segment) {
+    return Math.max(cipher.getCiphertextOffset(), segment * SEGMENT_BYTES);
+  }
+
+  byte[] openSegment(String name, byte[] header, int segment, boolean isLast, byte[] sealed)
+      throws DamagedObjectException {
+    try {
+      StreamSegmentDecrypter decrypter = cipher.newStreamSegmentDecrypter();
+      decrypter.init(ByteBuffer.wrap(header), name.getBytes(UTF_8));
+      var plain = ByteBuffer.allocate(sealed.length - cipher.getCiphertextOverhead());
+      decrypter.decryptSegment(ByteBuffer.wrap(sealed), segment, isLast, plain);
+      return plain.array();
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new DamagedObjectException(name, e);
+    }
   }
 
   byte[] open(String name, byte[] sealed) throws DamagedObjectException {

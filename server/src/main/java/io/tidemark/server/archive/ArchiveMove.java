@@ -190,6 +190,11 @@ public final class ArchiveMove {
             name -> isWhole || seqnoOf(source, name).filter(at -> at <= kept).isPresent());
       }
     }
+    for (String kind : ArchivedIndex.FOLDERS) {
+      for (long incarnation : incarnations) {
+        copy(source, source.in(incarnation).folder(kind), _ -> true);
+      }
+    }
     copy(source, source.revocationFolder(), _ -> true);
   }
 

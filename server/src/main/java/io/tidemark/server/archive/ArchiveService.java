@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
@@ -10,7 +11,9 @@ import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.peer.Peers;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.posting.RetiredReader;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.io.IOException;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's archive, or its lack of one. No call waits for the archive, except on {@link #log}. */
 public interface ArchiveService extends AutoCloseable {
@@ -76,6 +80,9 @@ public interface ArchiveService extends AutoCloseable {
 
   /** The same, for a reader with other needs. */
   LogReader log(Supplier<TermHistory> terms, Reading reading);
+
+  /** One query's reader of retired rows, which waits for the archive. Null if there is none. */
+  @Nullable RetiredReader retiredRows(Application application, Snapshot snapshot);
 
   /**
    * Has a Committed ID archived at once, or fails within seconds. Then completes once all that a

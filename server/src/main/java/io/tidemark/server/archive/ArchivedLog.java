@@ -43,11 +43,17 @@ final class ArchivedLog {
           .<Place, LogChunk>weigher((_, chunk) -> chunk.bytes() + chunk.terms().encodedBytes())
           .expireAfterAccess(Duration.ofMinutes(1))
           .build();
+  private final ObjectRanges ranges;
   private volatile @Nullable List<Long> incarnations;
 
   ArchivedLog(Archive archive, Consumer<DamagedObjectException> onDamage) {
     this.archive = archive;
     this.onDamage = onDamage;
+    ranges = new ObjectRanges(archive);
+  }
+
+  ObjectRanges ranges() {
+    return ranges;
   }
 
   private List<Long> incarnations() throws IOException {
@@ -82,7 +88,12 @@ final class ArchivedLog {
 
   /** Where appended rows may lie: with whichever incarnation has met the hole. */
   List<Archive> appends() throws IOException {
-    return incarnations().reversed().stream().map(archive.appends()::in).toList();
+    return parts().stream().map(Archive::appends).toList();
+  }
+
+  /** The archive at each incarnation, newest first. */
+  List<Archive> parts() throws IOException {
+    return incarnations().reversed().stream().map(archive::in).toList();
   }
 
   /** The part of the archive that holds a term's entries. */
@@ -136,13 +147,41 @@ final class ArchivedLog {
       throws IOException {
     long term = terms.termAt(seqno + 1);
     LogChunk chunk = chunkWith(part, new TxId(term, seqno + 1)).orElse(null);
-    if (chunk == null) {
-      return List.of();
+    return chunk == null ? List.of() : unpack(chunk.entries(), terms, seqno, maxBytes);
+  }
+
+  /**
+   * Like {@link #read}, but it fetches little more than the entries through a sequence number. None
+   * if that cannot be done, though the whole chunk may yet be read.
+   */
+  List<LogEntry> slice(TermHistory terms, long seqno, long through) throws IOException {
+    long term = terms.termAt(seqno + 1);
+    Archive part = of(term);
+    for (Archive.Span span : part.chunksFrom(seqno + 1)) {
+      ChunkOutline outline =
+          span.first() > seqno + 1 ? null : ChunkOutline.of(part, span).orElse(null);
+      if (outline != null && outline.end().terms().termAt(seqno + 1) == term) {
+        try {
+          List<LogChunk.Packed> near = outline.entries(ranges, part.nameOf(span), seqno, through);
+          return unpack(
+              near.stream().filter(entry -> entry.firstSeqno() <= through).toList(),
+              terms,
+              seqno,
+              Integer.MAX_VALUE);
+        } catch (IOException _) {
+          // Reading the whole chunk tries again, finds any spare, and reports the damage.
+        }
+      }
     }
-    long termEnd = terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1;
+    return List.of();
+  }
+
+  private static List<LogEntry> unpack(
+      List<LogChunk.Packed> all, TermHistory terms, long seqno, int maxBytes) {
+    long termEnd = terms.firstSeqnoAfter(terms.termAt(seqno + 1)).orElse(Long.MAX_VALUE) - 1;
     List<LogEntry> entries = new ArrayList<>();
     long bytes = 0;
-    for (LogChunk.Packed packed : chunk.entries()) {
+    for (LogChunk.Packed packed : all) {
       if (packed.firstSeqno() > termEnd || (bytes >= maxBytes && !entries.isEmpty())) {
         break;
       }
@@ -208,6 +247,7 @@ final class ArchivedLog {
   /** Gives back the memory of chunks that nobody reads any more. */
   void releaseIdle() {
     chunks.cleanUp();
+    ranges.releaseIdle();
   }
 
   /** Has the next reads go to the archive, which may have lost what was read from it before. */

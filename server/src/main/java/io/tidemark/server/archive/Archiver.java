@@ -451,11 +451,9 @@ public final class Archiver {
   }
 
   private Span write(LogChunk chunk) throws IOException {
-    var span = new Span(chunk.firstSeqno(), chunk.end().seqno());
-    archive.announce(span, chunk.position());
-    archive.put(chunk);
-    unreadable.remove(span);
-    return span;
+    ChunkOutline.announceAndPut(archive, chunk);
+    unreadable.remove(chunk.span());
+    return chunk.span();
   }
 
   /** Writes a chunk again from the log. One that this log cannot supply is passed over. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.log.disk.FileDisk;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -58,6 +59,17 @@ final class FolderStore implements ObjectStore {
   public byte[] get(String name) throws IOException {
     requireLandmark();
     return Files.readAllBytes(root.resolve(name));
+  }
+
+  @Override
+  public byte[] get(String name, int offset, int length) throws IOException {
+    requireLandmark();
+    try (var file = new RandomAccessFile(root.resolve(name).toFile(), "r")) {
+      byte[] bytes = new byte[Math.clamp(file.length() - offset, 0, length)];
+      file.seek(offset);
+      file.readFully(bytes);
+      return bytes;
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogPosition;
@@ -26,10 +27,14 @@ import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.peer.Calls;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.os.Trees;
+import io.tidemark.store.posting.RecordIndexes;
+import io.tidemark.store.posting.RetiredReader;
+import io.tidemark.store.posting.RetiredRuns;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.io.IOException;
@@ -69,6 +74,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   private static final String LOG_JOB = "taking the log";
   private static final String STATE_JOB = "taking the state";
+  private static final String INDEX_JOB = "taking the index of retired rows";
   private static final String SURVEY_JOB = "reading what is due to retire";
   private static final String REVOCATIONS_JOB = "reading the revocations";
   private static final String SYNC_JOB = "reading what a restore needs";
@@ -97,6 +103,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final ArchiveHealth health;
   private final ArchiveCycle cycle;
   private final ArchivedLog archived;
+  private final ArchivedIndex index;
+  private final RetiredRuns retiredRuns;
   private final ArchiveRetention retention;
   private final SharedPlace shared;
   private final Calls tokens;
@@ -132,6 +140,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     watch = cycle.watch();
     archiver = cycle.archiver();
     archived = new ArchivedLog(archive, this::damaged);
+    index = new ArchivedIndex(archive, archived);
+    retiredRuns = new RetiredRuns(config.data().resolve(RecordIndexes.FOLDER_NAME));
     InstantSource lasting = () -> lastingTime(engine);
     retention = new ArchiveRetention(archive, settings.retention(), lasting);
     shared = new SharedPlace(archive, config.name(), this);
@@ -159,6 +169,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     replica = running;
     threads.execute(() -> repeat(LOG_JOB, () -> takeLog(revocations), wake));
     threads.execute(() -> repeat(STATE_JOB, this::takeState, new Semaphore(0)));
+    threads.execute(() -> repeat(INDEX_JOB, this::takeIndex, new Semaphore(0)));
     threads.execute(() -> repeat(SURVEY_JOB, this::survey, new Semaphore(0)));
     threads.execute(
         () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
@@ -216,6 +227,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       copier.step();
     }
     return BUSY_PAUSE;
+  }
+
+  private Duration takeIndex() throws IOException {
+    long start = System.nanoTime();
+    if (cycle.mayWrite() && !retiredRuns.waiting().isEmpty()) {
+      index.takeRetired(retiredRuns, replicaStatus().terms(), isWriter(), givenUpThrough());
+    }
+    return IDLE_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
   private Duration survey() throws IOException {
@@ -380,6 +399,15 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     }
     archived.forgetChunks();
     return new ArchiveOnlyLog(whole, archiver);
+  }
+
+  @Override
+  public RetiredReader retiredRows(Application application, Snapshot snapshot) {
+    TermHistory terms = replicaStatus().terms();
+    var reader = new ArchiveReader(archived, retention, Reading.APPENDS);
+    var whole = new WholeLog(log, () -> terms, reader, health::isSilent);
+    var origin = new RetiredOrigin(terms, whole, archived, index, retention);
+    return new RetiredReader(application, snapshot, retiredRuns, origin, clock);
   }
 
   @Override

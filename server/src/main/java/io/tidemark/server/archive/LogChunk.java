@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * A run of committed entries. Every node encodes the same run to the same bytes.
@@ -61,13 +62,23 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
     return entries.stream().mapToInt(entry -> entry.payload().length() + 32).sum();
   }
 
+  Archive.Span span() {
+    return new Archive.Span(firstSeqno(), end.seqno());
+  }
+
   byte[] encode() {
+    return encode((_, _) -> {});
+  }
+
+  /** Also tells where each entry begins. */
+  byte[] encode(ObjIntConsumer<Packed> onEntry) {
     var history = ByteBuffer.allocate(terms.encodedBytes());
     terms.encode(history);
     var out = new ByteWriter(bytes() + history.capacity() + 64).putNumber(FORMAT);
     out.put(Longs.toByteArray(hash), 0, Long.BYTES).putNumber(millis);
     out.putSized(history.array(), 0, history.capacity());
     for (Packed entry : entries) {
+      onEntry.accept(entry, out.size());
       out.putNumber(entry.term()).putNumber(entry.firstSeqno()).putNumber(entry.count());
       out.putByte(entry.kind().code());
       out.putSized(entry.payload().array(), 0, entry.payload().length());
@@ -75,12 +86,7 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
     return out.toArray();
   }
 
-  static LogChunk decode(byte[] bytes) throws IOException {
-    var in = new ByteReader(bytes);
-    Archive.requireFormat(in.getNumber(), FORMAT);
-    long hash = Longs.fromByteArray(in.getBytes(Long.BYTES));
-    long millis = in.getNumber();
-    TermHistory terms = TermHistory.decode(ByteBuffer.wrap(in.getBytes(in.getLength())));
+  static List<Packed> decodeEntries(ByteReader in) {
     List<Packed> entries = new ArrayList<>();
     while (in.remaining() > 0) {
       entries.add(
@@ -91,6 +97,16 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
               LogEntry.Kind.fromCode(in.getByte()),
               Bytes.wrap(in.getBytes(in.getLength()))));
     }
+    return entries;
+  }
+
+  static LogChunk decode(byte[] bytes) throws IOException {
+    var in = new ByteReader(bytes);
+    Archive.requireFormat(in.getNumber(), FORMAT);
+    long hash = Longs.fromByteArray(in.getBytes(Long.BYTES));
+    long millis = in.getNumber();
+    TermHistory terms = TermHistory.decode(ByteBuffer.wrap(in.getBytes(in.getLength())));
+    List<Packed> entries = decodeEntries(in);
     Packed last = entries.getLast();
     return new LogChunk(new TxId(last.term(), last.lastSeqno()), hash, terms, millis, entries);
   }

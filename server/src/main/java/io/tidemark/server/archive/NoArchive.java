@@ -3,16 +3,20 @@ package io.tidemark.server.archive;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.posting.RetiredReader;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** For a node whose configuration names no archive. */
 record NoArchive(LogReader local) implements ArchiveService {
@@ -55,6 +59,11 @@ record NoArchive(LogReader local) implements ArchiveService {
       throw none();
     }
     return new WholeLog(local, terms, null, () -> false);
+  }
+
+  @Override
+  public @Nullable RetiredReader retiredRows(Application application, Snapshot snapshot) {
+    return null;
   }
 
   @Override

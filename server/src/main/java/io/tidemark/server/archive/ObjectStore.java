@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 
 /** Named byte arrays. Names are ASCII, with slashes between their parts. Thread-safe. */
@@ -33,6 +34,13 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Throws {@link NoSuchFileException} if there is none. */
   byte[] get(String name) throws IOException;
+
+  /** Some bytes from an offset within the object on. They are fewer only at its end. */
+  default byte[] get(String name, int offset, int length) throws IOException {
+    byte[] whole = get(name);
+    return Arrays.copyOfRange(
+        whole, Math.min(offset, whole.length), Math.min(offset + length, whole.length));
+  }
 
   /**
    * The first names, in order, that sort after {@code after}.

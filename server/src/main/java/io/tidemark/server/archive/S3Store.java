@@ -87,8 +87,18 @@ final class S3Store implements ObjectStore {
 
   @Override
   public byte[] get(String name) throws IOException {
+    return getRange(name, null);
+  }
+
+  @Override
+  public byte[] get(String name, int offset, int length) throws IOException {
+    return getRange(name, "bytes=" + offset + "-" + (offset + length - 1));
+  }
+
+  private byte[] getRange(String name, @Nullable String range) throws IOException {
     try {
-      return call(s3 -> s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name)))
+      return call(s3 ->
+              s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name).range(range)))
           .asByteArrayUnsafe();
     } catch (RefusedException e) {
       throw e.getCause() instanceof InvalidObjectStateException

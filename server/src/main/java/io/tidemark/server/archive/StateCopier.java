@@ -310,6 +310,7 @@ public final class StateCopier {
     archive.deleteChunksThrough(seqno - 1);
     archive.appends().deleteChunksThrough(seqno - 1);
     archive.announcements().deleteChunksThrough(seqno - 1);
+    ArchivedIndex.deleteThrough(archive, seqno - 1);
     ChunkHead.deleteThrough(archive, seqno - 1);
     Set<String> unused = new HashSet<>(archive.listAll(StateCopy.pieceFolder(archive, node)));
     for (StateCopy.Listed kept : copies) {

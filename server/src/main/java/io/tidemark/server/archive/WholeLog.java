@@ -41,14 +41,26 @@ record WholeLog(
 
   /** None if the archive lacks the next entry. */
   List<LogEntry> readArchived(long seqno, int maxBytes) {
+    return ask(
+        () ->
+            archived == null
+                ? ArchivedLog.markAfter(terms.get(), seqno)
+                : archived.read(terms.get(), seqno, maxBytes));
+  }
+
+  /** A request to the archive. */
+  interface Question<T> {
+    T ask() throws IOException;
+  }
+
+  /** The archive's answer, or {@code UNAVAILABLE}. */
+  <T> T ask(Question<T> question) {
     // Readers share few threads, which must not all end up waiting for it.
     if (isSilent.getAsBoolean()) {
       throw outOfReach();
     }
     try {
-      return archived == null
-          ? ArchivedLog.markAfter(terms.get(), seqno)
-          : archived.read(terms.get(), seqno, maxBytes);
+      return question.ask();
     } catch (IOException _) {
       throw outOfReach();
     }

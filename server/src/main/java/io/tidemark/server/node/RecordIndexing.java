@@ -23,7 +23,7 @@ final class RecordIndexing implements AutoCloseable {
   RecordIndexing(Storage storage, Store store, Catalogs catalogs, Consumer<Throwable> onFailure) {
     indexes =
         new RecordIndexes(
-            storage.folder().path().resolve("record-index"),
+            storage.folder().path().resolve(RecordIndexes.FOLDER_NAME),
             storage.engine(),
             store.followCommits(),
             catalogs,

@@ -132,8 +132,8 @@ final class ApplicationIndex implements AutoCloseable {
   }
 
   /**
-   * Deletes the files whose rows have retired, and begins a merge if one is due. If a file is
-   * damaged, it throws, after which the index must be opened again.
+   * Hands the files whose rows have retired to {@link RetiredRuns}, and begins a merge if one is
+   * due. If a file is damaged, it throws, after which the index must be opened again.
    *
    * @param flushedSeqno files beyond it stay small, since a crash of the engine costs them
    */
@@ -145,7 +145,11 @@ final class ApplicationIndex implements AutoCloseable {
       }
     }
     if (merge == null) {
-      replace(runs.files.stream().filter(file -> file.through() <= retired).toList(), List.of());
+      List<RunFile> old = runs.files.stream().filter(file -> file.through() <= retired).toList();
+      for (RunFile file : old) {
+        RetiredRuns.retire(file.path());
+      }
+      replace(old, List.of());
       List<RunFile> safe =
           runs.files.stream().filter(file -> file.through() <= flushedSeqno).toList();
       merge = RunMerge.beginDue(safe, folder);

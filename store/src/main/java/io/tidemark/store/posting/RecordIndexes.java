@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * of an application's code, only closes that index for a while. Queries then scan the rows.
  */
 public final class RecordIndexes implements AutoCloseable {
+  /** Where a node has them, in its data folder. */
+  public static final String FOLDER_NAME = "record-index";
+
   /** How long to wait after a step that left nothing to do. */
   public static final Duration PERIOD = Duration.ofMillis(50);
 

@@ -5,7 +5,6 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.Halving;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.file.Path;
@@ -25,9 +24,7 @@ final class RunFile implements PostingRun, AutoCloseable {
 
   private final Path path;
 
-  /** Not a channel, which an interrupt of one query's thread would close for all. */
-  private final RandomAccessFile file;
-
+  private final RunSource file;
   private final int dataPages;
   private final RunPages.Trailer trailer;
 
@@ -36,13 +33,12 @@ final class RunFile implements PostingRun, AutoCloseable {
 
   private volatile @Nullable Exception damage;
 
-  private RunFile(Path path, RandomAccessFile file) throws IOException {
+  RunFile(Path path, RunSource file) throws IOException {
     this.path = path;
     this.file = file;
     int last = (int) (file.length() / RunPages.PAGE_BYTES) - 1;
     byte[] page = new byte[RunPages.PAGE_BYTES];
-    file.seek((long) last * RunPages.PAGE_BYTES);
-    file.readFully(page);
+    file.read((long) last * RunPages.PAGE_BYTES, page, page.length);
     ByteReader in = RunPages.unframe(page, 0, last, new ByteReader());
     dataPages = in.getInt(last);
     if (dataPages + fencePages() != last) {
@@ -52,7 +48,7 @@ final class RunFile implements PostingRun, AutoCloseable {
   }
 
   static RunFile open(Path path) throws IOException {
-    var file = new RandomAccessFile(path.toFile(), "r");
+    var file = RunSource.of(path);
     try {
       return new RunFile(path, file);
     } catch (IOException | FormatException e) {
@@ -128,10 +124,19 @@ final class RunFile implements PostingRun, AutoCloseable {
 
   synchronized void read(int firstPage, int count, byte[] into) {
     try {
-      file.seek((long) firstPage * RunPages.PAGE_BYTES);
-      file.readFully(into, 0, count * RunPages.PAGE_BYTES);
+      file.read((long) firstPage * RunPages.PAGE_BYTES, into, count * RunPages.PAGE_BYTES);
     } catch (IOException e) {
       throw damaged(e);
+    }
+  }
+
+  /** Checks every page. */
+  void readAllPages() {
+    byte[] page = new byte[RunPages.PAGE_BYTES];
+    var content = new ByteReader();
+    for (int number = 0; number < dataPages + fencePages(); number++) {
+      read(number, 1, page);
+      unframe(page, 0, number, content);
     }
   }
 

@@ -140,6 +140,14 @@ final class Reads {
   }
 
   CompletableFuture<QueryReply> query(ReplyChannel origin, QueryRequest request) {
+    int rows = origin.caller().principal().role() == Role.AUDITOR ? DEFAULT_ROWS : 1;
+    return ArchiveNeeded.ifSo(
+        query(origin, request, lane(origin.caller(), rows), false),
+        () -> query(origin, request, archiveLane(origin), true));
+  }
+
+  private CompletableFuture<QueryReply> query(
+      ReplyChannel origin, QueryRequest request, FairPool.Lane lane, boolean waitsForArchive) {
     Principal caller = origin.caller().principal();
     var call =
         new Operation.Call(
@@ -147,9 +155,10 @@ final class Reads {
     return read(
         origin,
         request.getOptions(),
-        caller.role() == Role.AUDITOR ? DEFAULT_ROWS : 1,
+        List.of(),
+        lane,
         (access, snapshot) -> {
-          Result result = answer(access, snapshot, caller, call);
+          Result result = answer(access, snapshot, caller, call, waitsForArchive);
           return QueryReply.newBuilder()
               .setResult(Wire.bytes(result.json()))
               .setDeclined(result instanceof Result.Declined)
@@ -158,7 +167,12 @@ final class Reads {
         });
   }
 
-  Result answer(ReadRights access, Snapshot data, Principal caller, Operation.Call call) {
+  Result answer(
+      ReadRights access,
+      Snapshot data,
+      Principal caller,
+      Operation.Call call,
+      boolean waitsForArchive) {
     if (!caller.readsEverything()) {
       if (call.procedure().equals(HotKeysQuery.PROCEDURE)) {
         // Its keys are the last minute's at any version, so that version's rules must not decide.
@@ -169,7 +183,13 @@ final class Reads {
       }
       requireAllowedAtWatermark(access, data, caller, call);
     }
-    return sources.preparer().query(data, access.agreed(), caller, call);
+    var archive = new QueryArchive(sources, waitsForArchive);
+    try (archive) {
+      return sources.preparer().query(data, access.agreed(), caller, call, archive);
+    } catch (TidemarkException e) {
+      archive.requireNotNeeded();
+      throw e;
+    }
   }
 
   /**

@@ -199,7 +199,7 @@ class ReadsTest {
     try (Snapshot data = store.snapshotAt(at);
         var access = ReadRights.to(data, new Caller(who, "01", Long.MAX_VALUE, null), sources)) {
       var call = new Operation.Call(query, Bytes.utf8("{}"));
-      return new Reads(sources, null).answer(access, data, who, call).json().asUtf8();
+      return new Reads(sources, null).answer(access, data, who, call, false).json().asUtf8();
     }
   }
 }

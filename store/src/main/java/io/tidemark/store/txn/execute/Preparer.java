@@ -9,9 +9,11 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.api.json.JsonDocument;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.RetiredRecord;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalogs;
@@ -212,6 +214,21 @@ public final class Preparer {
    * @param rights what it gets from {@link Reader#rights}
    */
   public Result query(Snapshot snapshot, Reader rights, Principal caller, Operation.Call call) {
+    return query(snapshot, rights, caller, call, (_, _) -> null);
+  }
+
+  /** Gives a query what {@link Transaction#retiredRecord} returns. */
+  public interface RetiredRecords {
+    @Nullable RetiredRecord find(Application application, Snapshot snapshot);
+  }
+
+  /** The same, on a node that may have an archive. */
+  public Result query(
+      Snapshot snapshot,
+      Reader rights,
+      Principal caller,
+      Operation.Call call,
+      RetiredRecords archive) {
     Request request = Request.of(caller, call);
     var attempt = new Attempt<>(this, request, request, wallMillis());
     TransactionContext context =
@@ -219,6 +236,7 @@ public final class Preparer {
             catalogs, options, attempt, snapshot, newReadTimer(), PredictedWrites.NONE);
     context.findRightsIn(rights);
     context.findReachIn(reach);
+    context.findRetiredRowsIn(archive);
     try {
       Result result =
           resultOf(

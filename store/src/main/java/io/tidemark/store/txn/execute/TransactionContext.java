@@ -20,6 +20,7 @@ import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.Retired;
+import io.tidemark.api.procedure.RetiredRecord;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
@@ -85,6 +86,7 @@ final class TransactionContext implements StoredTransaction {
   private final Thread thread = Thread.currentThread();
   private @Nullable Reader rights;
   private @Nullable Reach reach;
+  private Preparer.@Nullable RetiredRecords retiredRecords;
   private @Nullable Catalog catalog;
   private @Nullable JsonDocument scannedArguments;
   private @Nullable Bytes requestId;
@@ -139,6 +141,10 @@ final class TransactionContext implements StoredTransaction {
   /** For a query, whose version is not the newest just because it runs now. */
   void findReachIn(Reach judge) {
     reach = judge;
+  }
+
+  void findRetiredRowsIn(Preparer.RetiredRecords archive) {
+    retiredRecords = archive;
   }
 
   @Override
@@ -269,6 +275,17 @@ final class TransactionContext implements StoredTransaction {
     requireUsable();
     Application owner = reach == null ? null : catalog().applicationOf(table.name()).orElse(null);
     return owner == null ? null : options.recordIndexes().find(owner, snapshot);
+  }
+
+  @Override
+  public @Nullable RetiredRecord retiredRecord(Table table) {
+    requireUsable();
+    Application owner = catalog().applicationOf(table.name()).orElse(null);
+    try {
+      return owner == null || retiredRecords == null ? null : retiredRecords.find(owner, snapshot);
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
   }
 
   /** The earliest date with which the run holds. */

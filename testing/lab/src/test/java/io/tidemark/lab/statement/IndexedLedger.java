@@ -1,5 +1,6 @@
 package io.tidemark.lab.statement;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -10,9 +11,14 @@ import io.tidemark.ledger.Statements;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.posting.RecordIndexes;
+import io.tidemark.store.posting.RetiredReader;
+import io.tidemark.store.posting.RetiredRuns;
+import io.tidemark.store.posting.RunSource;
+import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
@@ -27,10 +33,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** The ledger on a real store with its index, all on the caller's thread and clock. */
-final class IndexedLedger implements Sequencer.Output<Boolean>, AutoCloseable {
+final class IndexedLedger
+    implements Sequencer.Output<Boolean>, RetiredReader.Origin, AutoCloseable {
   private static final Principal AUDITOR = new Principal("auditor", Role.AUDITOR);
 
   record Whole(List<Entry> entries, Map<String, Long> opening, Map<String, Long> closing) {}
@@ -40,6 +49,12 @@ final class IndexedLedger implements Sequencer.Output<Boolean>, AutoCloseable {
   int pagesOfLastStatement;
   RecordIndexes indexes;
 
+  /** How many transactions queries have read from the archive. */
+  long archivedReads;
+
+  /** How long each of those reads takes. */
+  Duration archiveDelay = Duration.ZERO;
+
   private final Catalog catalog = Catalog.of(List.of(new Ledger()));
   private final Engine engine;
   private final Path folder;
@@ -47,6 +62,7 @@ final class IndexedLedger implements Sequencer.Output<Boolean>, AutoCloseable {
   private final Sequencer<Boolean> sequencer;
   private final Preparer scanning;
   private final Preparer indexed;
+  private final NavigableMap<Long, TxBatch> log = new TreeMap<>();
   private long nanos;
 
   IndexedLedger(Engine engine, Path folder, int postingsInRun) {
@@ -109,15 +125,51 @@ final class IndexedLedger implements Sequencer.Output<Boolean>, AutoCloseable {
   }
 
   Statements.Page page(Statements.Query query, TxId version, boolean withIndex) {
-    try (Snapshot snapshot = store.snapshotAt(version)) {
-      var call = new Operation.Call(Ledger.STATEMENT, Json.write(query));
-      var result = (withIndex ? indexed : scanning).query(snapshot, snapshot, AUDITOR, call);
-      return Json.read(result.json(), Statements.Page.class);
+    return Json.read(query(Ledger.STATEMENT, query, version, withIndex), Statements.Page.class);
+  }
+
+  Bytes query(String procedure, Object arguments, TxId version, boolean withIndex) {
+    var runs = new RetiredRuns(withIndex ? folder : folder.resolve("none"));
+    try (Snapshot snapshot = store.snapshotAt(version);
+        var retired = new RetiredReader(new Ledger(), snapshot, runs, this, () -> nanos)) {
+      var call = new Operation.Call(procedure, Json.write(arguments));
+      return (withIndex ? indexed : scanning)
+          .query(snapshot, snapshot, AUDITOR, call, (_, _) -> retired)
+          .json();
     }
   }
 
+  /** Has the record leave for the archive, as far as a transaction. */
+  void retireThrough(TxId last) {
+    var horizon = new Horizon(1, 0, 0, 1, last, now.toEpochMilli(), 0, 0, List.of());
+    var retire = new Mutation.Put(Horizon.TABLE.name(), Horizon.KEY, Json.write(horizon));
+    var _ = commit(new Principal("node", Role.NODE), new Operation.ServerWrite(List.of(retire)));
+  }
+
   @Override
-  public void append(TxBatch batch) {}
+  public List<TxBatch> batches(long after, long through) {
+    List<TxBatch> next =
+        log.tailMap(after, false).values().stream().limit(Math.min(50, through - after)).toList();
+    archivedReads += next.size();
+    nanos += archiveDelay.toNanos();
+    return next;
+  }
+
+  /** The retired files of the index stay on this node's disk, where a query finds them too. */
+  @Override
+  public RunSource runAfter(String application, int indexerVersion, long seqno) {
+    return null;
+  }
+
+  @Override
+  public long givenUpBefore(long millis) {
+    return 0;
+  }
+
+  @Override
+  public void append(TxBatch batch) {
+    log.put(batch.lastSeqno(), batch);
+  }
 
   @Override
   public void outcome(Boolean token, Outcome outcome) {

@@ -18,15 +18,14 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Limit;
 import io.tidemark.ledger.Netting;
 import io.tidemark.ledger.Open;
+import io.tidemark.ledger.PaymentLookUp;
 import io.tidemark.ledger.Statements;
 import io.tidemark.ledger.Transfer;
-import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.MemoryEngine;
-import io.tidemark.store.txn.Mutation;
-import io.tidemark.store.txn.Operation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -166,17 +165,70 @@ class IndexedStatementsTest {
     List<Path> files = MoreFiles.listFiles(folder.resolve(Ledger.NAME));
     assertThat(files).hasSizeBetween(1, 35);
 
-    var horizon =
-        new Horizon(1, 0, 0, 1, ledger.store.head(), ledger.now.toEpochMilli(), 0, 0, List.of());
-    var retire = new Mutation.Put(Horizon.TABLE.name(), Horizon.KEY, Json.write(horizon));
-    var _ =
-        ledger.commit(new Principal("node", Role.NODE), new Operation.ServerWrite(List.of(retire)));
+    ledger.retireThrough(ledger.store.head());
     Instant since = ledger.now.plusSeconds(30);
     trade(100);
     ledger.index();
 
     assertThat(MoreFiles.listFiles(folder.resolve(Ledger.NAME))).doesNotContainAnyElementsOf(files);
     assertSame(query("a/EUR0", null, since, since.plusSeconds(30), 100), ledger.store.head());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 300, 100_000})
+  void anyStatementIsTheSameAfterItsRowsHaveRetired(int postingsInRun) {
+    start(postingsInRun, postingsInRun);
+    for (int round = 0; round < 20; round++) {
+      trade(40);
+      ledger.index();
+    }
+    TxId before = ledger.store.head();
+    for (int quarter = 1; quarter <= 4; quarter++) {
+      ledger.retireThrough(new TxId(before.term(), before.seqno() * quarter / 4));
+      ledger.index();
+      for (int i = 0; i < 40; i++) {
+        Statements.Query query = anyQuery();
+        ledger.archiveDelay = Duration.ofMillis(pick(List.of(0, 300, 2000)));
+        var kept = ledger.statement(query, before, () -> false);
+        assertThat(ledger.statement(query, ledger.store.head(), () -> true))
+            .as("%s", query)
+            .isEqualTo(kept);
+        assertSame(query, ledger.store.head());
+      }
+    }
+  }
+
+  @Test
+  void aRetiredStatementOrPaymentReadsFewTransactionsButItsOwn() {
+    start(7, 300);
+    TxId paid =
+        ledger.call(
+            member("a/"), Ledger.TRANSFER, new Transfer("a/EUR0", "c/EUR0", 7, "EUR", null));
+    var _ = ledger.call(OPERATOR, Ledger.CLOSE, new Close("" + cycles++));
+    for (int round = 0; round < 200; round++) {
+      trade(10);
+      ledger.index();
+    }
+    ledger.retireThrough(ledger.store.head());
+    trade(200);
+    ledger.index();
+
+    for (String name : List.of("a/EUR0", "a")) {
+      ledger.archivedReads = 0;
+      assertThat(
+              ledger
+                  .statement(query(name, "1", null, null, 100), ledger.store.head(), () -> true)
+                  .entries())
+          .hasSize(1);
+      assertThat(ledger.pagesOfLastStatement).isOne();
+      assertThat(ledger.archivedReads).isBetween(1L, 200L);
+    }
+    ledger.archivedReads = 0;
+    var found =
+        ledger.query(
+            Ledger.PAYMENT, new PaymentLookUp.Query(paid, null, null), ledger.store.head(), true);
+    assertThat(Json.read(found, PaymentLookUp.Found.class).amount()).isEqualTo(7);
+    assertThat(ledger.archivedReads).isOne();
   }
 
   private void assertSame(Statements.Query query, TxId version) {

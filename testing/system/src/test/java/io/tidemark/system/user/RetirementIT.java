@@ -25,6 +25,7 @@ import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.PaymentLookUp;
 import io.tidemark.ledger.Queries;
 import io.tidemark.ledger.Statements;
 import io.tidemark.ledger.Tables;
@@ -128,8 +129,14 @@ class RetirementIT {
       assertThat(lines.getLast().get("balance").asLong()).isEqualTo(1_000_000 + 6L + ids.size());
 
       var unbounded = Map.of("account", "north/a");
-      assertThatThrownBy(() -> north.query(Ledger.STATEMENT, unbounded, View.LINEARIZABLE))
-          .hasMessageContaining("Give a later since or cycle");
+      assertThatThrownBy(() -> north.write(call(Ledger.STATEMENT, unbounded)))
+          .hasMessageContaining("only in the archive");
+      assertThat(
+              north
+                  .query(Ledger.PAYMENT, Map.of("txid", firstId), View.LINEARIZABLE)
+                  .result(PaymentLookUp.Found.class)
+                  .amount())
+          .isEqualTo(7);
       assertThat(
               north
                   .query(Ledger.STATEMENT, unbounded, View.at(closed))

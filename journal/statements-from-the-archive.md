@@ -1,0 +1,38 @@
+# Statements from the archive
+
+**Decided:** a query reads retired rows itself. The index's files retire to the archive with their rows, and one transaction is fetched without the rest of its chunk.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+## The problem
+
+`ledger.statement` and `ledger.payment` said `TOO_OLD` for retired rows. Only the command line could make such a statement, and it read all the log from the span's start to the oldest row on the nodes. At 40,000 a second that is about 1 TB for each day.
+
+## Options
+
+Only the chosen ones were built.
+
+| The index | Verdict |
+| --- | --- |
+| Keep it on the nodes | 70 GB a day, so the disk is not flat |
+| Have the writer build one for each period | It indexes every payment a second time, and a month is 720 files |
+| Cut every node's files at the same places | Merges could not cross a period, and a node that lacks a jar still has none |
+| **Store the writer's own files as they retire** | Nothing is computed twice. Files of different nodes overlap, which a statement bridges by reading on to the next mark |
+
+| The rows | Verdict |
+| --- | --- |
+| Fetch the chunk | 8 MiB for each entry |
+| Store the record a second time, by owner | It doubles the archive |
+| **List offsets in the chunk's announcement, and fetch one segment of 64 KiB** | The encryption authenticates each segment with its place, and the chunks stay as 0.2.0 reads them |
+
+A snapshot that hides the archive behind `scan` would have needed no new interface. But a statement scans 361 owners, and each scan of a quiet one would read the log to its end.
+
+## Keeping it right
+
+A statement is the same with any part of the index, or none. `IndexedStatementsTest` compares random statements before and after their rows retire, and ends their pages at random. So a file that is missing, damaged, of another indexer or of another history costs only time.
+
+This replaced the command line's own pass over the archive, with `Statements.Archived` and the query `ledger.edges`.
+
+## What is left
+
+The closing balance is still counted back from the present, so a statement looks into every later file of the index, one after another. By reasoning that is about 130 files for a month at 40,000 a second, and ten small reads in each. A bucket's round trips would make that half a minute, in pages of a second. Balances that are stored with each file would end that.
