@@ -53,6 +53,7 @@ public final class ProposalCodec {
             .setSerial(message.serial())
             .setCredit(message.credit())
             .setBusyPercent(message.busyPercent())
+            .setSpacingNanos(message.spacingNanos())
             .setCommittedSeqno(message.committedSeqno())
             .setCommittedHash(committedHash);
     message.answers().forEach(answer -> encoded.addAnswers(encode(answer)));
@@ -68,6 +69,7 @@ public final class ProposalCodec {
         message.getSerial(),
         message.getCredit(),
         message.getBusyPercent(),
+        message.getSpacingNanos(),
         message.getCommittedSeqno(),
         answers);
   }

@@ -94,7 +94,7 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
   /** Ends a step: seals an entry, and answers as if that were committed. */
   void endStep() {
     sequencer.flush(0);
-    Sequenced news = proposer.news(1, 0, store.head().seqno(), 0);
+    Sequenced news = proposer.news(1, 0, 0, store.head().seqno(), 0);
     if (news != null) {
       var _ = ProposalCodec.encode(news, 1).toByteArray();
     }

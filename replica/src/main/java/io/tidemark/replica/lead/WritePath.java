@@ -388,12 +388,13 @@ public final class WritePath {
       stages.onCommitted(committedSeqno, nowNanos);
       held.release(closed ? 0 : consensus.confirmedRead(), committedSeqno);
       long credit = credit();
+      long spacing = spacingNanos();
       for (ProposalDeduplicator proposer : proposers.values()) {
         if (closed) {
           proposer.close();
         }
         Sequenced news;
-        while ((news = proposer.news(credit, busyPercent, committedSeqno, nowNanos)) != null) {
+        while ((news = proposer.news(credit, busyPercent, spacing, committedSeqno, nowNanos)) != null) {
           held.send(proposer.node(), news);
         }
       }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param serial rises with each message, so that the newest credit is the one that counts
  * @param credit how many bytes of writes the proposer may have unanswered
  * @param busyPercent for how much of the last few milliseconds the leader's core thread was at work
+ * @param spacingNanos how far apart its entries are under load. Closer proposals would gain nothing
  * @param committedSeqno the watermark in this term's log. It says nothing of another term's log
  */
 public record Sequenced(
@@ -18,6 +19,7 @@ public record Sequenced(
     long serial,
     long credit,
     int busyPercent,
+    long spacingNanos,
     long committedSeqno,
     List<Answer> answers) {
 
@@ -49,6 +51,6 @@ public record Sequenced(
   }
 
   public Sequenced withAnswers(List<Answer> others) {
-    return new Sequenced(term, boot, serial, credit, busyPercent, committedSeqno, others);
+    return new Sequenced(term, boot, serial, credit, busyPercent, spacingNanos, committedSeqno, others);
   }
 }

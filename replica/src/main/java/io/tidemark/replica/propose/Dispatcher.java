@@ -78,6 +78,10 @@ final class Dispatcher {
     boolean rests = othersWait && !runner.spare && inflight.isStreaming();
     inflight.sendOpen();
     if (rests) {
+      // The runs since the last rest count toward the spacing.
+      long spacing = contact.spacingNanos();
+      runner.restEndNanos =
+          Math.max(runner.restEndNanos + spacing, contact.nowNanos() + Proposer.SPACING_NANOS);
       return Runner.Step.REST;
     }
     awake--;

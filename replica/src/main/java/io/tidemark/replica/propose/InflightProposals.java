@@ -40,8 +40,8 @@ final class InflightProposals {
   /** The first write of one proposal in this many is timed for the metrics. */
   private static final int PROPOSALS_PER_SAMPLE = 8;
 
-  /** Writes are taken to stream if a batch is ready this soon after the last one's spacing. */
-  private static final long STREAMING_NANOS = 2 * Proposer.SPACING_NANOS;
+  /** Writes are taken to stream if a batch is ready within this many spacings of being due. */
+  private static final int STREAMING_SPACINGS = 2;
 
   /**
    * How much may stand in queues on the way to the leader, where its credit does not see it and
@@ -194,7 +194,7 @@ final class InflightProposals {
   boolean isStreaming() {
     return !open.isEmpty()
         && writeQueue.underWay() > open.size()
-        && contact.nowNanos() < spacedUntilNanos + STREAMING_NANOS;
+        && contact.nowNanos() < spacedUntilNanos + STREAMING_SPACINGS * contact.spacingNanos();
   }
 
   Execution.Mode modeFor(Submission write) {
@@ -230,7 +230,7 @@ final class InflightProposals {
 
   /** Does not let finished runs wait longer than the spacing for those that follow them. */
   void sendOpenIfDue() {
-    if (contact.nowNanos() >= Math.max(spacedUntilNanos, openedNanos + Proposer.SPACING_NANOS)) {
+    if (contact.nowNanos() >= Math.max(spacedUntilNanos, openedNanos + contact.spacingNanos())) {
       sendOpen();
     }
   }
@@ -240,7 +240,7 @@ final class InflightProposals {
     if (open.isEmpty()) {
       return;
     }
-    spacedUntilNanos = contact.nowNanos() + Proposer.SPACING_NANOS;
+    spacedUntilNanos = contact.nowNanos() + contact.spacingNanos();
     var offer = new Offer();
     sent.put(offer.number, offer);
     if (offer.number % PROPOSALS_PER_SAMPLE == 1) {

@@ -14,6 +14,9 @@ final class LeaderContact {
   /** A run on a state further behind the leader's could be too old to validate, so none starts. */
   private static final long LAG_VERSIONS = 40_000;
 
+  /** Less than the time after which a resting executor is taken to need help. */
+  private static final long MOST_SPACING_NANOS = 1_500_000;
+
   private static final long NEVER = Long.MAX_VALUE / 2;
 
   private ReplicaStatus replicaStatus;
@@ -21,6 +24,7 @@ final class LeaderContact {
   private long term;
   private @Nullable String leader;
   private long serial;
+  private long spacingNanos = Proposer.SPACING_NANOS;
   private boolean lacksRoom;
 
   /** The highest watermark that a leader has sent, with that leader's term. */
@@ -113,6 +117,11 @@ final class LeaderContact {
     return term;
   }
 
+  /** How far apart a stream's proposals are to leave: as far as the leader's entries. */
+  long spacingNanos() {
+    return spacingNanos;
+  }
+
   TxId heard() {
     return heard;
   }
@@ -137,6 +146,7 @@ final class LeaderContact {
       return false;
     }
     serial = message.serial();
+    spacingNanos = Math.clamp(message.spacingNanos(), Proposer.SPACING_NANOS, MOST_SPACING_NANOS);
     heardNanos = nowNanos;
     stopWaiting();
     return true;

@@ -30,7 +30,7 @@ public final class Runner {
   public enum Step {
     /** Call {@link #run}. */
     RUN,
-    /** Sleep for {@link Proposer#SPACING_NANOS}, so that arriving writes share a proposal. */
+    /** Sleep for {@link #restNanos}, so that arriving writes share a proposal. */
     REST,
     /** Nothing, until the host is asked to start an executor. */
     STOP
@@ -82,6 +82,9 @@ public final class Runner {
 
   long term;
 
+  /** When the latest rest was to end. */
+  long restEndNanos = Long.MIN_VALUE;
+
   /** Whether the run is past its time limit. */
   boolean overdue;
 
@@ -122,6 +125,11 @@ public final class Runner {
       closeSnapshot();
     }
     return step;
+  }
+
+  /** How much is left of the rest that {@link #next} has asked for. */
+  public long restNanos() {
+    return Math.max(0, restEndNanos - clock.getAsLong());
   }
 
   /** What {@link #run} will run. */

@@ -40,7 +40,7 @@ class ProposalDeduplicatorTest {
   private List<Sequenced.Answer> send(long nowNanos) {
     List<Sequenced.Answer> outcomes = new ArrayList<>();
     Sequenced message;
-    while ((message = deduplicator.news(0, 0, 0, nowNanos)) != null) {
+    while ((message = deduplicator.news(0, 0, 0, 0, nowNanos)) != null) {
       message.answers().stream().filter(Sequenced.Decided.class::isInstance).forEach(outcomes::add);
       if (message.answers().stream().anyMatch(LargeAnswers::isLarge)) {
         lastLargeSerial = message.serial();
@@ -125,11 +125,11 @@ class ProposalDeduplicatorTest {
     var refused =
         new Sequenced.Decided(1, 0, new Outcome.Refused(TidemarkException.forbidden("no")));
     deduplicator.admit(proposal(1, 1)).add(refused);
-    assertThat(deduplicator.news(0, 0, 0, 0).answers()).containsExactly(refused);
+    assertThat(deduplicator.news(0, 0, 0, 0, 0).answers()).containsExactly(refused);
 
     assertThat(deduplicator.admit(proposal(1, 1))).isNull();
 
-    assertThat(deduplicator.news(0, 0, 0, 0).answers()).containsExactly(refused);
+    assertThat(deduplicator.news(0, 0, 0, 0, 0).answers()).containsExactly(refused);
   }
 
   @Test

@@ -88,7 +88,7 @@ class InflightProposalsTest {
         IntStream.range(0, last.count())
             .<Sequenced.Answer>mapToObj(i -> new Sequenced.Decided(last.number(), i, outcome))
             .toList();
-    inflight.take(new Sequenced(1, 7, last.number(), 1 << 20, 0, 1, answers));
+    inflight.take(new Sequenced(1, 7, last.number(), 1 << 20, 0, 0, 1, answers));
   }
 
   @Test

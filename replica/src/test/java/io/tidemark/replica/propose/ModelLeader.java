@@ -145,7 +145,7 @@ final class ModelLeader {
     // The core thread is 35% busy without reruns, and 85% when they never pause.
     load += ((double) ran / RERUNS_PER_MILLI - load) / 20;
     int busyPercent = (int) (35 + 50 * load);
-    var message = new Sequenced(1, 7, nowMillis, 9 << 20, busyPercent, committedSeqno, answers);
+    var message = new Sequenced(1, 7, nowMillis, 9 << 20, busyPercent, 0, committedSeqno, answers);
     toFollower.add(new Timed<>(nowMillis + oneWayMillis, message));
   }
 

@@ -177,7 +177,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
     while ((step = runner.next()) != Runner.Step.STOP && !executors.isClosed()) {
       var _ = Thread.interrupted(); // Meant for the last run.
       if (step == Runner.Step.REST) {
-        LockSupport.parkNanos(Proposer.SPACING_NANOS);
+        LockSupport.parkNanos(runner.restNanos());
       } else {
         run(runner);
       }

@@ -65,7 +65,7 @@ final class Proposing implements Proposer.Host {
     if (step == Runner.Step.STOP) {
       firstIsAwake &= spare;
     } else if (step == Runner.Step.REST) {
-      node.later(Proposer.SPACING_NANOS + moment(), () -> work(runner, spare));
+      node.later(runner.restNanos() + moment(), () -> work(runner, spare));
     } else if (!Bank.blocks(runner.request())) {
       node.later(
           moment() + node.machine().runNanos(),

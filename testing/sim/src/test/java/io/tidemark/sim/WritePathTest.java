@@ -106,7 +106,7 @@ class WritePathTest {
         .running()
         .service()
         .proposer()
-        .receive(new Sequenced(s.term(), 7, 1, 1, 0, 1, List.of(passed)));
+        .receive(new Sequenced(s.term(), 7, 1, 1, 0, 0, 1, List.of(passed)));
 
     assertThat(first.id()).isNull();
   }
