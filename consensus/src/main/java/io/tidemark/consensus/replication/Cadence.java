@@ -31,7 +31,7 @@ final class Cadence {
   private static final int ENTRIES_PER_COMMIT = 8;
 
   /** The spacing is this much shorter than the time that an entry spends in queues anyway. */
-  private static final int QUEUEING_PER_SPACING = 4;
+  private static final int QUEUEING_PER_SPACING = 8;
 
   /** A mean moves by this fraction of its distance from each sample. */
   private static final int SMOOTHING = 8;

@@ -100,7 +100,8 @@ final class ProposalDeduplicator {
    * The next message, if one is due. Packets limit a leader, so answers that nobody waits for go
    * with the next watermark.
    */
-  @Nullable Sequenced news(long credit, int busyPercent, long spacingNanos, long committedSeqno, long nowNanos) {
+  @Nullable Sequenced news(
+      long credit, int busyPercent, long spacingNanos, long committedSeqno, long nowNanos) {
     forgetIfGone(nowNanos);
     newsSinceNanos = withNews.isEmpty() ? Long.MAX_VALUE : Math.min(newsSinceNanos, nowNanos);
     boolean committedMore = toldSeqno < awaitedSeqno && toldSeqno < committedSeqno;
@@ -123,7 +124,8 @@ final class ProposalDeduplicator {
     newsSinceNanos = Long.MAX_VALUE;
     toldCredit = credit;
     toldSeqno = committedSeqno;
-    return new Sequenced(term, boot, serial, credit, busyPercent, spacingNanos, committedSeqno, answers);
+    return new Sequenced(
+        term, boot, serial, credit, busyPercent, spacingNanos, committedSeqno, answers);
   }
 
   /** A process that has ended never says that it is done. Its late copies are still dropped. */

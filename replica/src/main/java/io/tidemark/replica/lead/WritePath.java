@@ -394,7 +394,8 @@ public final class WritePath {
           proposer.close();
         }
         Sequenced news;
-        while ((news = proposer.news(credit, busyPercent, spacing, committedSeqno, nowNanos)) != null) {
+        while ((news = proposer.news(credit, busyPercent, spacing, committedSeqno, nowNanos))
+            != null) {
           held.send(proposer.node(), news);
         }
       }

@@ -51,6 +51,7 @@ public record Sequenced(
   }
 
   public Sequenced withAnswers(List<Answer> others) {
-    return new Sequenced(term, boot, serial, credit, busyPercent, spacingNanos, committedSeqno, others);
+    return new Sequenced(
+        term, boot, serial, credit, busyPercent, spacingNanos, committedSeqno, others);
   }
 }

@@ -45,8 +45,9 @@ import java.util.function.LongSupplier;
  */
 public final class Proposer implements WriteFlow {
   /**
-   * While writes stream in, proposals that are not full leave at least this far apart, so that one wake-up
-   * and one message serve several writes. A busy leader asks for more. A write that finds the path idle waits for nothing.
+   * While writes stream in, proposals that are not full leave at least this far apart, so that one
+   * wake-up and one message serve several writes. A busy leader asks for more. A write that finds
+   * the path idle waits for nothing.
    */
   public static final long SPACING_NANOS = 250_000;
 
