@@ -20,12 +20,13 @@ import io.tidemark.wire.v1.WriteRequest;
 import java.util.List;
 
 /** Turns a write on the wire into the store's request, which the store authorises and checks. */
-final class WriteRequests {
+public final class WriteRequests {
   private static final Decline OUT_OF_BOUNDS = new Decline("out_of_bounds");
 
   private WriteRequests() {}
 
-  static Request parse(Principal caller, WriteRequest write) {
+  /** Throws if the write is malformed. */
+  public static Request parse(Principal caller, WriteRequest write) {
     Limits.require("a request ID's size", write.getRequestId().size(), Limits.REQUEST_ID_BYTES);
     if (write.getWait() == Wait.UNRECOGNIZED || write.getFirstAttemptMs() < 0) {
       throw TidemarkException.badRequest("wait or first_attempt_ms is out of range");

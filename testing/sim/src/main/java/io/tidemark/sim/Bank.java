@@ -16,6 +16,7 @@ import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.log.LogEntry;
+import io.tidemark.replica.answer.WriteRequests;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
@@ -23,6 +24,8 @@ import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.WriteRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -109,7 +112,8 @@ final class Bank implements Application {
 
     Request request() {
       if (booking != null) {
-        return new Request(caller(), name(), 0, booking.operation());
+        var write = WriteRequest.newBuilder().setRequestId(Wire.bytes(name()));
+        return WriteRequests.parse(caller(), write.setCommit(booking.commit()).build());
       }
       var call =
           new Operation.Call(kind == Kind.BLOCKS ? BLOCK : "sim.move", Json.write(arguments()));

@@ -8,6 +8,7 @@ import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.replica.founding.FoundingOrder;
+import io.tidemark.store.app.Library;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,6 +64,7 @@ final class Cluster {
   private Files files = Files.EITHER;
   private final Map<String, Machine> byName = new HashMap<>();
   private @Nullable FoundingOrder order;
+  private @Nullable Library jars;
   private final List<Consumer<Node>> startListeners = new ArrayList<>();
   private Tap tap = (_, _, _) -> true;
 
@@ -82,6 +84,15 @@ final class Cluster {
     machines = Stream.concat(machines.stream(), Stream.of(machine)).toList();
     byName.put(id.name(), machine);
     history.enrol(machine);
+    if (jars != null) {
+      machine.install(jars);
+    }
+  }
+
+  /** Gives these versions of applications to every machine, also to those that are added later. */
+  void install(Library installed) {
+    jars = installed;
+    machines.forEach(machine -> machine.install(installed));
   }
 
   /** Sets a machine up for each member whose place has been Committed, and starts it soon. */
@@ -110,13 +121,13 @@ final class Cluster {
         : now;
   }
 
-  /** It names the disks that the founders have when the first of them starts. */
+  /** It names the disks that the founders have when the first starts, and travels as text. */
   FoundingOrder foundingOrder() {
     if (order == null) {
       var disks = new TreeMap<String, String>();
       machines.forEach(machine -> disks.put(machine.name(), machine.folder().label().id()));
       int protocol = machines.stream().mapToInt(Machine::protocol).min().orElseThrow();
-      order = new FoundingOrder(ID, protocol, disks, null);
+      order = FoundingOrder.parse(new FoundingOrder(ID, protocol, disks, null).text());
     }
     return order;
   }

@@ -52,6 +52,10 @@ final class History {
       return requireNonNull(parent);
     }
 
+    LogEntry entry() {
+      return requireNonNull(entry);
+    }
+
     Bank.@Nullable Move move() {
       return move;
     }
@@ -177,6 +181,10 @@ final class History {
   /** The highest watermark that any node has published. */
   TxId watermark() {
     return committed.getLast().id;
+  }
+
+  Version committedAt(long seqno) {
+    return committed.get((int) seqno);
   }
 
   /** The status that an ID had when the {@link #watermark} stood at {@code watermark}. */

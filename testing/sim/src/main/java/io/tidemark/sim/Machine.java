@@ -50,6 +50,7 @@ final class Machine {
   private Duration wallClockError = Duration.ZERO;
   private Folder folder;
   private Folder backup;
+  private StartFiles startFiles = StartFiles.UNREMARKABLE;
   private final Set<String> revoked = new HashSet<>();
   private Set<NodeId> unlistedCallers = Set.of();
   private @Nullable WitnessState witness;
@@ -102,6 +103,19 @@ final class Machine {
 
   void setLogbook(Logbook other) {
     logbook = other;
+  }
+
+  /** Stops the process, and removes what would tell the next one of a loss in the data folder. */
+  void loseLogbook() {
+    loseData("loses its logbook");
+  }
+
+  StartFiles startFiles() {
+    return startFiles;
+  }
+
+  void setStartFiles(StartFiles files) {
+    startFiles = files;
   }
 
   /** Does to the data folder alone what would otherwise befall the whole machine. */

@@ -155,7 +155,8 @@ final class Network {
   }
 
   void send(Machine from, Machine to, ReadIndex message) {
-    carry(link(from, to), 0, () -> to.deliver(replica -> replica.receive(from.name(), message)));
+    ReadIndex sent = ReadIndex.decode(message.encode());
+    carry(link(from, to), 0, () -> to.deliver(replica -> replica.receive(from.name(), sent)));
   }
 
   void send(Machine from, Machine to, Proposal message) {

@@ -143,6 +143,10 @@ final class Node implements Core {
     return replica;
   }
 
+  LedgerClock ledgerClock() {
+    return ledgerClock;
+  }
+
   NodeReads reads() {
     return reads;
   }

@@ -114,7 +114,7 @@ final class Progress {
     return clients.attempts().stream().allMatch(Attempt::over);
   }
 
-  private void requireCommit(BooleanSupplier excused) {
+  void requireCommit(BooleanSupplier excused) {
     var attempts = new ArrayList<Attempt>();
     require(
         () -> {

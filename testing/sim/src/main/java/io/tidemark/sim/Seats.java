@@ -10,11 +10,14 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.store.txn.Mutation;
-import io.tidemark.store.txn.Operation;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Add;
+import io.tidemark.wire.v1.Commit;
+import io.tidemark.wire.v1.Mutation;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +35,7 @@ record Seats(Map<Bytes, Row> taken, long stock) {
   private static final Table SEATS = Table.of("seats", Table.Layout.LARGE);
   private static final Table STOCK = Table.of("stock", Table.Layout.LARGE);
   private static final Bytes STOCK_KEY = Bytes.utf8("north/stock");
-  private static final Bound IN_STOCK = new Bound(-2, 2, new Decline("out-of-stock"), null);
+  private static final Bound IN_STOCK = new Bound(-2, 2, new Decline("out_of_bounds"), null);
 
   /** What a client read before it wrote, and so what must be unchanged. */
   enum Basis {
@@ -63,24 +66,32 @@ record Seats(Map<Bytes, Row> taken, long stock) {
       return Bytes.utf8("north/" + seat);
     }
 
-    Operation.Commit operation() {
+    /** The transaction as a client sends it. */
+    Commit commit() {
       List<Bytes> read =
           switch (basis) {
             case NOTHING -> List.of();
             case ONE_SEAT -> List.of(frees);
             case ALL_SEATS -> List.copyOf(seen.taken.keySet());
           };
-      return new Operation.Commit(
-          read.stream()
-              .map(key -> new Operation.Read(SEATS.name(), key, seen.version(key)))
-              .toList(),
-          basis == Basis.ALL_SEATS
-              ? List.of(new Operation.Range(SEATS.name(), KeyRange.prefix(Bytes.utf8("north/"))))
-              : List.of(),
-          List.of(
-              new Mutation.Delete(SEATS.name(), frees),
-              new Mutation.Put(SEATS.name(), takes, VALUE),
-              new Mutation.Add(STOCK.name(), STOCK_KEY, restock, IN_STOCK)));
+      Commit.Builder commit = Commit.newBuilder();
+      for (Bytes key : read) {
+        var asRead = commit.addReadsBuilder().setTable(SEATS.name()).setKey(Wire.bytes(key));
+        Optional.ofNullable(seen.version(key)).map(Wire::version).ifPresent(asRead::setVersion);
+      }
+      if (basis == Basis.ALL_SEATS) {
+        commit.addRanges(Wire.range(SEATS.name(), KeyRange.prefix(Bytes.utf8("north/"))));
+      }
+      var add = Add.newBuilder().setDelta(restock).setMin(IN_STOCK.min()).setMax(IN_STOCK.max());
+      return commit
+          .addMutations(mutationOf(SEATS, frees).setDelete(true))
+          .addMutations(mutationOf(SEATS, takes).setPut(Wire.bytes(VALUE)))
+          .addMutations(mutationOf(STOCK, STOCK_KEY).setAdd(add))
+          .build();
+    }
+
+    private static Mutation.Builder mutationOf(Table table, Bytes key) {
+      return Mutation.newBuilder().setTable(table.name()).setKey(Wire.bytes(key));
     }
   }
 

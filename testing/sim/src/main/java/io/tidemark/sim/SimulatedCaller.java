@@ -3,10 +3,10 @@ package io.tidemark.sim;
 import io.tidemark.api.Principal;
 import io.tidemark.replica.answer.CertifiedCaller;
 
-/** A caller whose certificate is never revoked. */
-record SimulatedCaller(Principal principal) implements CertifiedCaller {
-  @Override
-  public String serial() {
-    return "01";
+/** The holder of a certificate. */
+record SimulatedCaller(Principal principal, String serial) implements CertifiedCaller {
+  /** One whose certificate is never revoked. */
+  SimulatedCaller(Principal principal) {
+    this(principal, "01");
   }
 }

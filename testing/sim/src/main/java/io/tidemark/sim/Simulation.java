@@ -14,7 +14,11 @@ final class Simulation {
     /** See {@link Disasters}. */
     DISASTERS("--disasters "),
     /** See {@link ArchiveFaults}. */
-    ARCHIVE("--archive ");
+    ARCHIVE("--archive "),
+    /** See {@link Readers}. */
+    READERS("--readers "),
+    /** See {@link StartFaults}. */
+    STARTS("--starts ");
 
     private final String option;
 
@@ -53,6 +57,8 @@ final class Simulation {
         case USUAL -> run(world, seed % 2 == 1);
         case DISASTERS -> new Disasters(world).run();
         case ARCHIVE -> new ArchiveFaults(world).run();
+        case READERS -> new Readers(new Cluster(world, Profile.random(world))).run();
+        case STARTS -> new StartFaults(world).run();
       }
     } catch (Violation broken) {
       violation = broken;

@@ -36,6 +36,17 @@ public final class Simulator implements Callable<Integer> {
           "Give the cluster an archive, then mislead it, repair from it and take it over.")
   private boolean archive;
 
+  @Option(
+      names = "--readers",
+      description =
+          "Follow feeds and read while grants, revocations and upgrades change the rights.")
+  private boolean readers;
+
+  @Option(
+      names = "--starts",
+      description = "Start single machines on wrong folders, files and orders.")
+  private boolean starts;
+
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   private boolean trace;
 
@@ -82,9 +93,16 @@ public final class Simulator implements Callable<Integer> {
   }
 
   private Simulation.Kind kind() {
-    return disasters
-        ? Simulation.Kind.DISASTERS
-        : archive ? Simulation.Kind.ARCHIVE : Simulation.Kind.USUAL;
+    if (disasters) {
+      return Simulation.Kind.DISASTERS;
+    }
+    if (archive) {
+      return Simulation.Kind.ARCHIVE;
+    }
+    if (readers) {
+      return Simulation.Kind.READERS;
+    }
+    return starts ? Simulation.Kind.STARTS : Simulation.Kind.USUAL;
   }
 
   private void work(AtomicLong next) {

@@ -21,6 +21,7 @@ import io.tidemark.replica.start.DiskEvidence.StateFacts;
 import io.tidemark.replica.start.Start;
 import io.tidemark.replica.start.StartDecision;
 import io.tidemark.replica.start.StartDecision.Refuse;
+import io.tidemark.replica.start.StateRepair;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.MemoryEngine;
@@ -64,7 +65,10 @@ final class Storage {
     world.after(world.millis(20, 300), () -> node.now(this::drain));
   }
 
-  /** A real node waits for space if it must write, and sets data aside that it cannot use. */
+  /**
+   * A real node waits for space if it must write, and sets data aside that it cannot use. If it
+   * exits for its configuration, an operator corrects that.
+   */
   private Opened open() {
     try {
       Opened opened = decide(true);
@@ -73,12 +77,19 @@ final class Storage {
         // An empty engine is refused only if the log is trimmed, so a peer's copy is the remedy.
         opened = decide(false);
         world.tally().count("start without a state");
+        if (StateRepair.choose(opened.files().log(), true) == StateRepair.GIVE_UP_DATA) {
+          setAside(refusal);
+          return open();
+        }
       }
       cluster.note(machine, opened.decision().describe());
       if (!(opened.decision() instanceof Refuse refusal)) {
         return opened;
       }
-      setAside(refusal);
+      machine.setStartFiles(StartFiles.UNREMARKABLE);
+      if (refusal.fault() != StartDecision.Fault.CONFIGURATION) {
+        setAside(refusal);
+      }
     } catch (DiskFullException full) {
       machine.fillDisk(false);
     } catch (DamagedLogException unusable) {
@@ -91,6 +102,7 @@ final class Storage {
 
   private Opened decide(boolean withState) {
     Machine.Folder folder = machine.folder();
+    StartFiles found = machine.startFiles();
     TxId position = withState ? engine().position() : TxId.ZERO;
     var log =
         SegmentedLog.open(folder.disk(), cluster.profile().log(), world.random(), position.seqno());
@@ -106,11 +118,17 @@ final class Storage {
         Start.on(
             log,
             withState
-                ? new StateFacts(position, Optional.empty(), Optional.of(folder.checkpoint()))
+                ? new StateFacts(position, found.flushed(), Optional.of(folder.checkpoint()))
                 : null,
-            new FolderFacts(true, machine.folderIsCopy(), new Stored.Present<>(List.of()), founder),
-            new MachineFacts(List.of(), 0, machine.witness(), machine.logbook().held()),
-            _ -> {}),
+            new FolderFacts(
+                found.identityIsSound(), machine.folderIsCopy(), found.recorded(), founder),
+            new MachineFacts(
+                found.configured(),
+                found.incarnation(),
+                machine.witness(),
+                machine.logbook().held()),
+            members ->
+                machine.setStartFiles(found.withMembers(new Stored.Present<>(members), members))),
         withState);
   }
 
@@ -126,6 +144,11 @@ final class Storage {
 
   boolean hasState() {
     return hasState;
+  }
+
+  /** Whether no checkpoint is being fetched or installed. */
+  boolean isAtRest() {
+    return !fetching;
   }
 
   boolean canReadLog() {

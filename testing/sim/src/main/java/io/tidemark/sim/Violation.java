@@ -33,6 +33,12 @@ final class Violation extends RuntimeException {
     OWN_WRITES,
     /** A member is shown data only if it may read that at the watermark, and in newer data. */
     RIGHTS,
+    /** A feed gives exactly the Committed rows that its reader may see, once and in order. */
+    FEED,
+    /** A sweep calls its procedure only for a Committed row whose time has come. */
+    SWEPT_WHEN_DUE,
+    /** A start trusts no disk that has lost something, and gives up nothing that it could keep. */
+    SOUND_START,
     /** 7: results are those of running the transactions one by one in ID order. */
     SERIALIZABLE,
     /** 7: a term has one leader, and an ID names one transaction. */

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Wall clocks that can be wrong, and each node's threads that exchange them and seal periods. */
 final class Clocks {
@@ -89,10 +90,12 @@ final class Clocks {
             world.millis(1, 50),
             () -> {
               long millis = theirs.ownMillis();
+              OptionalLong settled = theirs.settledMillis();
               node.later(
                   world.millis(1, 50),
                   () -> {
                     clock.hear(peer.machine().name(), millis, stamp);
+                    settled.ifPresent(time -> clock.inherit(time, stamp));
                     clock.update(name, voters);
                   });
             });

@@ -20,7 +20,7 @@ class SimulationTest {
             "runs with 7 voters",
             "declined: overdrawn",
             "declined: above-ceiling",
-            "declined: out-of-stock",
+            "declined: out_of_bounds",
             "client transaction that read NOTHING",
             "client transaction that read ONE_SEAT",
             "client transaction that read ALL_SEATS",
@@ -76,6 +76,40 @@ class SimulationTest {
             "state rebuilt from the archive",
             "revocations confirmed",
             "archive taken over");
+  }
+
+  @Test
+  void aFixedSetOfReadersGetsWhatItMaySeeInEveryWay() {
+    assertThat(tallyOfPassing(150, Simulation.Kind.READERS).counts())
+        .containsKeys(
+            "feed item from the tail",
+            "feed item from the log",
+            "feed item withheld",
+            "feed broken off within a page",
+            "feed ended as FORBIDDEN",
+            "feed ended as TOO_OLD",
+            "feeds left a cut-off node",
+            "letter read from memory",
+            "letters read by GET",
+            "letters read by SCAN",
+            "letters read by INDEX",
+            "letters read by QUERY",
+            "letters refused as FORBIDDEN",
+            "letter swept",
+            "tick committed");
+  }
+
+  @Test
+  void aFixedSetOfStartsIsSoundAndMeetsEveryAccident() {
+    assertThat(tallyOfPassing(100, Simulation.Kind.STARTS).counts())
+        .containsKeys(
+            "start with other members",
+            "start as a successor that was never restored",
+            "start on a foreign folder",
+            "start without the newest segments",
+            "start without the oldest segments and the state",
+            "start after a passing read error",
+            "start with a stray founding order");
   }
 
   private static Tally tallyOfPassing(int seeds, Simulation.Kind kind) {
