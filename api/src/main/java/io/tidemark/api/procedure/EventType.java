@@ -28,6 +28,9 @@ public record EventType(
   /** Says whom a write concerns. */
   @FunctionalInterface
   public interface Audience {
+    /** The row's own key. A node that is given this need not look at the value. */
+    Audience OF_KEY = RowChange::key;
+
     /** The key that the rule is asked about, or null if the write makes no event. */
     @Nullable Bytes keyOf(RowChange change);
   }
@@ -40,7 +43,7 @@ public record EventType(
 
   /** An event for each write, shown to those who may read the row. */
   public static EventType of(String name, Table table, Function<RowChange, Object> fields) {
-    return new EventType(name, table, fields, table.readRule(), RowChange::key);
+    return new EventType(name, table, fields, table.readRule(), Audience.OF_KEY);
   }
 
   /** The same events for other readers, such as a hold's payee, whom its row's key lacks. */

@@ -38,6 +38,9 @@ public final class Feed<P extends Message> {
   /** A page of this size may count against its caller's share, which is charged in 32 KiB units. */
   private static final int LARGE_PAGE_BYTES = 16 << 10;
 
+  /** From this size, the next page does not wait until the feed is woken anyway. */
+  private static final int HUGE_PAGE_BYTES = 256 << 10;
+
   /** A feed checks its caller and the catalog when it wakes, so a change of either wakes it. */
   private static final Set<String> ALWAYS_WATCHED =
       Set.of(Revocations.TABLE, Deployment.TABLE.name());
@@ -150,7 +153,9 @@ public final class Feed<P extends Message> {
       pageDue = page.get().getSerializedSize() >= LARGE_PAGE_BYTES;
     }
 
-    if (pageDue || (behind && moved && found.origin() == FeedLog.Origin.OWN_READ)) {
+    boolean holdsMuch =
+        pageDue && (page.orElseThrow().getSerializedSize() >= HUGE_PAGE_BYTES || !host.hasRoom());
+    if (holdsMuch || (behind && moved && found.origin() == FeedLog.Origin.OWN_READ)) {
       resume = completedFuture(through);
     } else if (obstacle != null || found.origin() == FeedLog.Origin.PAUSED) {
       resume = host.after(RETRY).thenApply(_ -> through);

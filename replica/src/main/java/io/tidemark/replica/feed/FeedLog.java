@@ -89,8 +89,7 @@ final class FeedLog {
   private Found fromArchive(FeedPosition after, Selection selection) {
     LogReader withArchive = host.logWithArchive();
     try {
-      return ownRead(
-          status -> DecodedSpan.read(withArchive, after.passedSeqno(), status, selection));
+      return ownRead(status -> tail.readFrom(withArchive, after, selection, status));
     } catch (TrimmedException _) {
       TxId oldest = withArchive.base();
       throw TidemarkException.about(

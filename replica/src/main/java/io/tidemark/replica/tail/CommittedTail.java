@@ -32,6 +32,9 @@ public final class CommittedTail {
 
   private static final long MOST_BYTES = 2L * MOST_SPANS * DecodedSpan.BYTES;
 
+  /** After this many owners their numbering begins again, and readers ask their rules afresh. */
+  private static final int MOST_OWNERS = 10_000;
+
   private record Waiter(
       FeedPosition position,
       Selection selection,
@@ -53,6 +56,7 @@ public final class CommittedTail {
   private Selection decoded = Selection.NOTHING;
 
   private long heartbeatAtNanos;
+  private OwnerNumbers owners = new OwnerNumbers();
 
   public CommittedTail(LogReader log, CommitQueue commits, long nowNanos) {
     this.commits = commits;
@@ -91,12 +95,18 @@ public final class CommittedTail {
       FeedPosition position, Selection wanted, ReplicaStatus status) {
     DecodedSpan span = replayed.after(position.passedSeqno(), wanted);
     if (span == null) {
-      span = DecodedSpan.read(log, position.passedSeqno(), status, wanted);
+      span = readFrom(log, position, wanted, status);
       if (span != null) {
         replayed.add(span);
       }
     }
     return span;
+  }
+
+  /** The next span of any log, such as the archive's, or null if it has nothing committed there. */
+  public @Nullable DecodedSpan readFrom(
+      LogReader source, FeedPosition position, Selection wanted, ReplicaStatus status) {
+    return DecodedSpan.read(source, position.passedSeqno(), status, wanted, owners());
   }
 
   /**
@@ -154,8 +164,8 @@ public final class CommittedTail {
     }
     List<TxBatch> inMemory = queuedAfter(from.passedSeqno());
     return inMemory.isEmpty()
-        ? DecodedSpan.read(log, from.passedSeqno(), status, selection)
-        : DecodedSpan.of(inMemory, from.passedSeqno(), status, selection);
+        ? readFrom(log, from, selection, status)
+        : DecodedSpan.of(inMemory, from.passedSeqno(), status, selection, owners());
   }
 
   /** About a span of the batches that follow without a gap. The log is not in the page cache. */
@@ -172,6 +182,11 @@ public final class CommittedTail {
       bytes += batch.payload().length;
     }
     return batches;
+  }
+
+  private synchronized OwnerNumbers owners() {
+    owners = owners.count() > MOST_OWNERS ? new OwnerNumbers() : owners;
+    return owners;
   }
 
   private void ask(Selection wanted) {

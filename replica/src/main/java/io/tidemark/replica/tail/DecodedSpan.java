@@ -20,6 +20,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +43,20 @@ public final class DecodedSpan {
   private final TxId through;
   private final Selection selection;
   private final long logBytes;
+  private final OwnerNumbers owners;
+
+  /** Not a monitor, on which a second reader would spin for as long as the first one routes. */
+  private final Lock routing = new ReentrantLock();
+
   private final Map<String, Written> written = new HashMap<>();
   private final List<LoggedTransaction> calls = new ArrayList<>();
   private final Map<Principal, List<LoggedTransaction>> callsByCaller = new HashMap<>();
   private final Map<Table, Routed<LoggedRow>> routedRows = new ConcurrentHashMap<>();
   private final Map<EventType, Routed<LoggedEvent>> routedEvents = new ConcurrentHashMap<>();
 
-  private DecodedSpan(long afterSeqno, List<TxBatch> batches, Selection selection) {
+  private DecodedSpan(
+      long afterSeqno, List<TxBatch> batches, Selection selection, OwnerNumbers owners) {
+    this.owners = owners;
     this.afterSeqno = afterSeqno;
     this.through = batches.getLast().last();
     this.selection = selection;
@@ -61,8 +71,12 @@ public final class DecodedSpan {
    * Reads the next span after a sequence number, or returns null if the disk has nothing committed
    * there. It throws what the log throws.
    */
-  public static @Nullable DecodedSpan read(
-      LogReader log, long afterSeqno, ReplicaStatus status, Selection selection) {
+  static @Nullable DecodedSpan read(
+      LogReader log,
+      long afterSeqno,
+      ReplicaStatus status,
+      Selection selection,
+      OwnerNumbers owners) {
     if (afterSeqno >= status.committed().seqno()) {
       return null;
     }
@@ -70,12 +84,17 @@ public final class DecodedSpan {
         log.read(afterSeqno, BYTES).stream().map(Batches::of).toList(),
         afterSeqno,
         status,
-        selection);
+        selection,
+        owners);
   }
 
   /** The same, from consecutive batches. */
   static @Nullable DecodedSpan of(
-      List<TxBatch> batches, long afterSeqno, ReplicaStatus status, Selection selection) {
+      List<TxBatch> batches,
+      long afterSeqno,
+      ReplicaStatus status,
+      Selection selection,
+      OwnerNumbers owners) {
     // The disk may still hold a deposed leader's entry where a committed one now belongs.
     List<TxBatch> committed =
         batches.stream()
@@ -84,7 +103,7 @@ public final class DecodedSpan {
                     batch.lastSeqno() <= status.committed().seqno()
                         && status.terms().termAt(batch.lastSeqno()) == batch.term())
             .toList();
-    return committed.isEmpty() ? null : new DecodedSpan(afterSeqno, committed, selection);
+    return committed.isEmpty() ? null : new DecodedSpan(afterSeqno, committed, selection, owners);
   }
 
   /** The last transaction that the span covers. */
@@ -129,14 +148,17 @@ public final class DecodedSpan {
   }
 
   Routed<LoggedRow> rows(Table table) {
-    return routedRows.computeIfAbsent(
-        table, _ -> new Routed<>(rowsOf(table), table.readRule(), LoggedRow::key));
+    return routeOnce(
+        routedRows,
+        table,
+        () -> new Routed<>(rowsOf(table), table.readRule(), LoggedRow::key, owners));
   }
 
   Routed<LoggedEvent> events(EventType type) {
-    return routedEvents.computeIfAbsent(
+    return routeOnce(
+        routedEvents,
         type,
-        _ -> {
+        () -> {
           List<LoggedEvent> events = new ArrayList<>();
           for (LoggedRow row : rowsOf(type.table())) {
             LoggedEvent event = LoggedEvent.of(type, row);
@@ -144,8 +166,21 @@ public final class DecodedSpan {
               events.add(event);
             }
           }
-          return new Routed<>(events, type.readRule(), LoggedEvent::audience);
+          return new Routed<>(events, type.readRule(), LoggedEvent::audience, owners);
         });
+  }
+
+  private <K, T> Routed<T> routeOnce(Map<K, Routed<T>> routed, K key, Supplier<Routed<T>> route) {
+    Routed<T> known = routed.get(key);
+    if (known != null) {
+      return known;
+    }
+    routing.lock();
+    try {
+      return routed.computeIfAbsent(key, _ -> route.get());
+    } finally {
+      routing.unlock();
+    }
   }
 
   private List<LoggedRow> rowsOf(Table table) {

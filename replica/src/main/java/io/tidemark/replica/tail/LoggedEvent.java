@@ -7,7 +7,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
-import io.tidemark.api.procedure.RowChange;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Event;
 import java.util.Arrays;
@@ -17,22 +16,22 @@ import org.jspecify.annotations.Nullable;
 public final class LoggedEvent {
   private final EventType type;
   private final LoggedRow row;
-  private final RowChange change;
   private final Bytes audience;
   private volatile @Nullable Event message;
 
-  private LoggedEvent(EventType type, LoggedRow row, RowChange change, Bytes audience) {
+  private LoggedEvent(EventType type, LoggedRow row, Bytes audience) {
     this.type = type;
     this.row = row;
-    this.change = change;
     this.audience = audience;
   }
 
   /** The row's event, or null if it makes none. */
   static @Nullable LoggedEvent of(EventType type, LoggedRow row) {
-    RowChange change = row.asChange();
-    Bytes audience = type.audience().keyOf(change);
-    return audience == null ? null : new LoggedEvent(type, row, change, audience);
+    Bytes audience =
+        type.audience().equals(EventType.Audience.OF_KEY)
+            ? row.key()
+            : type.audience().keyOf(row.asChange());
+    return audience == null ? null : new LoggedEvent(type, row, audience);
   }
 
   public LoggedRow row() {
@@ -53,7 +52,7 @@ public final class LoggedEvent {
   }
 
   private Event render() {
-    byte[] fields = Json.write(type.fields().apply(change)).array();
+    byte[] fields = Json.write(type.fields().apply(row.asChange())).array();
     if (fields[0] != '{') {
       throw new IllegalArgumentException("an event's fields must be a record or a map");
     }

@@ -11,7 +11,7 @@ import io.tidemark.api.procedure.OwnerRule;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,10 +29,11 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time may use it.
  */
 public final class Viewer {
-  private static final int MOST_REMEMBERED = 10_000;
+  /** The owners about which a rule has been asked, and those of them that it allowed. */
+  private record Verdicts(OwnerNumbers numbers, BitSet asked, BitSet allowed) {}
 
   private final Principal caller;
-  private final Map<OwnerRule.Grants, Map<String, Boolean>> verdicts = new HashMap<>();
+  private final Map<OwnerRule.Grants, Verdicts> verdicts = new HashMap<>();
   private final Set<String> consulted = new HashSet<>();
 
   public Viewer(Principal caller) {
@@ -91,28 +92,33 @@ public final class Viewer {
       return rule.allows(caller, key, rights.state);
     }
 
-    List<String> readableAmong(OwnerRule rule, Set<String> owners) {
-      if (rule.grants() == null) {
-        String own = caller.name();
-        return owners.contains(own) && rule.allowsOwner(caller, own, rights)
-            ? List.of(own)
-            : List.of();
+    BitSet readableAmong(OwnerRule rule, BitSet owners, OwnerNumbers numbers) {
+      var readable = new BitSet();
+      if (rule.grants() != null) {
+        readable.or(allowedAmong(rule, owners, numbers));
+      } else if (rule.allowsOwner(caller, caller.name(), rights)) {
+        byte[] own = Bytes.utf8(caller.name()).array();
+        readable.set(numbers.numberOf(own, 0, own.length));
       }
-      Map<String, Boolean> known = verdicts.computeIfAbsent(rule.grants(), _ -> new HashMap<>());
-      List<String> readable = new ArrayList<>();
-      for (String owner : owners) {
-        Boolean allowed = known.get(owner);
-        if (allowed == null) {
-          allowed = rule.allowsOwner(caller, owner, rights);
-          if (known.size() < MOST_REMEMBERED) {
-            known.put(owner, allowed);
-          }
-        }
-        if (allowed) {
-          readable.add(owner);
-        }
-      }
+      readable.and(owners);
       return readable;
+    }
+
+    /** All the owners that are known to be allowed, once the rule has been asked about these. */
+    private BitSet allowedAmong(OwnerRule rule, BitSet owners, OwnerNumbers numbers) {
+      Verdicts known = verdicts.get(rule.grants());
+      if (known == null || !known.numbers.equals(numbers)) {
+        known = new Verdicts(numbers, new BitSet(), new BitSet());
+        verdicts.put(rule.grants(), known);
+      }
+      var unknown = new BitSet();
+      unknown.or(owners);
+      unknown.andNot(known.asked);
+      for (int owner = unknown.nextSetBit(0); owner >= 0; owner = unknown.nextSetBit(owner + 1)) {
+        known.allowed.set(owner, rule.allowsOwner(caller, numbers.nameOf(owner), rights));
+        known.asked.set(owner);
+      }
+      return known.allowed;
     }
   }
 

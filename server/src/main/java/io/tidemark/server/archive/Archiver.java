@@ -39,7 +39,9 @@ public final class Archiver {
   /** One at a time, a bucket's round trips would hold the archive below the market close's rate. */
   private static final int CHUNKS_AT_ONCE = 4;
 
-  private static final int READ_BYTES = 1 << 20;
+  /** Each read opens a file and searches it, so it should not be small. */
+  private static final int READ_BYTES = 2 << 20;
+
   private static final long TURN_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long HOLE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
@@ -109,6 +111,10 @@ public final class Archiver {
   private @Nullable Span awaited;
   private long waitingSinceNanos;
   private long writtenSeqno;
+
+  /** The start of the next chunk, kept so that it is not read from the log again at each step. */
+  private @Nullable LogChunk unfilled;
+
   private long advancedNanos;
 
   /**
@@ -425,6 +431,7 @@ public final class Archiver {
     while (chunks.size() < CHUNKS_AT_ONCE) {
       LogChunk chunk = cut(through, limit, CHUNK_BYTES);
       if (chunk == null || (chunk.bytes() < CHUNK_BYTES && !(overdue && chunks.isEmpty()))) {
+        unfilled = chunk;
         break;
       }
       chunks.add(chunk);
@@ -627,6 +634,14 @@ public final class Archiver {
     long reached = after;
     long millis = 0;
     long bytes = 0;
+    LogChunk begun = unfilled;
+    unfilled = null;
+    if (begun != null && begun.firstSeqno() == after + 1 && begun.end().seqno() <= through) {
+      entries.addAll(begun.entries());
+      reached = begun.end().seqno();
+      millis = begun.millis();
+      bytes = begun.bytes();
+    }
     for (long before = -1; reached > before; ) {
       before = reached;
       for (LogEntry entry :
