@@ -26,6 +26,8 @@ final class EntryIndexer implements RecordIndexer {
   public void index(Table table, Bytes key, Bytes value, Postings postings) {
     if (table.name().equals(Tables.PAYMENTS.name())) {
       indexPayment(key.array(), value, postings);
+    } else if (table.name().equals(Tables.NETTINGS.name())) {
+      indexNetting(key.array(), value, postings);
     } else if (Entry.TABLES.contains(table)) {
       for (Entry entry : Entry.in(table, new Row(key, value, TxId.ZERO))) {
         postings.date(entry.atMs());
@@ -58,6 +60,24 @@ final class EntryIndexer implements RecordIndexer {
     postings.list(join(key, payee, end, '/', names, to), amount);
     postings.add(join(key, 0, payee, ',', names, currency), -amount);
     postings.add(join(key, payee, end, ',', names, currency), amount);
+  }
+
+  /** Likewise for a {@link NettingShare}. */
+  private static void indexNetting(byte[] key, Bytes value, Postings postings) {
+    Decoder in = Origin.decoder(value);
+    long date = in.number();
+    in.skipName(); // The sender.
+    in.skipName(); // The request's ID.
+    int end = key.length - RecordKey.STAMP_BYTES;
+    byte[] names = value.array();
+    Bytes bank = join(key, 0, end, ',', names, in.skipName());
+    for (long legs = in.number(); legs > 0; legs--) {
+      Bytes account = join(key, 0, end, '/', names, in.skipName());
+      long amount = in.number();
+      postings.date(date);
+      postings.list(account, amount);
+      postings.add(bank, amount);
+    }
   }
 
   /** A {@code BANK/} of the key with another separator, and the name at a place in the value. */

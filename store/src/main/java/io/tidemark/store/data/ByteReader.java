@@ -76,6 +76,12 @@ public final class ByteReader {
     throw new FormatException("a number is cut short or too long");
   }
 
+  public void skipNumbers(int count) {
+    for (int i = 0; i < count; i++) {
+      var _ = getLongerNumber();
+    }
+  }
+
   public long getSigned() {
     long folded = getNumber();
     return folded >>> 1 ^ -(folded & 1);

@@ -88,7 +88,7 @@ final class ApplicationIndex implements AutoCloseable {
     var reader = new BatchReader();
     for (TxBatch batch : batches) {
       if (batch.firstSeqno() <= examined + 1 && batch.lastSeqno() > examined) {
-        add(reader.open(batch), batch.term());
+        add(reader.openCold(batch), batch.term());
         examined = batch.lastSeqno();
         sealIfFull();
       }
@@ -99,8 +99,7 @@ final class ApplicationIndex implements AutoCloseable {
   private void add(BatchReader batch, long term) {
     OpenRun open = runs.open;
     while (batch.nextTransaction()) {
-      batch.skipDerivedRows();
-      while (batch.seqno() > examined && batch.nextWrite()) {
+      while (batch.seqno() > examined && batch.nextWriteIn(Family.RECORD)) {
         byte[] stored = batch.keyArray();
         Table table = tableOf(stored);
         byte[] value = table == null ? null : batch.copyValue();
@@ -198,7 +197,7 @@ final class ApplicationIndex implements AutoCloseable {
       open.writeTo(out);
       List<RunFile> files = new ArrayList<>(runs.files);
       files.add(out.finish());
-      runs = new Runs(files, new OpenRun(open.through(), indexer));
+      runs = new Runs(files, open.successor());
     }
   }
 

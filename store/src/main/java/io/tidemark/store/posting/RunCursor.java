@@ -74,14 +74,23 @@ final class RunCursor {
         : Arrays.compare(pages, keyOffset, keyOffset + keyLength, array, offset, offset + length);
   }
 
-  /** The order in which groups of several files are merged: by key, and then oldest first. */
-  int compareGroup(RunCursor other) {
-    int byKey = compareKey(other.hash, other.pages, other.keyOffset, other.keyLength);
-    return byKey != 0 ? byKey : Long.compare(file.after(), other.file.after());
+  int compareKey(RunCursor other) {
+    return compareKey(other.hash, other.pages, other.keyOffset, other.keyLength);
   }
 
-  void copyGroupTo(RunWriter out) throws IOException {
+  int hash() {
+    return hash;
+  }
+
+  boolean hasKeyOf(RunWriter out) {
+    return out.isAtKey(pages, keyOffset, keyLength);
+  }
+
+  void beginKeyIn(RunWriter out) {
     out.beginKey(pages, keyOffset, keyLength);
+  }
+
+  void copyPostingsTo(RunWriter out) throws IOException {
     while (nextPosting()) {
       out.add(seqno, numberAndTag, amount);
     }

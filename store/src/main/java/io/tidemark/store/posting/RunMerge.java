@@ -3,7 +3,6 @@ package io.tidemark.store.posting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +16,25 @@ final class RunMerge implements AutoCloseable {
   private static final long MOST_BYTES = 16L << 30;
   private static final int PAGES_IN_READ = 16;
   private static final int GROUPS_IN_SLICE = 2048;
+  private static final long ENDED = Long.MAX_VALUE;
 
   private final List<RunFile> inputs;
   private final RunWriter out;
-  private final PriorityQueue<RunCursor> cursors = new PriorityQueue<>(RunCursor::compareGroup);
+  private final RunCursor[] cursors;
+
+  /** The hash of each cursor's group, or {@link #ENDED}. */
+  private final long[] hashes;
+
+  /** A bit for each cursor that may still be on the key that is being written. */
+  private int due;
 
   private RunMerge(List<RunFile> inputs, Path folder) throws IOException {
     this.inputs = inputs;
-    for (RunFile input : inputs) {
-      var cursor = new RunCursor(input, 0, PAGES_IN_READ);
-      if (cursor.nextGroup()) {
-        cursors.add(cursor);
-      }
+    cursors = new RunCursor[inputs.size()];
+    hashes = new long[inputs.size()];
+    for (int i = 0; i < cursors.length; i++) {
+      cursors[i] = new RunCursor(inputs.get(i), 0, PAGES_IN_READ);
+      advance(i);
     }
     RunPages.Trailer last = inputs.getLast().trailer();
     out =
@@ -65,14 +71,50 @@ final class RunMerge implements AutoCloseable {
 
   /** Does the next slice, and returns the new file once there is no more to do. */
   @Nullable RunFile step() throws IOException {
-    for (int i = 0; i < GROUPS_IN_SLICE && !cursors.isEmpty(); i++) {
-      RunCursor cursor = cursors.remove();
-      cursor.copyGroupTo(out);
-      if (cursor.nextGroup()) {
-        cursors.add(cursor);
+    for (int i = 0; i < GROUPS_IN_SLICE; i++) {
+      boolean isNewKey = due == 0;
+      if (isNewKey && !beginLeastKey()) {
+        return out.finish();
+      }
+      int oldest = Integer.numberOfTrailingZeros(due);
+      long hash = hashes[oldest];
+      boolean hasKey = isNewKey || cursors[oldest].hasKeyOf(out);
+      if (hasKey) {
+        cursors[oldest].copyPostingsTo(out);
+        advance(oldest);
+      }
+      if (!hasKey || hashes[oldest] != hash) {
+        due &= due - 1;
       }
     }
-    return cursors.isEmpty() ? out.finish() : null;
+    return null;
+  }
+
+  /** Begins the next key, with the oldest cursor that has it as the first that is due. */
+  private boolean beginLeastKey() {
+    long hash = ENDED;
+    for (long each : hashes) {
+      hash = Math.min(hash, each);
+    }
+    if (hash == ENDED) {
+      return false;
+    }
+    int tied = 0;
+    for (int i = 0; i < hashes.length; i++) {
+      tied |= (hashes[i] == hash ? 1 : 0) << i;
+    }
+    int least = Integer.numberOfTrailingZeros(tied);
+    for (int others = tied & (tied - 1); others != 0; others &= others - 1) {
+      int other = Integer.numberOfTrailingZeros(others);
+      least = cursors[other].compareKey(cursors[least]) < 0 ? other : least;
+    }
+    cursors[least].beginKeyIn(out);
+    due = tied & (-1 << least);
+    return true;
+  }
+
+  private void advance(int cursor) {
+    hashes[cursor] = cursors[cursor].nextGroup() ? cursors[cursor].hash() : ENDED;
   }
 
   @Override

@@ -45,12 +45,16 @@ final class RunWriter implements AutoCloseable {
 
   /** Says whose postings follow. Keys come in the file's order, and may repeat. */
   void beginKey(byte[] array, int offset, int length) {
-    if (!Arrays.equals(key, 0, keyLength, array, offset, offset + length)) {
+    if (!isAtKey(array, offset, length)) {
       endGroup();
       System.arraycopy(array, offset, key, 0, length);
       keyLength = length;
       total = 0;
     }
+  }
+
+  boolean isAtKey(byte[] array, int offset, int length) {
+    return Arrays.equals(key, 0, keyLength, array, offset, offset + length);
   }
 
   void add(long seqno, int numberAndTag, long amount) throws IOException {

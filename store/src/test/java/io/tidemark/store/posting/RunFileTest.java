@@ -60,6 +60,46 @@ class RunFileTest {
     }
   }
 
+  @Test
+  void aMergeKeepsApartKeysThatShareAHashWhicheverFilesHaveThem(@TempDir Path folder)
+      throws IOException {
+    var random = new Random(2);
+    List<Bytes> keys = new ArrayList<>(twoKeysWithOneHash(random));
+    keys.addAll(twoKeysWithOneHash(random));
+    Map<Bytes, List<Long>> model = new HashMap<>();
+    List<RunFile> files = new ArrayList<>();
+    long seqno = 0;
+    for (var open = new OpenRun(0, new ByValue()); files.size() < RunMerge.WIDTH; ) {
+      for (int left = random.nextBoolean() ? 2 : 5000; left > 0; left--) {
+        Bytes key = keys.get(random.nextInt(keys.size()));
+        open.add(TABLE, RecordKey.of(Bytes.utf8("o/"), ++seqno, 0), key, 1);
+        model.computeIfAbsent(key, _ -> new ArrayList<>()).add(seqno);
+      }
+      open.mark();
+      var trailer = new RunPages.Trailer(1, open.after(), seqno, 0, open.anchor());
+      try (var out = new RunWriter(folder, trailer)) {
+        open.writeTo(out);
+        files.add(out.finish());
+      }
+      open = open.successor();
+    }
+
+    RunFile merged = null;
+    try (RunMerge merge = RunMerge.beginDue(files, folder)) {
+      while (merged == null) {
+        merged = merge.step();
+      }
+    }
+    files.add(merged);
+    for (Bytes key : keys) {
+      assertSplitAt(0, merged, key, model.get(key));
+      assertSplitAt(seqno / 2, merged, key, model.get(key));
+    }
+    for (RunFile file : files) {
+      file.close();
+    }
+  }
+
   private static void assertSplitAt(long split, RunFile file, Bytes key, List<Long> seqnos) {
     List<Long> later = new ArrayList<>();
     file.offerAfter(key.array(), split, posting -> later.add(posting.place().seqno()));

@@ -41,6 +41,8 @@ public final class BatchReader {
 
   private static final int FAMILIES = Family.values().length;
   private static final int COUNTERS_BYTES = 2048;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MOST_PREFETCHED_BYTES = 512 << 10;
 
   private final ByteReader in = new ByteReader();
   private final Slices spaces = new Slices();
@@ -87,6 +89,9 @@ public final class BatchReader {
   private int priorMiddleOffset;
   private int priorMiddleLength;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
+  private int prefetchSink;
+
   /** The batch without its transactions after {@code lastSeqno}, which is one of its own. */
   public static TxBatch prefix(TxBatch batch, long lastSeqno) {
     BatchReader reader = new BatchReader().open(batch);
@@ -128,6 +133,20 @@ public final class BatchReader {
       owesDateRow = isDated && (time & 1) == 1;
     }
     return this;
+  }
+
+  /**
+   * Opens a batch that is no longer in the processor's cache, and first fetches it. Decoding would
+   * otherwise wait for one cache line after another.
+   */
+  public BatchReader openCold(TxBatch batch) {
+    byte[] payload = batch.payload();
+    int touched = 0;
+    for (int at = 0; at < Math.min(payload.length, MOST_PREFETCHED_BYTES); at += CACHE_LINE_BYTES) {
+      touched += payload[at];
+    }
+    prefetchSink += touched;
+    return open(batch);
   }
 
   /** Moves to the next write, of this transaction or a later one. */
@@ -190,16 +209,29 @@ public final class BatchReader {
         next = Next.WRITE;
       }
       case WRITE -> {
-        tag = in.getByte();
-        if (tag == BatchFormat.END) {
-          next = Next.NOTHING;
-        } else {
-          readWrite();
+        if (readTag()) {
+          readWrite(readSpace());
         }
       }
       case NOTHING -> {}
     }
     return next != Next.NOTHING;
+  }
+
+  /**
+   * Moves to this transaction's next write in one family, if it has one. That passes over the rows
+   * of its date and its request, and is far quicker than reading every write.
+   */
+  public boolean nextWriteIn(Family family) {
+    while (next != Next.NOTHING && readTag()) {
+      int known = readSpace();
+      if (in.array()[spaces.offset(known)] == family.code()) {
+        readWrite(known);
+        return true;
+      }
+      skipWrite();
+    }
+    return false;
   }
 
   /**
@@ -342,11 +374,41 @@ public final class BatchReader {
     valueLength = length;
   }
 
-  private void readWrite() {
-    if ((tag & BatchFormat.KIND_MASK) == 0) {
+  /** Says whether a write follows, and not the transaction's end. */
+  private boolean readTag() {
+    tag = in.getByte();
+    if (tag != BatchFormat.END && (tag & BatchFormat.KIND_MASK) == 0) {
       throw new FormatException("a write has the unknown tag " + tag);
     }
-    readSpace();
+    next = tag == BatchFormat.END ? Next.NOTHING : Next.WRITE;
+    return tag != BatchFormat.END;
+  }
+
+  /** Passes over what {@link #readWrite} would read, and notes only the names that it adds. */
+  private void skipWrite() {
+    long part = isFirstVersion ? 2L * in.getLength() : in.getNumber();
+    for (int parts = 0; (part & 1) == 1 && parts < BatchFormat.NAMES_IN_KEY; parts++) {
+      var _ = names.resolve(part >>> 1, in);
+      part = in.getNumber();
+    }
+    var _ = in.skip(restOfKey(part));
+    appended += (tag & BatchFormat.PRIOR_MASK) == BatchFormat.STAMPED ? 1 : 0;
+    boolean hasPrior = (tag & BatchFormat.PRIOR_MASK) == BatchFormat.PRIOR_PATCH;
+    if (isCounter()) {
+      in.skipNumbers(hasPrior ? 4 : 1);
+      return;
+    }
+    var _ = in.skip(isDelete() ? 0 : in.getLength());
+    if (hasPrior) {
+      in.skipNumbers(4);
+      var _ = in.skip(in.getLength());
+    }
+  }
+
+  private void readWrite(int knownSpace) {
+    space = indexOfSpace[knownSpace];
+    keyLength = 0;
+    appendToKey(in.array(), spaces.offset(knownSpace), spaces.length(knownSpace));
     readKey();
     long counter = isCounter() ? in.getSigned() : 0;
     if (isCounter()) {
@@ -382,8 +444,8 @@ public final class BatchReader {
     countersUsed += Long.BYTES;
   }
 
-  /** Starts the key with its space's prefix. */
-  private void readSpace() {
+  /** Returns the write's place among {@link #spaces}. */
+  private int readSpace() {
     long code = isFirstVersion ? in.getNumber() : tag >>> BatchFormat.TABLE_SHIFT;
     if (code == BatchFormat.LONG_TABLE && !isFirstVersion) {
       code += in.getNumber();
@@ -397,9 +459,7 @@ public final class BatchReader {
       }
       indexOfSpace[known] = indexes++;
     }
-    space = indexOfSpace[known];
-    keyLength = 0;
-    appendToKey(in.array(), spaces.offset(known), spaces.length(known));
+    return known;
   }
 
   private void readKey() {
@@ -410,15 +470,20 @@ public final class BatchReader {
       key[keyLength++] = '/';
       part = in.getNumber();
     }
-    if ((part & 1) == 1 || part >>> 1 > in.remaining()) {
-      throw new FormatException("a batch holds a malformed key");
-    }
-    int length = (int) (part >>> 1);
+    int length = restOfKey(part);
     appendToKey(in.array(), in.skip(length), length);
     if ((tag & BatchFormat.PRIOR_MASK) == BatchFormat.STAMPED) {
       Stamp.put(key, keyLength, seqno, appended++);
       keyLength += Stamp.BYTES;
     }
+  }
+
+  /** How many bytes a key has after its names, by the number that follows those. */
+  private int restOfKey(long part) {
+    if ((part & 1) == 1 || part >>> 1 > in.remaining()) {
+      throw new FormatException("a batch holds a malformed key");
+    }
+    return (int) (part >>> 1);
   }
 
   /** Leaves room for a slash or a stamp after what it appends. */

@@ -110,6 +110,47 @@ class BatchFormatTest {
   }
 
   @Test
+  void readingOneFamilyGivesItsWritesWhateverLiesBetweenThem() {
+    Random random = new Random(3);
+    List<Family> families = List.of(Family.SMALL, Family.LARGE, Family.RECORD);
+    BatchWriter writer = new BatchWriter();
+    writer.begin(2, 9000, 0);
+    for (int seqno = 9000; seqno < 10_000; seqno++) {
+      for (int left = random.nextInt(5), appended = 0; left > 0; left--) {
+        Family family = families.get(random.nextInt(families.size()));
+        var space = new Space(family, "t" + random.nextInt(9));
+        Bytes key = Bytes.utf8(("n" + random.nextInt(99) + "/").repeat(random.nextInt(4)));
+        byte[] value = new byte[random.nextBoolean() ? Long.BYTES : random.nextInt(200)];
+        if (family == Family.RECORD) {
+          writer.insert(space.key(RecordKey.of(key, seqno, appended++)), value);
+        } else if (random.nextBoolean()) {
+          writer.replace(space.key(key), value, new Versioned(1, 7, Bytes.ofLong(left).array()));
+        } else {
+          writer.write(space.key(key), random.nextBoolean() ? value : null);
+        }
+      }
+      writer.endTransaction();
+    }
+    TxBatch batch = writer.seal();
+
+    for (Family family : families) {
+      BatchReader all = new BatchReader().open(batch);
+      BatchReader one = new BatchReader().openCold(batch);
+      while (all.nextTransaction() && one.nextTransaction()) {
+        while (all.nextWrite()) {
+          if (Family.ofKey(all.keyArray()) == family) {
+            assertThat(one.nextWriteIn(family)).isTrue();
+            assertThat(one.copyKey()).isEqualTo(all.copyKey());
+            assertThat(one.copyValue()).isEqualTo(all.copyValue());
+          }
+        }
+        assertThat(one.nextWriteIn(family)).isFalse();
+      }
+      assertThat(one.seqno()).isEqualTo(batch.lastSeqno());
+    }
+  }
+
+  @Test
   void aBatchCanBeCutAfterAnyTransaction() {
     assertThat(describe(BatchReader.prefix(sample(), 9001)))
         .isEqualTo(describe(sample()).subList(0, 2));

@@ -58,7 +58,7 @@ public final class Coalescer {
   private long add(TxBatch batch) {
     tablesOfBatch.clear();
     long bytes = 0;
-    for (reader.open(batch); reader.next(); ) {
+    for (reader.openCold(batch); reader.next(); ) {
       if (reader.spaceIndex() == tablesOfBatch.size()) {
         tablesOfBatch.add(tableOf(reader.keyArray()));
       }
