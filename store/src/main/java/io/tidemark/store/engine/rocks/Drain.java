@@ -11,6 +11,7 @@ import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.cache.LargeValueCache;
 import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoSpill;
@@ -19,20 +20,30 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns batches into the rows of a layer, and writes them through the caches. For each piece, call
  * {@link #take} and {@link #readPriors}, then {@link #spill} if that said no, and last {@link
  * #store}. Only the last changes what readers see.
+ *
+ * <p>If there are several pieces, a second thread decodes the next while this one is stored.
  */
 final class Drain implements AutoCloseable {
+  /** A piece that the decoder has been given, and how many of its batches that has taken. */
+  private record Ahead(long firstSeqno, Future<Integer> taken) {}
+
   private final Priors priors = new Priors();
-  private final Coalescer coalescer = new Coalescer();
+  private final ExecutorService decoder = EngineThreads.named("drain-decoder-", 1);
   private final HotCache hot;
   private final LargeValueCache large;
   private final Frontiers frontiers;
   private final DeadBytes deadBytes;
+  private Coalescer coalescer = new Coalescer();
+  private Coalescer spare = new Coalescer();
+  private @Nullable Ahead ahead;
 
   Drain(HotCache hot, LargeValueCache large, Frontiers frontiers, DeadBytes deadBytes) {
     this.deadBytes = deadBytes;
@@ -64,10 +75,28 @@ final class Drain implements AutoCloseable {
    * swell, as short writes to a table with a long name do.
    */
   List<TxBatch> take(List<TxBatch> piece, long mostBytes) {
-    List<TxBatch> taken = piece.subList(0, coalescer.fill(piece, mostBytes));
+    List<TxBatch> taken = piece.subList(0, fill(piece, mostBytes));
     // Now, or the cache would take in each value that the piece is about to replace.
     large.advance(taken.getLast().lastSeqno());
     return taken;
+  }
+
+  /** Begins to decode a piece that {@link #take} will be given, unless one has been begun. */
+  void decodeAhead(List<TxBatch> piece, long mostBytes) {
+    if (ahead == null) {
+      Coalescer target = spare;
+      ahead =
+          new Ahead(
+              piece.getFirst().firstSeqno(), decoder.submit(() -> target.fill(piece, mostBytes)));
+    }
+  }
+
+  /** Forgets a piece that was decoded ahead, if a failure has kept it from being taken. */
+  void forgetAhead() {
+    if (ahead != null) {
+      ahead = null;
+      spare = new Coalescer(); // The decoder may still be filling the old one.
+    }
   }
 
   /**
@@ -147,7 +176,21 @@ final class Drain implements AutoCloseable {
 
   @Override
   public void close() {
+    decoder.close();
     priors.close();
+  }
+
+  private int fill(List<TxBatch> piece, long mostBytes) {
+    Ahead begun = ahead;
+    if (begun == null || begun.firstSeqno != piece.getFirst().firstSeqno()) {
+      return coalescer.fill(piece, mostBytes);
+    }
+    EngineThreads.await(begun.taken);
+    Coalescer filled = spare;
+    spare = coalescer;
+    coalescer = filled;
+    ahead = null;
+    return begun.taken.resultNow();
   }
 
   /** Handing a read to another thread costs more than taking a value from the cache. */

@@ -183,15 +183,28 @@ final class OpenState implements AutoCloseable {
         fresh.add(batch);
       }
     }
-    for (List<TxBatch> piece : Drain.split(fresh, pieceBytes)) {
+    try {
+      applyPieces(Drain.split(fresh, pieceBytes));
+    } finally {
+      drain.forgetAhead();
+    }
+    seeHorizon();
+  }
+
+  private void applyPieces(List<List<TxBatch>> pieces) {
+    for (int i = 0; i < pieces.size(); i++) {
+      List<TxBatch> piece = pieces.get(i);
       for (int done = 0; done < piece.size(); ) {
         requireReserve();
         List<TxBatch> taken = drain.take(piece.subList(done, piece.size()), 4 * pieceBytes);
-        applyPiece(taken);
         done += taken.size();
+        // Batches that swell need all the memory for one piece.
+        if (taken.size() == piece.size() && i + 1 < pieces.size()) {
+          drain.decodeAhead(pieces.get(i + 1), 4 * pieceBytes);
+        }
+        applyPiece(taken);
       }
     }
-    seeHorizon();
   }
 
   /** Writes rows as they are, with no undo records. Nobody may read until it is reopened. */

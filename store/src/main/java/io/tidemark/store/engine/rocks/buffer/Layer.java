@@ -44,6 +44,8 @@ public record Layer(WriteBuffer buffer, long lastSeqno, Map<Column, ColumnRows> 
     /** Rows leave the heap this many bytes at a time, while they are in the processor's cache. */
     private static final int BLOCK_BYTES = 8 << 10;
 
+    private static final int PREFETCHED_KEYS = 32;
+
     private record Tables(List<TableRows> rows, List<TableWrites> writes) {}
 
     private final WriteBuffer buffer;
@@ -99,6 +101,9 @@ public record Layer(WriteBuffer buffer, long lastSeqno, Map<Column, ColumnRows> 
       block.truncate(0);
       int end = first;
       for (; end < addresses.length && block.size() < BLOCK_BYTES; end++) {
+        if (end % PREFETCHED_KEYS == 0) {
+          table.prefetch(end, Math.min(end + PREFETCHED_KEYS, addresses.length));
+        }
         addresses[end] = block.size();
         addRow(table, end, history);
       }

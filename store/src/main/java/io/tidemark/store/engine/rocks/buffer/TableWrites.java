@@ -172,6 +172,25 @@ public final class TableWrites {
     prefetchSink += sum;
   }
 
+  /** Fetches the last states of some keys, and the start of each long value, all at once. */
+  void prefetch(int fromKey, int toKey) {
+    int sum = 0;
+    for (int key = fromKey; key < toKey; key++) {
+      sum += valueLength(lastStates[key]);
+    }
+    for (int key = fromKey; key < toKey && !sources.isEmpty(); key++) {
+      int state = lastStates[key];
+      int last = Math.min(valueLength(state), 4 * CACHE_LINE_BYTES) - 1;
+      if (last >= SHORT_VALUE_BYTES) {
+        byte[] source = sources.get((int) INT.get(bytes, state + VALUE));
+        int at = (int) INT.get(bytes, state + VALUE + Integer.BYTES);
+        sum += source[at] + source[at + last / 4] + source[at + last / 2];
+        sum += source[at + last - last / 4] + source[at + last];
+      }
+    }
+    prefetchSink += sum;
+  }
+
   public int keyCount() {
     return keyCount;
   }

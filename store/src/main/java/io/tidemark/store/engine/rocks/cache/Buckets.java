@@ -108,15 +108,24 @@ final class Buckets {
   }
 
   /**
-   * Changes a value in place, or returns false if the entry must be made anew: its size would
-   * change, or it is in the older half of a bucket that pushes entries out.
+   * Changes a value in place, or returns false if the entry must be made anew: it would no longer
+   * fit, or it is in the older half of a bucket that pushes entries out.
    */
   boolean overwrite(long bucket, int place, byte[] value, int length) {
     long entry = bucket + offsetOf(place);
     int zeros = zerosOf(value, length);
-    if (keyEnd(entry) + length - zeros != length(bucket, indexOf(place))
-        || (isFilterUsed(bucket) && indexOf(place) < count(bucket) / 2)) {
+    int size = keyEnd(entry) + length - zeros;
+    int growth = size - length(bucket, indexOf(place));
+    if (isFilterUsed(bucket) && indexOf(place) < count(bucket) / 2) {
       return false;
+    }
+    if (growth != 0) {
+      if (size > LONGEST_ENTRY || end(bucket) + growth > FILTER_AT) {
+        return false;
+      }
+      move(bucket, offsetOf(place) + size - growth, end(bucket), growth);
+      memory.set(JAVA_BYTE, bucket + slotAt(indexOf(place)) + 1, (byte) size);
+      account(bucket, 0, growth);
     }
     putValue(entry, header(entry) & CODE_MASK, value, length, zeros);
     return true;

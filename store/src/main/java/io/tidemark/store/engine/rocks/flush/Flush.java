@@ -7,6 +7,7 @@ import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.record.RecordSegment;
@@ -15,14 +16,22 @@ import io.tidemark.store.engine.rocks.record.SegmentTally;
 import io.tidemark.store.engine.rocks.undo.UndoMerge;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one buffer durable. Columns with many rows are sorted into {@link StagedFiles}. The rest,
  * which are large values, undo blocks and the position, go to RocksDB as one write, whose own flush
  * commits the whole. A step that fails may be run again.
+ *
+ * <p>A helper writes the files of the write-once columns, which are about half of the work.
  */
 final class Flush {
   private final Database database;
@@ -73,9 +82,9 @@ final class Flush {
     pace.hurry();
   }
 
-  void run() {
+  void run(ExecutorService helper) {
     if (files == null) {
-      database.gather(this::stage);
+      database.gather(writes -> stage(writes, helper));
     }
     StagedFiles staged = Objects.requireNonNull(files);
     if (!written) {
@@ -103,24 +112,33 @@ final class Flush {
   }
 
   /** Sorts each column once, for its file or for the write, and for the undo run. */
-  private void stage(AtomicWrites writes) {
+  private void stage(AtomicWrites writes, ExecutorService helper) {
     UndoMerge undo = new UndoMerge(sealed.runs(), writes);
     SegmentTally segment = segments.next(number, Horizon.read(sealed::get).period());
     StagedFiles staged =
         StagedFiles.write(
             database,
             number,
-            newFile -> {
-              for (Column column : Column.values()) {
-                stage(column, newFile, writes, undo, segment);
-              }
-            });
+            newFile -> inParallel(column -> stage(column, newFile, writes, undo, segment), helper));
     merged = undo.finish();
     grownSegment = segment.finish(writes);
     buffer.copyMeta(writes);
     staged.put(writes);
     head.put(writes);
     files = staged;
+  }
+
+  /** Stages every column. Even if that fails, the helper has ended when this does. */
+  private static void inParallel(Consumer<Column> stage, ExecutorService helper) {
+    Map<Boolean, List<Column>> byWrittenOnce =
+        Column.stored().stream().collect(Collectors.partitioningBy(Column::isWrittenOnce));
+    Future<?> helped =
+        helper.submit(() -> byWrittenOnce.getOrDefault(true, List.of()).forEach(stage));
+    try {
+      byWrittenOnce.getOrDefault(false, List.of()).forEach(stage);
+    } finally {
+      EngineThreads.await(helped);
+    }
   }
 
   private void stage(

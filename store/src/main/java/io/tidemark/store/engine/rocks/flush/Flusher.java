@@ -30,6 +30,7 @@ public final class Flusher implements AutoCloseable {
   private record Running(Flush flush, Future<?> end) {}
 
   private final ExecutorService thread = EngineThreads.named("flush-", 1);
+  private final ExecutorService helper = EngineThreads.named("flush-helper-", 1);
 
   private final Database database;
   private final ReadStates states;
@@ -164,6 +165,7 @@ public final class Flusher implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+    helper.close();
     buffers.close();
   }
 
@@ -182,7 +184,7 @@ public final class Flusher implements AutoCloseable {
     if (!flush.isDone()) {
       unfinished = flush;
       reached.extend(database.folder(), flush.head().position());
-      flush.run();
+      flush.run(helper);
       reached = ReachFile.settle(database, flush.head().position());
       unfinished = null;
       states.flushed(flush.buffer(), flush.head().position(), flush.mergedRun());

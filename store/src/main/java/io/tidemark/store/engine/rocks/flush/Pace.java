@@ -3,19 +3,20 @@ package io.tidemark.store.engine.rocks.flush;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Spreads a flush over some time, so that it takes the disk and a core in short turns and the log's
- * syncs slip in between. Any thread may tell it to hurry.
+ * syncs slip in between. Thread-safe.
  */
 final class Pace {
-  private static final int STEP_BYTES = 512 << 10;
+  /** How much work a thread should do between two calls of {@link #advance}. */
+  static final int STEP_BYTES = 256 << 10;
 
   private final CountDownLatch hurried = new CountDownLatch(1);
   private final long startNanos = System.nanoTime();
   private final double nanosPerByte;
-  private long doneBytes;
-  private long pausedAtBytes;
+  private final AtomicLong doneBytes = new AtomicLong();
 
   Pace(long bytes, long nanos) {
     nanosPerByte = (double) nanos / Math.max(1, bytes);
@@ -25,13 +26,11 @@ final class Pace {
     hurried.countDown();
   }
 
-  /** Counts work, and now and then waits until it is due. */
+  /** Counts work that is done, and waits until more is due. */
   void advance(int bytes) {
-    doneBytes += bytes;
-    if (doneBytes - pausedAtBytes >= STEP_BYTES) {
-      pausedAtBytes = doneBytes;
-      long earlyNanos = startNanos + (long) (doneBytes * nanosPerByte) - System.nanoTime();
-      boolean _ = Uninterruptibles.awaitUninterruptibly(hurried, Duration.ofNanos(earlyNanos));
-    }
+    long dueNanos = startNanos + (long) (doneBytes.addAndGet(bytes) * nanosPerByte);
+    boolean _ =
+        Uninterruptibles.awaitUninterruptibly(
+            hurried, Duration.ofNanos(dueNanos - System.nanoTime()));
   }
 }

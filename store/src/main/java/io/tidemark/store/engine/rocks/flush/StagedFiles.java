@@ -16,9 +16,9 @@ import io.tidemark.store.engine.rocks.files.StateFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -51,7 +51,7 @@ public record StagedFiles(long number, List<Column> columns) {
   /** Has a writer write and sync its files. It asks the function for the path of each column's. */
   static StagedFiles write(
       Database database, long number, Consumer<Function<Column, Path>> writer) {
-    List<Column> columns = new ArrayList<>();
+    List<Column> columns = new CopyOnWriteArrayList<>();
     StagedFiles files = new StagedFiles(number, columns);
     try {
       writer.accept(

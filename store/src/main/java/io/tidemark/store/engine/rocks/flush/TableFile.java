@@ -27,6 +27,7 @@ final class TableFile {
   private final byte[] prefix;
   private final Pace pace;
   private boolean isRewritten;
+  private int unpacedBytes;
 
   /** Each key gets the prefix, of up to eight bytes. */
   TableFile(Database database, Column column, byte[] prefix, Pace pace) {
@@ -64,7 +65,11 @@ final class TableFile {
       rows.forEach(
           (row, isNewestOfKey) -> {
             observer.accept(row);
-            pace.advance(row.sizeBytes());
+            unpacedBytes += row.sizeBytes();
+            if (unpacedBytes >= Pace.STEP_BYTES) {
+              pace.advance(unpacedBytes);
+              unpacedBytes = 0;
+            }
             if (isNewestOfKey) {
               add(row, key, value, file);
             }
