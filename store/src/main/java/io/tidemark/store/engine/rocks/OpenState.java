@@ -105,7 +105,7 @@ final class OpenState implements AutoCloseable {
         new LargeValueCache(
             Tuning.largeValueCacheBytes(options.memoryBytes()), head.position().seqno());
     survey = new KeySurvey(database.live(), hot);
-    upkeep = new Upkeep(database, freeBytes);
+    upkeep = new Upkeep(database, freeBytes, clock);
     scrubber = new Scrubber(database, clock);
     scrubber.noteMissingFiles();
     diskUse = new DiskUse(database, clock);
@@ -181,6 +181,7 @@ final class OpenState implements AutoCloseable {
         Check.that(batch.firstSeqno() == seqno + 1, "batches follow", batch.firstSeqno(), seqno);
         seqno = batch.lastSeqno();
         fresh.add(batch);
+        upkeep.noteWritten(batch.payload().length);
       }
     }
     try {

@@ -106,6 +106,35 @@ class UpkeepTest {
     assertThat(files(".blob")).containsAll(before);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void deadValuesStayDuringARushUntilItEndsOrTheDiskRunsLow(boolean diskRunsLow) {
+    rig.freeBytes = 1L << 40;
+    for (int i = 0; i < 130; i++) {
+      rig.commit(writer -> writer.write(Rig.key(DETAILS, "busy"), new byte[1 << 20]));
+    }
+    rig.pass(Duration.ofSeconds(5));
+    IntStream.range(0, 300).forEach(key -> put(DETAILS, key));
+    rig.settle();
+    IntStream.range(0, 300)
+        .filter(key -> key % 3 > 0)
+        .forEach(key -> rig.commit(writer -> writer.write(Rig.key(DETAILS, "k" + key), null)));
+    rig.settle();
+    rig.settle();
+    var values = new ColumnFiles(rig.engine.state().database(), Column.LARGE);
+    assertThat(values.bytes()).isGreaterThan(300L * VALUE_BYTES);
+
+    if (diskRunsLow) {
+      rig.freeBytes = 1L << 30;
+    } else {
+      rig.pass(Duration.ofSeconds(5));
+    }
+    rig.settle();
+    rig.settle();
+
+    assertThat(values.bytes()).isLessThan(100L * VALUE_BYTES * 4 / 3);
+  }
+
   @Test
   void aTieredColumnThatCannotBeMergedWholeIsMergedInPartsThatFit() {
     rig.freeBytes = 33 << 20;

@@ -84,6 +84,21 @@ public final class Tuning implements AutoCloseable {
         - hotCacheBytes(memoryBytes);
   }
 
+  /**
+   * How many flushes' files a compaction waits for. More make each write cheaper, but a scan or a
+   * cold read must look into all of them, so that is only for a rush of writes.
+   */
+  public static int level0Files(Column column, boolean isRushed) {
+    return switch (column) {
+      case UNDO -> 1;
+      case META -> 4;
+      case RECORD -> 8;
+      case REQUESTS, APPEND, UNDATED -> 16;
+      case DATED, REMEMBERED -> isRushed ? 12 : 4;
+      case SMALL, LARGE -> isRushed ? 20 : 8;
+    };
+  }
+
   long blockCacheUsage() {
     return blockCache.getUsage();
   }
@@ -157,7 +172,7 @@ public final class Tuning implements AutoCloseable {
             .setMaxWriteBufferNumber(3)
             .setMaxBytesForLevelBase(writeBufferBytes)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setLevel0FileNumCompactionTrigger(8)
+            .setLevel0FileNumCompactionTrigger(level0Files(column, false))
             // Out of reach too: the engine holds writes back itself.
             .setLevel0SlowdownWritesTrigger(1 << 20)
             .setLevel0StopWritesTrigger(1 << 20)
@@ -170,7 +185,6 @@ public final class Tuning implements AutoCloseable {
       case META ->
           options
               .setCompressionType(CompressionType.NO_COMPRESSION)
-              .setLevel0FileNumCompactionTrigger(4)
               // Every flush spans all its keys, so the first level must be small to spare the rest.
               .setMaxBytesForLevelBase(4 * MIB)
               .setTargetFileSizeBase(8 * MIB)
@@ -179,22 +193,16 @@ public final class Tuning implements AutoCloseable {
       case REQUESTS -> tiered(options, 100).setTableFormatConfig(filteredTable(4096));
       case RECORD -> options.setNumLevels(2).setTableFormatConfig(table(16 << 10));
       // A merge rewrites the newest file below, which new IDs overlap only at its end.
-      case DATED ->
-          hashes(options).setLevel0FileNumCompactionTrigger(4).setTargetFileSizeBase(8 * MIB);
+      case DATED -> hashes(options).setTargetFileSizeBase(8 * MIB);
       case UNDATED -> hashes(tiered(options, 1000));
       case REMEMBERED ->
           options
-              .setLevel0FileNumCompactionTrigger(4)
               .setMaxBytesForLevelBase(8 * MIB)
               .setTargetFileSizeBase(8 * MIB)
               .setTableFormatConfig(filteredTable(4096));
       case LARGE -> separated(options).setTableFormatConfig(filteredTable(4096));
       case APPEND -> tiered(options, 400).setTableFormatConfig(filteredTable(16 << 10));
-      case UNDO ->
-          options
-              .setNumLevels(2)
-              .setLevel0FileNumCompactionTrigger(1)
-              .setTableFormatConfig(table(4096));
+      case UNDO -> options.setNumLevels(2).setTableFormatConfig(table(4096));
     };
   }
 
@@ -251,8 +259,7 @@ public final class Tuning implements AutoCloseable {
             own(new CompactionOptionsUniversal())
                 .setMinMergeWidth(4)
                 .setSizeRatio(20)
-                .setMaxSizeAmplificationPercent(growthPercent))
-        .setLevel0FileNumCompactionTrigger(16);
+                .setMaxSizeAmplificationPercent(growthPercent));
   }
 
   /** Values go to files of their own, so that compaction moves only keys. */

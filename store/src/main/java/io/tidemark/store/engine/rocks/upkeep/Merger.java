@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks.upkeep;
 
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.db.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -22,9 +23,12 @@ final class Merger {
 
   private final ColumnFiles files;
   private final LongSupplier freeBytes;
+  private final Rush rush;
   private volatile boolean cramped;
+  private boolean wasRushed;
 
-  Merger(ColumnFiles files, LongSupplier freeBytes) {
+  Merger(ColumnFiles files, LongSupplier freeBytes, Rush rush) {
+    this.rush = rush;
     this.files = files;
     this.freeBytes = freeBytes;
   }
@@ -50,6 +54,7 @@ final class Merger {
 
   /** Makes one merge, and says whether there was any to make. */
   boolean step() {
+    followRush();
     List<List<SstFileMetaData>> levels = files.levels();
     // Merges by slices need the small files that they make.
     int joinedLevels = mergesBySlices() ? 1 : levels.size();
@@ -63,6 +68,15 @@ final class Merger {
     return mergesBySlices()
         && hasOutgrownRun(levels.getFirst())
         && new SliceMerges(files, levels, mostMergeBytes(), freeBytes.getAsLong() / 2).step();
+  }
+
+  private void followRush() {
+    boolean isRushed = rush.isOn();
+    int wanted = Tuning.level0Files(files.column(), isRushed);
+    if (wanted != Tuning.level0Files(files.column(), wasRushed)) {
+      files.set(options -> options.setLevel0FileNumCompactionTrigger(wanted));
+    }
+    wasRushed = isRushed;
   }
 
   /** Each new undated request ID is looked for in every run, so those must not pile up. */

@@ -17,10 +17,18 @@ import org.rocksdb.SstFileMetaData;
  * their keys, however few have died. That is allowed only while there is something to gain.
  */
 final class Reclaimer {
-  private static final double BEGIN_AT_SHARE = 0.25;
-  private static final double END_AT_SHARE = 0.15;
-  private static final long LEAST_DEAD_BYTES = 4 << 20;
-  private static final long LEAST_DELETES = 10_000;
+  /**
+   * How much may die before it is reclaimed.
+   *
+   * @param beginShare the dead share of keys or of separated values at which work begins
+   * @param endShare the dead share of values at which it ends
+   */
+  private record Tolerance(double beginShare, double endShare, double deadBytes, double deletes) {}
+
+  private static final Tolerance USUAL = new Tolerance(0.25, 0.15, 4 << 20, 10_000);
+
+  /** For a {@link Rush}, if the disk has room. Freeing a byte then moves one, and not three. */
+  private static final Tolerance RUSHED = new Tolerance(0.5, 0.4, 1L << 30, 2_000_000);
 
   /** Each flush may add a file of values. Past this many, small ones are worth joining too. */
   private static final long FEW_BLOB_FILES = 1000;
@@ -31,6 +39,7 @@ final class Reclaimer {
 
   private final ColumnFiles files;
   private final LongSupplier freeBytes;
+  private final Rush rush;
 
   /** The share of the files of values that compactions empty, oldest first; zero for none. */
   private double collectedShare;
@@ -40,7 +49,8 @@ final class Reclaimer {
 
   private long deadAtStart;
 
-  Reclaimer(ColumnFiles files, LongSupplier freeBytes) {
+  Reclaimer(ColumnFiles files, LongSupplier freeBytes, Rush rush) {
+    this.rush = rush;
     this.files = files;
     this.freeBytes = freeBytes;
   }
@@ -76,9 +86,16 @@ final class Reclaimer {
     long deletes = all.stream().mapToLong(SstFileMetaData::numDeletions).sum();
     long entries = all.stream().mapToLong(SstFileMetaData::numEntries).sum();
     long dead = count(MetaKey.DEAD_BYTES) - count(MetaKey.RECLAIMED_BYTES);
+    Tolerance most = tolerance();
     return collectedShare > 0
-        || deletes > Math.max(LEAST_DELETES, entries * BEGIN_AT_SHARE)
-        || dead > Math.max(LEAST_DEAD_BYTES, files.bytes() * END_AT_SHARE);
+        || deletes > Math.max(most.deletes, entries * most.beginShare)
+        || dead > Math.max(most.deadBytes, files.bytes() * most.endShare);
+  }
+
+  private Tolerance tolerance() {
+    boolean hasRoom =
+        rush.isOn() && freeBytes.getAsLong() > 2 * files.bytes() + 8 * RUSHED.deadBytes;
+    return hasRoom ? RUSHED : USUAL;
   }
 
   private void reviewCollection() {
@@ -86,10 +103,11 @@ final class Reclaimer {
     long count = files.property("num-blob-files");
     // RocksDB rounds down, so a quarter of a few files would be none.
     double share = count < 16 ? 1 : 0.25;
+    Tolerance most = tolerance();
     boolean wanted =
         blobGarbage()
                 > Math.max(
-                    LEAST_DEAD_BYTES, bytes * (collectedShare > 0 ? END_AT_SHARE : BEGIN_AT_SHARE))
+                    most.deadBytes, bytes * (collectedShare > 0 ? most.endShare : most.beginShare))
             || count > FEW_BLOB_FILES + bytes / SMALL_BLOB_FILE_BYTES;
     // A file goes only once its last value has moved, which may be at the end of the pass.
     boolean fits =

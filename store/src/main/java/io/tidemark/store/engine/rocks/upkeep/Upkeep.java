@@ -9,6 +9,7 @@ import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -50,6 +51,7 @@ public final class Upkeep implements AutoCloseable {
   private final ExecutorService thread = EngineThreads.yielding("upkeep-");
   private final Database database;
   private final LongSupplier freeBytes;
+  private final Rush rush;
   private final Map<Column, Merger> mergers = new EnumMap<>(Column.class);
   private final List<Reclaimer> reclaimers = new ArrayList<>();
 
@@ -61,17 +63,18 @@ public final class Upkeep implements AutoCloseable {
   private volatile boolean holdingWrites;
   private volatile boolean closed;
 
-  public Upkeep(Database database, LongSupplier freeBytes) {
+  public Upkeep(Database database, LongSupplier freeBytes, InstantSource clock) {
+    this.rush = new Rush(clock);
     this.database = database;
     this.freeBytes = freeBytes;
     for (Column column : Column.stored()) {
       ColumnFiles files = new ColumnFiles(database, column);
       // The record's files are merged within their segments, and leave with them.
       if (column != Column.RECORD) {
-        mergers.put(column, new Merger(files, freeBytes));
+        mergers.put(column, new Merger(files, freeBytes, rush));
       }
       if (column.hasDeletes()) {
-        reclaimers.add(new Reclaimer(files, freeBytes));
+        reclaimers.add(new Reclaimer(files, freeBytes, rush));
       }
     }
   }
@@ -91,8 +94,14 @@ public final class Upkeep implements AutoCloseable {
     }
   }
 
+  /** Drain thread: counts a batch that is about to be written. */
+  public void noteWritten(long bytes) {
+    rush.count(bytes);
+  }
+
   /** Drain thread: begins a round of chores, unless one is running. */
   public void advance() {
+    rush.review();
     mergers.values().forEach(Merger::review);
     if (round.isDone()) {
       round = thread.submit(this::runRound);
