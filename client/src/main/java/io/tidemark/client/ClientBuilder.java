@@ -195,7 +195,7 @@ public final class ClientBuilder {
       return new TidemarkClient(Dispatcher.start(settings, environment), null);
     }
     Transport threads = transport == null ? new Transport(1) : transport;
-    var network = new NetworkEnvironment(threads.nextLoop(), requireNonNull(tls));
+    var network = new NetworkEnvironment(threads.loops, requireNonNull(tls));
     return new TidemarkClient(
         Dispatcher.start(settings, network), transport == null ? threads : null);
   }

@@ -20,7 +20,11 @@ public interface Environment extends Executor {
 
   RandomGenerator random();
 
+  /** Whether the loop may need the calling thread, which so must not wait for it. */
   boolean inLoop();
+
+  /** Tells how long a write took. While slow writes stream, the loop may gather its events. */
+  default void writeAnswered(long waitNanos) {}
 
   /** Runs the task after a delay, unless the returned action is run first. */
   @CanIgnoreReturnValue

@@ -463,6 +463,7 @@ final class Link implements Environment.Listener {
 
   private void timeWrite(long sentAtNanos, boolean succeeded) {
     endGrace();
+    environment.writeAnswered(alarm.now() - sentAtNanos);
     if (exchange().writeAnswered(sentAtNanos, alarm.now()) && succeeded) {
       long waitNanos = alarm.now() - sentAtNanos;
       if (waitNanos <= lateness.timeoutNanos()) {

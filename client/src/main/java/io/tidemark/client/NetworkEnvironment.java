@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tidemark.client.grpc.DirectChannel;
+import io.tidemark.client.loop.LoopPool;
 import java.net.URI;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -10,11 +11,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** The real thing: an event loop of a {@link Transport}, and gRPC over TLS. */
-record NetworkEnvironment(EventLoop loop, SslContext tls, RandomGenerator random)
+record NetworkEnvironment(LoopPool pool, EventLoop loop, SslContext tls, RandomGenerator random)
     implements Environment {
 
-  NetworkEnvironment(EventLoop loop, SslContext tls) {
-    this(loop, tls, new SplittableRandom());
+  NetworkEnvironment(LoopPool pool, SslContext tls) {
+    this(pool, pool.newLoop(), tls, new SplittableRandom());
   }
 
   @Override
@@ -24,7 +25,12 @@ record NetworkEnvironment(EventLoop loop, SslContext tls, RandomGenerator random
 
   @Override
   public boolean inLoop() {
-    return loop.inEventLoop();
+    return pool.isOwnThread();
+  }
+
+  @Override
+  public void writeAnswered(long waitNanos) {
+    pool.writeAnswered(waitNanos);
   }
 
   @Override

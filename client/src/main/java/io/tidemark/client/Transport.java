@@ -1,33 +1,25 @@
 package io.tidemark.client;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.TimeUnit;
+import io.tidemark.client.loop.LoopPool;
 
-/** Network threads, which any number of clients can share. Close the clients first. */
+/**
+ * Network threads, which any number of clients can share. One thread serves all of them for as long
+ * as it keeps up, and others join it while it does not. Close the clients first.
+ */
 public final class Transport implements AutoCloseable {
-  private final EventLoopGroup loops;
+  final LoopPool loops;
 
+  /** Uses at most this many threads at once. Zero stands for the number of processors. */
   public Transport(int threads) {
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory("tidemark-client", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-  }
-
-  EventLoop nextLoop() {
-    return loops.next();
+    if (threads < 0) {
+      throw new IllegalArgumentException("threads cannot be negative, as " + threads + " is");
+    }
+    int most = threads == 0 ? Runtime.getRuntime().availableProcessors() : threads;
+    loops = new LoopPool("tidemark-client", most);
   }
 
   @Override
   public void close() {
-    // The quiet period lets channels that are closing deliver their last callbacks.
-    loops.shutdownGracefully(50, 2000, TimeUnit.MILLISECONDS).addListener(done -> {});
+    loops.close();
   }
 }

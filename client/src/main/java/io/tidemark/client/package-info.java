@@ -2,7 +2,7 @@
  * The Java client. Start at {@link io.tidemark.client.TidemarkClient}.
  *
  * <p>Other threads hand each call, an {@code Operation}, to the {@code Dispatcher}, and wait on its
- * future. All else runs on one thread, and has its clock and network from an {@link
+ * future. All else runs on one event loop, and has its clock and network from an {@link
  * io.tidemark.client.Environment}, so a simulator can run it:
  *
  * <ul>

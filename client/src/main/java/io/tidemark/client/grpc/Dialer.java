@@ -115,7 +115,7 @@ final class Dialer {
     ChannelFuture attempt =
         new Bootstrap()
             .group(loop)
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channel(NioSocketChannel.class)
             .disableResolver()
             .handler(way.handler())
             .connect(way.address());

@@ -47,6 +47,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
+import io.tidemark.client.loop.LoopPool;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
@@ -65,9 +66,7 @@ class DirectChannelTest extends TidemarkGrpc.TidemarkImplBase {
   private static final BackupChunk MEBIBYTE =
       BackupChunk.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20])).build();
 
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          1, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private final LoopPool loops = new LoopPool("test", 2);
   private X509Bundle identity;
   private Server server;
   private volatile Consumer<ServerCallStreamObserver<BackupChunk>> onBackup;
@@ -94,7 +93,7 @@ class DirectChannelTest extends TidemarkGrpc.TidemarkImplBase {
   @AfterEach
   void stop() {
     server.shutdownNow();
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    loops.close();
   }
 
   @Override
@@ -126,7 +125,7 @@ class DirectChannelTest extends TidemarkGrpc.TidemarkImplBase {
 
   private DirectChannel connect(URI url) throws IOException {
     var tls = GrpcSslContexts.forClient().trustManager(identity.getCertificate()).build();
-    return DirectChannel.open(url, tls, loops.next(), () -> {});
+    return DirectChannel.open(url, tls, loops.newLoop(), () -> {});
   }
 
   private static BlockingClientCall<ClientMessage, ServerMessage> openSession(DirectChannel on) {

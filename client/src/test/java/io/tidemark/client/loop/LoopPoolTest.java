@@ -1,0 +1,133 @@
+package io.tidemark.client.loop;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LoopPoolTest {
+  @AutoClose private final LoopPool pool = new LoopPool("test", 4);
+
+  @Test
+  void eachLoopRunsItsTasksInOrderThoughSlowOnesSpreadTheLoopsOverThreads() throws Exception {
+    List<EventLoop> loops = IntStream.range(0, 8).mapToObj(_ -> pool.newLoop()).toList();
+    List<List<Integer>> ran = loops.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
+    List<Integer> numbers = IntStream.range(0, 20_000).boxed().toList();
+
+    for (int number : numbers) {
+      for (int i = 0; i < loops.size(); i++) {
+        EventLoop loop = loops.get(i);
+        List<Integer> own = ran.get(i);
+        loop.execute(() -> own.add(loop.inEventLoop() ? number : -1));
+        if (number % 1000 == 0) {
+          loop.execute(() -> LockSupport.parkNanos(5_000_000));
+        }
+      }
+    }
+
+    for (EventLoop loop : loops) {
+      loop.submit(() -> {}).get();
+      assertThat(loop.inEventLoop()).isFalse();
+    }
+    assertThat(ran).containsOnly(numbers);
+  }
+
+  @Test
+  void aLoopThatHoldsItsThreadLeavesTheOthersToAnotherThread() throws Exception {
+    var release = new CompletableFuture<Void>();
+    var holding = new CountDownLatch(1);
+    pool.newLoop()
+        .execute(
+            () -> {
+              holding.countDown();
+              release.join();
+            });
+    holding.await();
+
+    var other = pool.newLoop().submit(() -> release.complete(null));
+    while (!other.await(1)) {
+      pool.newLoop().execute(() -> {});
+    }
+
+    assertThat(release).isCompleted();
+  }
+
+  @Test
+  void noTimerIsMissedOrEarlyWhileManyLoopsSetThemBesideALateOne() throws Exception {
+    var late = pool.newLoop().schedule(() -> {}, 1, HOURS);
+    var done = new CountDownLatch(50);
+    long startNanos = System.nanoTime();
+
+    for (int i = 0; i < 50; i++) {
+      ringAgain(pool.newLoop(), 100, done);
+    }
+
+    done.await();
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(MILLISECONDS.toNanos(50));
+    assertThat(late.isDone()).isFalse();
+  }
+
+  private static void ringAgain(EventLoop loop, int times, CountDownLatch done) {
+    Runnable next = times == 1 ? done::countDown : () -> ringAgain(loop, times - 1, done);
+    var _ = loop.schedule(() -> loop.execute(next), 500, MICROSECONDS);
+  }
+
+  @Test
+  void closingThePoolClosesItsSocketsAndThenRefusesTasks() throws Exception {
+    EventLoop loop = pool.newLoop();
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      new Bootstrap()
+          .group(loop)
+          .channel(NioSocketChannel.class)
+          .disableResolver()
+          .handler(new ChannelInboundHandlerAdapter())
+          .connect(server.getLocalSocketAddress())
+          .get();
+      try (Socket accepted = server.accept()) {
+        pool.close();
+
+        assertThat(accepted.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+    assertThatThrownBy(
+            () -> {
+              while (loop.submit(pool::isOwnThread).get()) {}
+            })
+        .isInstanceOf(RejectedExecutionException.class);
+  }
+
+  @Test
+  void aPoolRestsOnlyWhileWritesAreBothManyAndSlow() {
+    assertThat(streamsAfterASecondOf(10_000, 20)).isTrue();
+    assertThat(streamsAfterASecondOf(1_000, 20)).isFalse();
+    assertThat(streamsAfterASecondOf(10_000, 1)).isFalse();
+  }
+
+  private static boolean streamsAfterASecondOf(int writes, int waitMillis) {
+    var pacing = new Pacing();
+    for (int i = 0; i < writes; i++) {
+      pacing.writeAnswered(MILLISECONDS.toNanos(waitMillis));
+    }
+    return pacing.isStreaming(1_000_000_000);
+  }
+}
