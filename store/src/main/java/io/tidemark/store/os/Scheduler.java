@@ -27,6 +27,13 @@ public final class Scheduler {
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
           Linker.Option.critical(true));
 
+  private static final MethodHandle PRCTL =
+      Libc.function(
+          "prctl",
+          FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
+
+  private static final int PR_SET_TIMERSLACK = 29;
   private static final int RUSAGE_THREAD = 1;
   private static final int RUSAGE_LONGS = 18;
   private static final int VOLUNTARY_SWITCHES = 16;
@@ -61,6 +68,15 @@ public final class Scheduler {
         attributes.set(JAVA_LONG, SLICE_OFFSET, SLICE_NANOS);
         var _ = call(SCHED_SETATTR, attributes, 0);
       }
+    }
+  }
+
+  /** Has the calling thread's sleeps end on time. Linux otherwise lets each run 50 µs over. */
+  public static void wakeOnTime() {
+    try {
+      PRCTL.invokeExact(PR_SET_TIMERSLACK, 1L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot set a thread's timer slack", e);
     }
   }
 
