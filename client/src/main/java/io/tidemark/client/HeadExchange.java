@@ -1,11 +1,13 @@
 package io.tidemark.client;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.CarriedHead;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
+import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
@@ -97,13 +99,17 @@ final class HeadExchange {
       keepCommitted(newestCommitted(message), nodesHead);
     }
     if (!message.getSignedHead().isEmpty()) {
-      keyLine = message.getHeadKey().isEmpty() ? keyLine : message.getHeadKey();
-      var signed = CarriedHead.signed(Wire.bytes(message.getSignedHead().concat(keyLine)));
-      noticeEpoch(signed.head().epoch());
-      if (keeper.kept().isInUse(signed.head().epoch())) {
-        keeper.add(signed, confirmed);
-      }
+      takeSigned(message.getSignedHead(), message.getHeadKey());
     }
+  }
+
+  /** The key's line is most of a note, so it is read only when it is new. */
+  private void takeSigned(ByteString start, ByteString newKeyLine) {
+    keyLine = newKeyLine.isEmpty() ? keyLine : newKeyLine;
+    Bytes note = Wire.bytes(start.concat(keyLine));
+    Head head = HeadNote.parse(newKeyLine.isEmpty() ? Wire.bytes(start) : note).head();
+    noticeEpoch(head.epoch());
+    keeper.addSigned(new CarriedHead(head, note), confirmed);
   }
 
   /** Nearly every reply brings a head, and all but never a new epoch. */
@@ -167,7 +173,7 @@ final class HeadExchange {
               ? new Head(given.epoch(), id, 0, given.termStart(), given.termHash())
               : new Head(given.epoch(), id, 0);
     }
-    keeper.add(CarriedHead.unsigned(head), confirmed);
+    keeper.addUnsigned(head, confirmed);
   }
 
   private static TxId newestCommitted(ServerMessage message) {

@@ -23,20 +23,34 @@ final class HeadKeeper {
   private static final System.Logger LOG = System.getLogger(TidemarkClient.class.getName());
 
   private final Consumer<HistoryBreak> onBreak;
-  private volatile KeptHeads kept;
+  private volatile State state;
+
+  /**
+   * Nearly every reply brings an unsigned head that only replaces the one before it. So the newest
+   * is held apart, with the heads that its node has confirmed, until somebody asks.
+   */
+  private record State(KeptHeads others, @Nullable Head newest, List<CarriedHead> confirmed) {
+    State(KeptHeads all) {
+      this(all, null, List.of());
+    }
+  }
 
   HeadKeeper(KeptHeads kept, Consumer<HistoryBreak> onBreak) {
-    this.kept = kept;
+    state = new State(kept);
     this.onBreak = onBreak;
   }
 
   /** Any thread may ask. */
   KeptHeads kept() {
-    return kept;
+    State now = state;
+    return now.newest() == null
+        ? now.others()
+        : now.others().with(CarriedHead.unsigned(now.newest()), now.confirmed());
   }
 
   /** Throws unless the history is pinned, or was restored from one that is, or none is pinned. */
   void requireRelated(HistoryId history, List<HistoryId> ancestors) {
+    KeptHeads kept = kept();
     Epoch pinned = kept.epoch().orElse(null);
     if (pinned != null && !kept.pins(history) && ancestors.stream().noneMatch(kept::pins)) {
       throw TidemarkException.forbidden(
@@ -48,6 +62,7 @@ final class HeadKeeper {
 
   /** The heads that concern a node. One that has no history yet is shown those in use. */
   List<CarriedHead> toShow(@Nullable HistoryId history, List<HistoryId> ancestors) {
+    KeptHeads kept = kept();
     List<CarriedHead> heads = new ArrayList<>(history == null ? List.of() : kept.of(history));
     kept.epoch()
         .map(Epoch::history)
@@ -56,12 +71,27 @@ final class HeadKeeper {
     return heads;
   }
 
-  void add(CarriedHead head, List<CarriedHead> confirmed) {
-    kept = kept.with(head, confirmed);
+  /** Adds a signed head, unless it is of an epoch that the client is not in. */
+  void addSigned(CarriedHead head, List<CarriedHead> confirmed) {
+    if (state.others().isInUse(head.head().epoch())) {
+      state = new State(kept().with(head, confirmed));
+    }
+  }
+
+  void addUnsigned(Head head, List<CarriedHead> confirmed) {
+    State before = state;
+    Head newest = before.newest();
+    if (newest == null
+        || !KeptHeads.areOfOneLeader(newest, head)
+        || !before.confirmed().equals(confirmed)) {
+      state = new State(kept(), head, confirmed);
+    } else if (newest.id().compareTo(head.id()) <= 0) {
+      state = new State(before.others(), head, confirmed);
+    }
   }
 
   void drop(List<CarriedHead> heads) {
-    kept = kept.without(heads);
+    state = new State(kept().without(heads));
   }
 
   /**
@@ -72,10 +102,10 @@ final class HeadKeeper {
   void follow(Epoch epoch, List<HistoryId> ancestors, List<CarriedHead> givenUp) {
     Optional<Head> lost =
         givenUp.stream().map(CarriedHead::head).max(Comparator.comparing(Head::id));
-    Epoch from = lost.map(Head::epoch).or(kept::epoch).orElse(epoch);
-    drop(givenUp.stream().filter(kept.of(epoch.history())::contains).toList());
-    kept =
-        kept.remembering(givenUp.stream().map(CarriedHead::head).toList()).follow(epoch, ancestors);
+    Epoch from = lost.map(Head::epoch).or(kept()::epoch).orElse(epoch);
+    drop(givenUp.stream().filter(kept().of(epoch.history())::contains).toList());
+    List<Head> setAside = givenUp.stream().map(CarriedHead::head).toList();
+    state = new State(kept().remembering(setAside).follow(epoch, ancestors));
     if (!from.equals(epoch)) {
       tell(new HistoryBreak(from, epoch, lost.map(Head::id)));
     }
@@ -105,7 +135,7 @@ final class HeadKeeper {
         && reply.getFailure().getCode().equals(ErrorCode.ROLLED_BACK.name())) {
       undone = Wire.txId(reply.getFailure().getVersion());
     }
-    if (undone == null || !kept.showsCommitted(undone)) {
+    if (undone == null || !kept().showsCommitted(undone)) {
       return reply;
     }
     return reply.toBuilder().setFailure(Wire.failure(lost(undone))).build();

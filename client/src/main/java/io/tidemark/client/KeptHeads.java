@@ -245,7 +245,7 @@ public final class KeptHeads {
         .orElse(TxId.ZERO);
   }
 
-  private static boolean areOfOneLeader(Head one, Head other) {
+  static boolean areOfOneLeader(Head one, Head other) {
     return one.id().term() == other.id().term()
         && one.termHash() == other.termHash()
         && one.epoch().equals(other.epoch());
