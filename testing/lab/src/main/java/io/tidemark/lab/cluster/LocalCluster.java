@@ -198,6 +198,8 @@ public final class LocalCluster implements AutoCloseable {
     }
     closed = true;
     nodes.close();
+    // Together, as the kernel takes about a second to free each node's memory.
+    processes.values().forEach(NodeProcess::beginKill);
     processes.values().forEach(NodeProcess::kill);
     network.close();
     try {

@@ -33,7 +33,7 @@ public final class Network implements AutoCloseable {
     this.options = options;
     emulator =
         new LinkEmulator(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 6), options.seed);
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 2), options.seed);
     machines.forEach(machine -> regionOf.put(machine.name(), machine.region()));
   }
 

@@ -101,9 +101,17 @@ public final class NodeProcess {
 
   /** Ends the process with SIGKILL. */
   public synchronized void kill() {
+    beginKill();
+    if (process != null) {
+      process.onExit().join();
+    }
+  }
+
+  /** Sends SIGKILL, and does not wait for the process to end. */
+  synchronized void beginKill() {
     wanted = false;
     if (process != null) {
-      process.destroyForcibly().onExit().join();
+      process.destroyForcibly();
     }
   }
 

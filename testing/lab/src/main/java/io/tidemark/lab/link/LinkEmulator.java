@@ -18,6 +18,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.store.os.Scheduler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -48,6 +49,8 @@ public final class LinkEmulator implements AutoCloseable {
             threads,
             new DefaultThreadFactory("link", true),
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    loops.forEach(loop -> loop.execute(Scheduler::takeShortTurns));
+    loops.forEach(loop -> loop.execute(Scheduler::wakeOnTime));
     loops.forEach(loop -> watches.add(new StallWatch(loop)));
   }
 

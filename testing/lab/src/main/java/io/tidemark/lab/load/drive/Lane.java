@@ -8,6 +8,7 @@ import io.tidemark.lab.load.measure.Waits;
 import io.tidemark.lab.load.traffic.Generator;
 import io.tidemark.lab.load.traffic.Order;
 import io.tidemark.lab.load.traffic.Traffic;
+import io.tidemark.store.os.Scheduler;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
@@ -45,6 +46,7 @@ final class Lane {
   }
 
   Tally run() {
+    Scheduler.takeShortTurns();
     List<Phase> phases = source.schedule().phases();
     for (int i = 0; i < phases.size(); i++) {
       if (source.batch() > 0) {
