@@ -98,6 +98,7 @@ independent testers are given.
 | [Peer links](peer-links.md) | Peers agree on a version, a copy of a node is shut out, and streams carry both directions |
 | [The slowest 1%](slowest-percent.md) | Each hop timed; what a lost packet, a slow relay and a stalled follower cost |
 | [What the simulator found](simulator-findings.md) | The bugs that seeded runs exposed, and their fixes |
+| [Readers and starts under the simulator](readers-and-starts.md) | Feeds, rights and every fact of a start have seeds and planted bugs of their own |
 | [Planted bugs](planted-bugs.md) | Each rule is broken on purpose, to show that the simulator notices |
 | [The link emulator](link-emulator.md) | Regions on one machine are TCP proxies, and a cut is silence |
 | [The history checker](history-checker.md) | Replay the Committed IDs in order, rather than search for an order |

@@ -174,7 +174,7 @@ public final class Feed<P extends Message> {
       if (found.origin() != FeedLog.Origin.TAIL) {
         viewer.forget(); // A grant may have ended far ahead of these spans.
       }
-      Viewer.Sight sight = viewer.lookAt(found.spans(), access);
+      Viewer.Sight sight = viewer.lookAt(found.spans(), access, access.watermark().seqno());
       FeedPosition through = after;
       for (DecodedSpan span : found.spans()) {
         if (pages.bytes() < FeedPages.PAGE_BYTES) {

@@ -29,12 +29,18 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time may use it.
  */
 public final class Viewer {
-  /** The owners about which a rule has been asked, and those of them that it allowed. */
-  private record Verdicts(OwnerNumbers numbers, BitSet asked, BitSet allowed) {}
+  /**
+   * The owners about which a rule has been asked, and those of them that it allowed. It was first
+   * asked at {@code sinceSeqno}.
+   */
+  private record Verdicts(long sinceSeqno, OwnerNumbers numbers, BitSet asked, BitSet allowed) {}
 
   private final Principal caller;
   private final Map<OwnerRule.Grants, Verdicts> verdicts = new HashMap<>();
   private final Set<String> consulted = new HashSet<>();
+
+  /** The newest version from which a verdict was remembered. */
+  private long askedAtSeqno;
 
   public Viewer(Principal caller) {
     this.caller = caller;
@@ -54,22 +60,28 @@ public final class Viewer {
    * Begins a page from these spans. A right that the last of them ends counts for none.
    *
    * @param committed a committed state that is no older than the spans
+   * @param committedSeqno the version of that state
    */
-  public Sight lookAt(List<DecodedSpan> spans, Reader committed) {
+  public Sight lookAt(List<DecodedSpan> spans, Reader committed, long committedSeqno) {
     for (DecodedSpan span : spans) {
       if (!Collections.disjoint(span.written(), consulted)) {
         forget();
       }
     }
-    return new Sight(new NotingReader(committed, consulted));
+    long endSeqno = spans.isEmpty() ? 0 : spans.getLast().through().seqno();
+    return new Sight(new NotingReader(committed, consulted), committedSeqno, endSeqno);
   }
 
   /** The caller's rights for one page. */
   public final class Sight {
     private final NotingReader rights;
+    private final long rightsSeqno;
+    private final long endSeqno;
 
-    private Sight(NotingReader rights) {
+    private Sight(NotingReader rights, long rightsSeqno, long endSeqno) {
       this.rights = rights;
+      this.rightsSeqno = rightsSeqno;
+      this.endSeqno = endSeqno;
     }
 
     public Principal caller() {
@@ -104,11 +116,15 @@ public final class Viewer {
       return readable;
     }
 
-    /** All the owners that are known to be allowed, once the rule has been asked about these. */
+    /**
+     * Includes those of the owners that are allowed, all by one version. A row has several owners,
+     * and an old "no" for one with a new "no" for another could hide it from a caller who never
+     * lacked a right. Remembered verdicts agree once the spans have passed the newest of them.
+     */
     private BitSet allowedAmong(OwnerRule rule, BitSet owners, OwnerNumbers numbers) {
       Verdicts known = verdicts.get(rule.grants());
       if (known == null || !known.numbers.equals(numbers)) {
-        known = new Verdicts(numbers, new BitSet(), new BitSet());
+        known = new Verdicts(rightsSeqno, numbers, new BitSet(), new BitSet());
         verdicts.put(rule.grants(), known);
       }
       var unknown = new BitSet();
@@ -117,8 +133,16 @@ public final class Viewer {
       for (int owner = unknown.nextSetBit(0); owner >= 0; owner = unknown.nextSetBit(owner + 1)) {
         known.allowed.set(owner, rule.allowsOwner(caller, numbers.nameOf(owner), rights));
         known.asked.set(owner);
+        askedAtSeqno = rightsSeqno;
       }
-      return known.allowed;
+      if (askedAtSeqno <= endSeqno || askedAtSeqno == known.sinceSeqno) {
+        return known.allowed;
+      }
+      var allowedNow = new BitSet();
+      owners.stream()
+          .filter(owner -> rule.allowsOwner(caller, numbers.nameOf(owner), rights))
+          .forEach(allowedNow::set);
+      return allowedNow;
     }
   }
 

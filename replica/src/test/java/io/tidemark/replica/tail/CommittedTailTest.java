@@ -102,6 +102,23 @@ class CommittedTailTest {
   }
 
   @Test
+  void aRowIsShownWhileTheRightToItMovesFromOneOfItsOwnersToTheOther() {
+    var agent = new Viewer(new Principal("agent", Role.MEMBER));
+    grants.given.add("south/agent");
+    var _ = tail.await(START, WANTED, Set.of());
+    FeedPosition first = commit(PAYMENTS, "north/west/1");
+    assertThat(seenBy(agent, START)).isEmpty();
+    var _ = commit(PAYMENTS, "north/south/2");
+
+    // The grants change beyond the tail's cursor.
+    grants.given.add("north/agent");
+    grants.given.remove("south/agent");
+    log.append(1, GRANTS, "north/agent", "south/agent");
+
+    assertThat(seenBy(agent, first)).containsExactly("north/south/2");
+  }
+
+  @Test
   void aReaderSleepsThroughOtherTablesAndResumesAfterThem() {
     var resume = tail.await(START, WANTED, Set.of());
     FeedPosition note = commit(NOTES, "north/a");
@@ -193,7 +210,8 @@ class CommittedTailTest {
     var _ = commit(PAYMENTS, "north/south/1", "east/west/2", "west/north/3");
     List<DecodedSpan> spans = requireNonNull(tail.after(FeedPosition.parse("1.1.1"), WANTED));
 
-    var sight = new Viewer(new Principal("north", Role.MEMBER)).lookAt(spans, grants);
+    var sight =
+        new Viewer(new Principal("north", Role.MEMBER)).lookAt(spans, grants, log.entries.size());
     assertThat(sight.events(spans.getFirst(), type))
         .filteredOn(event -> event.row().follows(FeedPosition.parse("1.1.1")))
         .map(event -> event.message().getJson().toStringUtf8())
@@ -220,7 +238,7 @@ class CommittedTailTest {
 
   private List<String> seenBy(Viewer viewer, FeedPosition after) {
     List<DecodedSpan> spans = requireNonNull(tail.after(after, WANTED));
-    Viewer.Sight sight = viewer.lookAt(spans, grants);
+    Viewer.Sight sight = viewer.lookAt(spans, grants, log.entries.size());
     return spans.stream()
         .flatMap(span -> sight.rows(span, PAYMENTS).stream())
         .map(row -> row.key().asUtf8())

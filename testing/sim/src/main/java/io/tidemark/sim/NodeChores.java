@@ -5,6 +5,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogEntry;
@@ -83,6 +84,34 @@ final class NodeChores {
                             }
                           }));
     }
+  }
+
+  /** Asks for a backup's version, which must be in the engine and have every earlier commit. */
+  void chooseABackupsVersion() {
+    TxId before = history.watermark();
+    var _ =
+        node.reads()
+            .versions()
+            .drainedSinceNow()
+            .thenAccept(
+                id -> {
+                  boolean isRight =
+                      history.status(id) == TxStatus.COMMITTED
+                          && id.seqno() >= before.seqno()
+                          && id.seqno() <= node.machine().folder().engine().position().seqno();
+                  world.tally().count("version for a backup");
+                  world.after(
+                      0,
+                      () ->
+                          Violation.unless(
+                              isRight,
+                              Rule.COMMITTED_READS,
+                              node,
+                              "would back up",
+                              id,
+                              "after",
+                              before));
+                });
   }
 
   private void judgeTickAfter(TxId before) {

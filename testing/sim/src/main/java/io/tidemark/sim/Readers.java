@@ -64,6 +64,7 @@ final class Readers {
       addFeed().changeNode();
     }
     repeat(world.millis(300, 2000), node -> addFeed().follow(node));
+    repeat(500 * World.MS, node -> choresOf(node).chooseABackupsVersion());
     repeat(5 * World.MS, this::followIfItsDiskIsStale);
     var clients = new Clients(cluster);
     clients.startAllKinds(world.millis(100, 400));

@@ -96,6 +96,7 @@ class SimulationTest {
             "letters read by QUERY",
             "letters refused as FORBIDDEN",
             "letter swept",
+            "version for a backup",
             "tick committed");
   }
 
