@@ -7,22 +7,29 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 
 /**
  * Passes the batches that a {@link Store} commits to one other thread, which so need not read them
  * back from disk. The writer never waits. It leaves batches out while the queue is full, so the
- * reader must notice gaps, and fill them from elsewhere.
+ * reader must notice gaps, and fill them {@linkplain #fromLog from the log} or elsewhere.
  */
 public final class CommitQueue {
   private static final long MOST_BYTES = 32 << 20;
 
+  private final LongFunction<List<TxBatch>> log;
   private final Queue<TxBatch> arrived = new ConcurrentLinkedQueue<>();
   private final Deque<TxBatch> seen = new ArrayDeque<>();
   private final AtomicLong bytes = new AtomicLong();
   private volatile long committedSeqno;
   private volatile boolean stale;
 
-  CommitQueue(long committedSeqno) {
+  /** The store has committed each later batch, and did not get it as part of a whole state. */
+  private volatile long followsAfterSeqno;
+
+  CommitQueue(long committedSeqno, LongFunction<List<TxBatch>> log) {
+    this.log = log;
+    this.followsAfterSeqno = committedSeqno;
     this.committedSeqno = committedSeqno;
   }
 
@@ -47,6 +54,19 @@ public final class CommitQueue {
     return List.copyOf(seen);
   }
 
+  /**
+   * Reader: the next few committed batches after a sequence number, or none if the log cannot vouch
+   * for them. Around a state that came whole, the log may hold entries that never committed.
+   */
+  public List<TxBatch> fromLog(long seqno) {
+    long committed = committedSeqno;
+    if (seqno < followsAfterSeqno) {
+      return List.of();
+    }
+    List<TxBatch> read = log.apply(seqno);
+    return stale ? List.of() : read.stream().filter(each -> each.lastSeqno() <= committed).toList();
+  }
+
   /** Reader: drops all batches. */
   public void clear() {
     stale = false;
@@ -62,6 +82,7 @@ public final class CommitQueue {
   }
 
   void stateReplaced(long seqno) {
+    followsAfterSeqno = seqno;
     committedSeqno = seqno;
     stale = true;
   }

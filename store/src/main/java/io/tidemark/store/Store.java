@@ -12,6 +12,7 @@ import io.tidemark.store.window.WindowView;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,12 @@ public final class Store {
 
   /** A queue of the batches that are committed from now on, for as long as the store is used. */
   public CommitQueue followCommits() {
-    var queue = new CommitQueue(committed().seqno());
+    return followCommits(_ -> List.of());
+  }
+
+  /** The same, given a way to read some of the log's batches after a sequence number, or none. */
+  public CommitQueue followCommits(LongFunction<List<TxBatch>> log) {
+    var queue = new CommitQueue(committed().seqno(), log);
     followers.add(queue);
     return queue;
   }

@@ -1,11 +1,18 @@
 package io.tidemark.server.node;
 
 import io.tidemark.api.TidemarkException;
+import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.Batches;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Store;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Scheduler;
 import io.tidemark.store.posting.RecordIndexes;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class RecordIndexing implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RecordIndexing.class);
   private static final int NICENESS = 7;
+  private static final int READ_BYTES = 1 << 20;
 
   private final RecordIndexes indexes;
   private final DutyLoop loop;
@@ -25,7 +33,7 @@ final class RecordIndexing implements AutoCloseable {
         new RecordIndexes(
             storage.folder().path().resolve(RecordIndexes.FOLDER_NAME),
             storage.engine(),
-            store.followCommits(),
+            store.followCommits(seqno -> batchesAfter(seqno, storage.log().reader())),
             catalogs,
             System::nanoTime);
     loop = new DutyLoop("indexer", this::step, onFailure);
@@ -44,6 +52,15 @@ final class RecordIndexing implements AutoCloseable {
   public void close() {
     loop.close();
     indexes.close();
+  }
+
+  private static List<TxBatch> batchesAfter(long seqno, LogReader log) {
+    try {
+      return log.read(seqno, READ_BYTES).stream().map(Batches::of).toList();
+    } catch (TrimmedException | DamagedLogException | UncheckedIOException e) {
+      LOG.debug("The index will catch up from the state: {}", e.getMessage());
+      return List.of();
+    }
   }
 
   private long step() {

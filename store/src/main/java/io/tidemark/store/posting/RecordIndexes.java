@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the index of each application that declares one. It is handed batches as they commit, and
- * reads from the engine whatever it has missed, so it never holds the store up.
+ * reads whatever it has missed from the log, or else from the engine, so it never holds the store
+ * up.
  *
  * <p>One thread calls {@link #step}, and any may call {@link #viewOf}. A failure, as of the disk or
  * of an application's code, only closes that index for a while. Queries then scan the rows.
@@ -139,9 +140,7 @@ public final class RecordIndexes implements AutoCloseable {
     index.add(batches);
     boolean rebuilt = false;
     if (index.examined() < due) {
-      try (View state = engine.view()) {
-        rebuilt = !index.isOvertakenIn(state) && index.rebuildFrom(state);
-      }
+      rebuilt = catchUp(index);
       index.add(batches);
     }
     // Merging gets as much time as adding took, or a rebuild would leave ever more files.
@@ -151,6 +150,21 @@ public final class RecordIndexes implements AutoCloseable {
       // The slice has done the work.
     }
     return rebuilt && index.examined() < due;
+  }
+
+  /**
+   * Adds some of what the index has missed, and says whether there was any. The engine has those
+   * rows in key order, which makes them too dear to catch up from under a heavy load.
+   */
+  private boolean catchUp(ApplicationIndex index) throws IOException {
+    long before = index.examined();
+    index.add(commits.fromLog(before));
+    if (index.examined() > before) {
+      return true;
+    }
+    try (View state = engine.view()) {
+      return !index.isOvertakenIn(state) && index.rebuildFrom(state);
+    }
   }
 
   /** Opens and closes indexes as applications come and go, and tends the others. */

@@ -83,7 +83,22 @@ final class IndexedLedger
   void openIndex() {
     indexes =
         new RecordIndexes(
-            folder, engine, store.followCommits(), catalog, () -> nanos, postingsInRun);
+            folder,
+            engine,
+            store.followCommits(this::readLog),
+            catalog,
+            () -> nanos,
+            postingsInRun);
+  }
+
+  long indexedThrough() {
+    try (Snapshot head = store.snapshot()) {
+      return indexes.viewOf(catalog.applications().getFirst(), head).through();
+    }
+  }
+
+  private List<TxBatch> readLog(long after) {
+    return log.values().stream().filter(batch -> batch.lastSeqno() > after).limit(7).toList();
   }
 
   TxId call(Principal caller, String procedure, Object arguments) {

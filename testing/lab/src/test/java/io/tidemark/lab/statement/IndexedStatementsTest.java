@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -22,6 +23,8 @@ import io.tidemark.ledger.PaymentLookUp;
 import io.tidemark.ledger.Statements;
 import io.tidemark.ledger.Transfer;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.txn.Mutation;
+import io.tidemark.store.txn.Operation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +103,31 @@ class IndexedStatementsTest {
                   all.opening(),
                   all.closing()));
     }
+  }
+
+  @Test
+  void anIndexWhoseQueueHasOverflowedCatchesUpFromTheLog() {
+    start(9, 100);
+    ledger.index();
+    var filler = new Mutation.Put("filler", Bytes.utf8("key"), Bytes.wrap(new byte[1 << 20]));
+    for (int i = 0; i < 33; i++) {
+      var _ =
+          ledger.commit(
+              new Principal("node", Role.NODE), new Operation.ServerWrite(List.of(filler)));
+    }
+    for (int i = 1; i <= 200; i++) {
+      var _ =
+          ledger.call(
+              member("a/"), Ledger.TRANSFER, new Transfer("a/EUR0", "c/EUR0", i, "EUR", null));
+    }
+
+    // Nothing is drained, so the engine has none of these payments.
+    while (ledger.indexes.step()) {
+      // More is left to catch up on.
+    }
+
+    assertThat(ledger.indexedThrough()).isEqualTo(ledger.store.head().seqno());
+    assertSame(query("a/EUR0", "0", null, null, 100), ledger.store.head());
   }
 
   @Test
