@@ -43,6 +43,14 @@ groups:
           summary: "{{ $labels.instance }} has not caught up since it started."
           runbook: docs/runbooks.md#lost-disk
 
+      - alert: TidemarkUndatedIdsFilling
+        expr: tidemark_undated_id_bytes > tidemark_disk_free_bytes / 2
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Undated request IDs have taken a third of their room on {{ $labels.instance }}."
+          runbook: docs/runbooks.md#undated-request-ids
+
       - alert: TidemarkDiskFilling
         expr: >-
           tidemark_disk_free_bytes < 10 * 2^30

@@ -167,7 +167,11 @@ public final class InitCommand implements Callable<Integer> {
     if (from != null) {
       System.out.printf("%nRun 'tidemark restore' on one of those machines before any starts.%n");
     }
-    if (archiveAfter(old) != null) {
+    if (archiveAfter(old) == null) {
+      System.out.printf(
+          "%nWithout an archive, every payment stays on every disk. A terabyte holds about 4 billion,%n"
+              + "or 45 days at 1,000 a second. 'tidemark status' says how long yours last.%n");
+    } else {
       System.out.printf(
           "%nKeep a copy of %s in a safe place: the archive cannot be read without it.%n",
           folder.resolve("certs"));

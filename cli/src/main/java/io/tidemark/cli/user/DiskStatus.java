@@ -1,5 +1,7 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.store.engine.DiskUsage;
+import io.tidemark.store.period.UndatedIdRoom;
 import io.tidemark.wire.v1.Counters;
 import io.tidemark.wire.v1.NodeStatus;
 import java.util.Collection;
@@ -16,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param daysLeft null until the node has seen its state grow for ten minutes
  * @param tableBytes estimates, largest first; empty for a caller who may not read everything
+ * @param warning null unless undated request IDs are running out of room
  */
 record DiskStatus(
     String node,
     long usedBytes,
     long freeBytes,
     @Nullable Double daysLeft,
-    Map<String, Long> tableBytes) {
+    Map<String, Long> tableBytes,
+    @Nullable String warning) {
   private static final int TABLES_IN_TEXT = 4;
 
   static DiskStatus of(Collection<NodeStatus> answers) {
@@ -44,9 +48,14 @@ record DiskStatus(
             .limit(TABLES_IN_TEXT)
             .map(table -> table.getKey() + " " + size(table.getValue()))
             .collect(Collectors.joining(", "));
-    return "%s uses %s and has %s free%s%s"
+    return "%s uses %s and has %s free%s%s%s"
         .formatted(
-            node, size(usedBytes), size(freeBytes), lasts, largest.isEmpty() ? "" : ": " + largest);
+            node,
+            size(usedBytes),
+            size(freeBytes),
+            lasts,
+            largest.isEmpty() ? "" : ": " + largest,
+            warning == null ? "" : ". WARNING: " + warning);
   }
 
   private static DiskStatus ofNode(NodeStatus status) {
@@ -58,7 +67,31 @@ record DiskStatus(
         counters.getDataDiskBytes(),
         counters.getFreeDiskBytes(),
         counters.hasDiskDaysLeft() ? counters.getDiskDaysLeft() : null,
-        tables);
+        tables,
+        warningOf(counters, tables));
+  }
+
+  private static @Nullable String warningOf(Counters counters, Map<String, Long> tables) {
+    var room = new UndatedIdRoom(counters.getUndatedIdBytes(), counters.getFreeDiskBytes());
+    if (!room.isRunningOut()) {
+      return null;
+    }
+    var text =
+        new StringBuilder(
+            "undated request IDs take %s, and will fill the disk".formatted(size(room.idBytes())));
+    tables.forEach(
+        (name, bytes) -> {
+          if (name.startsWith(DiskUsage.UNDATED_OF)) {
+            String identity = name.substring(DiskUsage.UNDATED_OF.length(), name.length() - 1);
+            text.append(
+                "; %s holds %s%s"
+                    .formatted(
+                        identity,
+                        size(bytes),
+                        room.refusesHolderOf(bytes) ? " and is refused new ones" : ""));
+          }
+        });
+    return text.toString();
   }
 
   private static String size(long bytes) {

@@ -10,13 +10,17 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a node's state into the archive, so that a restore need not replay the whole log, and
  * applies the retention. Pieces are named by their content, so those that an earlier copy has, or
- * an interrupted one, are read and not sent again. Calls wait for each other.
+ * an interrupted one, are not sent again. A file that this node's last copy had is not even read.
+ * Calls wait for each other.
  */
 public final class StateCopier {
   private static final Logger LOG = LoggerFactory.getLogger(StateCopier.class);
@@ -40,6 +45,19 @@ public final class StateCopier {
   private static final Duration LONGEST_BETWEEN = Duration.ofDays(1);
 
   private static final long REREAD_BYTES_PER_MILLI = 1_000;
+
+  /** Each copy reads back this much of the files that it shares with the last, or else a share. */
+  private static final long LEAST_RECHECKED_BYTES = 1L << 30;
+
+  private static final int MOST_COPIES_BETWEEN_CHECKS = 30;
+
+  /** The engine never changes a data file, and a checkpoint has a hard link to it. */
+  private record FileId(Path path, @Nullable Object inode, long bytes, FileTime written) {
+    static FileId of(Path path) throws IOException {
+      BasicFileAttributes facts = Files.readAttributes(path, BasicFileAttributes.class);
+      return new FileId(path, facts.fileKey(), facts.size(), facts.lastModifiedTime());
+    }
+  }
 
   private final Archive archive;
   private final String node;
@@ -55,6 +73,11 @@ public final class StateCopier {
   private String lastSeen = "";
   private long lastMillis;
   private long lastBytes;
+
+  /** The files of the last copy that this process has uploaded, with their pieces. */
+  private Map<FileId, StateCopy.File> uploaded = Map.of();
+
+  private int uploads;
 
   /** The copy whose pieces are all there. It waits for the log to be archived as far. */
   private @Nullable StateCopy unpublished;
@@ -119,6 +142,7 @@ public final class StateCopier {
    */
   synchronized long replace(List<StateCopy.Listed> useless) throws IOException {
     if (unpublished == null && useless.containsAll(StateCopy.list(archive))) {
+      mustReplace = true;
       unpublished = upload();
       step();
     }
@@ -201,17 +225,24 @@ public final class StateCopier {
   private StateCopy upload() throws IOException {
     Trees.delete(scratch);
     try {
-      TxId position = engine.verifiedCheckpoint(scratch);
+      TxId position = engine.verifiedCheckpoint(scratch, this::wasUploaded);
       Set<String> present = ConcurrentHashMap.newKeySet();
       present.addAll(archive.listAll(StateCopy.pieceFolder(archive, node)));
       List<StateCopy.File> files = new ArrayList<>();
+      Map<FileId, StateCopy.File> byId = new HashMap<>();
       for (Path file : MoreFiles.listFiles(scratch)) {
         files.add(
             new StateCopy.File(file.getFileName().toString(), Files.size(file), new ArrayList<>()));
+        // Any other file is written anew, perhaps in the same tick of the clock and the same inode.
+        if (Files.getAttribute(file, "unix:nlink") instanceof Integer links && links > 1) {
+          byId.put(FileId.of(file), files.getLast());
+        }
       }
+      long bytes = files.stream().mapToLong(StateCopy.File::bytes).sum();
+      int turns = Math.clamp(bytes / LEAST_RECHECKED_BYTES, 1, MOST_COPIES_BETWEEN_CHECKS);
       atOnce.forEach(
           StateCopy.placesIn(files),
-          place -> upload(place, present),
+          place -> upload(place, present, turns),
           (place, piece) -> {
             place.file().pieces().add(piece);
             if (place.isLast()) {
@@ -219,14 +250,55 @@ public final class StateCopier {
               Files.delete(scratch.resolve(place.file().name()));
             }
           });
+      uploaded = byId;
+      uploads++;
       return new StateCopy(StateCopy.FORMAT, position, node, 0, files);
+    } catch (DecayedFileException e) {
+      uploaded = Map.of(); // The next attempt has the engine check every file.
+      throw e;
     } finally {
       Trees.delete(scratch);
     }
   }
 
-  /** Returns the piece's name. */
-  private String upload(StateCopy.Place place, Set<String> present) throws IOException {
+  private boolean wasUploaded(Path file) {
+    try {
+      return uploaded.containsKey(FileId.of(file));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns the piece's name.
+   *
+   * @param turns a piece of a file that was uploaded before is read back by one copy in so many
+   */
+  private String upload(StateCopy.Place place, Set<String> present, int turns) throws IOException {
+    StateCopy.File before = uploaded.get(FileId.of(scratch.resolve(place.file().name())));
+    if (before == null) {
+      return readAndUpload(place, present);
+    }
+    String piece = before.pieces().get(place.index());
+    String name = StateCopy.pieceFolder(archive, node) + piece;
+    boolean isDue = mustReplace || Math.floorMod(piece.hashCode(), turns) == uploads % turns;
+    if ((present.contains(name) && (!isDue || isWhole(name)))
+        || readAndUpload(place, present).equals(piece)) {
+      return piece;
+    }
+    throw new DecayedFileException(place.file().name());
+  }
+
+  /** A file no longer has the content with which it was uploaded. */
+  private static final class DecayedFileException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DecayedFileException(String file) {
+      super("the state's file " + file + " has changed since its last copy");
+    }
+  }
+
+  private String readAndUpload(StateCopy.Place place, Set<String> present) throws IOException {
     byte[] content = new byte[place.bytes()];
     try (var in = new RandomAccessFile(scratch.resolve(place.file().name()).toFile(), "r")) {
       in.seek(place.offset());
@@ -241,7 +313,7 @@ public final class StateCopier {
     return piece;
   }
 
-  /** A cold file's piece serves every copy for years, so each copy checks it. */
+  /** A cold file's piece serves every copy for years, so later copies check it. */
   private boolean isWhole(String piece) throws IOException {
     try {
       var _ = archive.get(piece);

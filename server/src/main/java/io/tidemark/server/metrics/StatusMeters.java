@@ -69,6 +69,7 @@ final class StatusMeters {
     level("window.bytes", "Memory held by the speculative window", Counters::getWindowBytes);
     level("history.bytes", "History on disk", Counters::getHistoryBytes);
     level("data.disk.bytes", "State and history on disk", Counters::getDataDiskBytes);
+    level("undated.id.bytes", "Request IDs that are kept for good", Counters::getUndatedIdBytes);
     level("disk.free.bytes", "Free space under the data folder", Counters::getFreeDiskBytes);
     level(
         "disk.days.left",

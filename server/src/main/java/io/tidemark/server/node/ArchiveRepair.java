@@ -5,9 +5,11 @@ import io.tidemark.log.LogReader;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchivedState;
 import io.tidemark.server.archive.AtOnce;
+import io.tidemark.server.archive.MissedLog;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Transfers;
+import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.engine.rocks.files.StateFolder;
@@ -16,13 +18,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds a sound state from the archive, beside a damaged one that no peer can replace. One thread
- * at a time.
+ * Builds a sound state from the archive, beside a damaged one that no peer can replace, or one that
+ * is behind the peers' logs. One thread at a time.
  */
 final class ArchiveRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveRepair.class);
@@ -30,6 +34,10 @@ final class ArchiveRepair {
   /** The node's own engine keeps its memory meanwhile. */
   private static final long SCRATCH_MEMORY_BYTES = 128 << 20;
 
+  /** Replaying this much takes seconds, however small the state is. */
+  private static final long ALWAYS_REPLAYED_BYTES = 256 << 20;
+
+  private static final AtOnce AT_ONCE = AtOnce.withinHeap(Thread::startVirtualThread);
   private static final long REPORT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final NodeConfig config;
@@ -51,8 +59,7 @@ final class ArchiveRepair {
    */
   void run(long lastSeqno, Transfers.Installer installer)
       throws IOException, ExecutionException, InterruptedException {
-    ArchiveConfig settings = config.archive();
-    if (settings == null) {
+    if (!isConfigured()) {
       throw new IOException("this node has none");
     }
     Path state = folder.resolve("state");
@@ -62,7 +69,7 @@ final class ArchiveRepair {
       throw new IOException("that takes %d free bytes in %s".formatted(neededBytes, config.data()));
     }
     LOG.warn("No peer can repair the state. Rebuilding it from the archive");
-    Archive archive = Archive.open(settings.url(), settings.key(), config);
+    Archive archive = open();
     try {
       LogPosition position =
           build(new ArchivedState(archive, log, log.positionAt(lastSeqno)), state);
@@ -71,6 +78,49 @@ final class ArchiveRepair {
       archive.store().close();
       Trees.delete(state);
     }
+  }
+
+  /** The end of the archive's log, if there is an archive. */
+  Optional<LogPosition> end() throws IOException, InterruptedException {
+    if (!isConfigured()) {
+      return Optional.empty();
+    }
+    Archive archive = open();
+    try (var _ = archive.store()) {
+      return new MissedLog(archive, AT_ONCE).end();
+    }
+  }
+
+  /**
+   * Replays the archive's log on a checkpoint of the node's own state, which shares its files, and
+   * hands that to the installer. So a failure or a crash leaves the node as it was.
+   */
+  void catchUp(Engine own, LogPosition end, Transfers.Installer installer)
+      throws IOException, ExecutionException, InterruptedException {
+    Path state = folder.resolve("state");
+    Trees.delete(state);
+    Path database = new StateFolder(Files.createDirectories(state)).database();
+    Archive archive = open();
+    try (var _ = archive.store()) {
+      LogPosition from = log.positionAt(own.checkpoint(database).seqno());
+      LOG.info("Catching up from {} to {} by the archive's log", from.id(), end.id());
+      try (Engine engine = openEngine(state)) {
+        long mostBytes = Math.max(installer.stateBytes(), ALWAYS_REPLAYED_BYTES);
+        new MissedLog(archive, AT_ONCE).replay(engine, from, end, mostBytes, this::report);
+        var _ = engine.flush();
+      }
+      installer.install(database, end);
+    } catch (IOException | ExecutionException | RuntimeException e) {
+      Trees.delete(state);
+      throw e;
+    }
+    // Not after an interrupt, when the engine may still be taking the folder.
+    Trees.delete(state);
+  }
+
+  private Archive open() throws IOException {
+    ArchiveConfig settings = Objects.requireNonNull(config.archive());
+    return Archive.open(settings.url(), settings.key(), config);
   }
 
   boolean isConfigured() {
@@ -88,6 +138,14 @@ final class ArchiveRepair {
   }
 
   private LogPosition build(ArchivedState archived, Path state) throws IOException {
+    try (var engine = openEngine(Files.createDirectories(state))) {
+      LogPosition position = archived.into(engine, folder.resolve("copy"), AT_ONCE, this::report);
+      var _ = engine.flush();
+      return position;
+    }
+  }
+
+  private Engine openEngine(Path state) {
     NodeConfig.Budget budget = config.budget();
     var options =
         new EngineOptions(
@@ -95,12 +153,7 @@ final class ArchiveRepair {
             budget.historyRetention(),
             budget.historyDiskBytes(),
             budget.requestRetention());
-    try (var engine = RocksEngine.open(Files.createDirectories(state), options)) {
-      var atOnce = AtOnce.withinHeap(Thread::startVirtualThread);
-      LogPosition position = archived.into(engine, folder.resolve("copy"), atOnce, this::report);
-      var _ = engine.flush();
-      return position;
-    }
+    return RocksEngine.open(state, options);
   }
 
   private void report(String progress) {

@@ -131,11 +131,14 @@ final class Assembly implements AutoCloseable {
       var running = new RunningClock(System::nanoTime);
       own(new DutyLoop("running-clock", running::tick, onFailure)).start();
       var indexing = own(new RecordIndexing(storage, store, catalog, onFailure));
+      var undatedIds = new UndatedIdGuard(storage.engine(), config.data().toFile()::getUsableSpace);
+      own(new DutyLoop("request-ids", undatedIds::check, onFailure)).start();
       var options =
           TransactionOptions.DEFAULT
               .withRequestRetention(config.budget().requestRetention())
               .withClocks(clock, running::nowNanos)
               .withWallClockDoubt(clock::doubt)
+              .withUndatedIdsRefusedTo(undatedIds::refuses)
               .withRecordIndexes(indexing.indexes()::viewOf);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       var signer = new HeadSigner(config.name(), tls::credential);
@@ -163,7 +166,9 @@ final class Assembly implements AutoCloseable {
       var signing = new HeadSigning(signer, () -> replica.replicaStatus().head());
       own(new DutyLoop("signer", signing::step, onFailure)).start();
       own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
-      own(new Sealing(config, clock, store, replica, catalog, archive, onFailure));
+      own(
+          new Sealing(
+              config, clock, store, storage.engine(), replica, catalog, archive, onFailure));
       archive.start(replica, () -> Revocations.rowsAt(replica.replicaStatus().committed(), store));
       var deploying =
           own(

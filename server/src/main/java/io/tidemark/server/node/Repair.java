@@ -49,6 +49,9 @@ final class Repair implements Transfers.Installer {
    */
   private static final int ARCHIVE_REST_FACTOR = 4;
 
+  /** Replaying a transaction takes about 6 µs, in which a copy moves this much. */
+  private static final long COPIED_BYTES_FOR_A_REPLAYED_TRANSACTION = 2000;
+
   private static final long RESERVE_BYTES = 32 << 20;
   private static final int READ_BYTES = 4 << 20;
 
@@ -157,6 +160,22 @@ final class Repair implements Transfers.Installer {
   /** The copy that is on its way needs this node's log after this sequence number. */
   long logNeededAfter() {
     return staged || transfers.isFetching() ? fetchedThrough : Long.MAX_VALUE;
+  }
+
+  @Override
+  public Optional<LogPosition> planReplay(long throughSeqno)
+      throws IOException, InterruptedException {
+    long own = storage.engine().position().seqno();
+    long furthest = own + stateBytes() / COPIED_BYTES_FOR_A_REPLAYED_TRANSACTION;
+    return storage.needsRepair() || own == 0 || throughSeqno > furthest
+        ? Optional.empty()
+        : fromArchive.end().filter(end -> throughSeqno <= end.seqno() && end.seqno() <= furthest);
+  }
+
+  @Override
+  public void replayTo(LogPosition position)
+      throws IOException, ExecutionException, InterruptedException {
+    fromArchive.catchUp(storage.engine(), position, this);
   }
 
   @Override

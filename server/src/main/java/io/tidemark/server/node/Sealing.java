@@ -11,11 +11,13 @@ import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Store;
+import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Scheduler;
 import io.tidemark.store.period.PeriodKeeper;
 import java.io.File;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,10 +27,11 @@ final class Sealing implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sealing.class);
   private static final long CHECK_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /**
-   * With less of the disk free, archived periods go early. Merges and checkpoints need the rest.
-   */
+  /** With less of the disk free, archived periods go early. */
   private static final double SHORT_SHARE = 0.25;
+
+  /** So they do without room for this many times the state: a peer's copy, and merges beside it. */
+  private static final double STATES_OF_ROOM = 1.25;
 
   /** A summary yields to payments as a compaction does, and rests for half as long as it works. */
   private static final int NICENESS = 7;
@@ -39,6 +42,7 @@ final class Sealing implements AutoCloseable {
       NodeConfig config,
       MajorityClock clock,
       Store store,
+      Engine engine,
       ReplicaService replica,
       Catalogs catalogs,
       ArchiveService archive,
@@ -51,7 +55,17 @@ final class Sealing implements AutoCloseable {
     loop =
         new DutyLoop(
             "sealer",
-            () -> check(sealer, () -> ticks.keepRecent(clock.ledger()), catalogs, archive, data),
+            () ->
+                check(
+                    sealer,
+                    () -> ticks.keepRecent(clock.ledger()),
+                    catalogs,
+                    archive,
+                    () ->
+                        isShort(
+                            data.getUsableSpace(),
+                            data.getTotalSpace(),
+                            engine.stats().diskBytes())),
             onFailure);
     loop.execute(() -> Scheduler.yieldBy(NICENESS));
     loop.start();
@@ -62,12 +76,19 @@ final class Sealing implements AutoCloseable {
     loop.close();
   }
 
+  private static boolean isShort(long freeBytes, long totalBytes, long stateBytes) {
+    return freeBytes < Math.max(SHORT_SHARE * totalBytes, STATES_OF_ROOM * stateBytes);
+  }
+
   private static long check(
-      Sealer sealer, Runnable tickIfDue, Catalogs catalogs, ArchiveService archive, File data) {
+      Sealer sealer,
+      Runnable tickIfDue,
+      Catalogs catalogs,
+      ArchiveService archive,
+      BooleanSupplier isDiskShort) {
     try {
       tickIfDue.run();
-      boolean isShort = data.getUsableSpace() < SHORT_SHARE * data.getTotalSpace();
-      sealer.check(archive::retirableAfter, isShort);
+      sealer.check(archive::retirableAfter, isDiskShort.getAsBoolean());
       // The archive's writer is one node, and a follower if there is one.
       long start = System.nanoTime();
       if (archive.isWriter() && sealer.summarise(catalogs)) {

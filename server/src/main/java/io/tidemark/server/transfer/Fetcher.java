@@ -2,6 +2,7 @@ package io.tidemark.server.transfer;
 
 import io.tidemark.log.LogPosition;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,9 @@ final class Fetcher {
 
   /** Enough for 300 MB a second at a round trip of 80 ms, and less than a link may queue. */
   private static final int CHUNKS_IN_FLIGHT = 24;
+
+  /** A commit that has only just been archived reaches the leader's engine within this time. */
+  private static final Duration DRAIN_TIME = Duration.ofMillis(500);
 
   private static final Duration HOLD_EVERY = Duration.ofSeconds(2);
   private static final long REPORT_EVERY_BYTES = 4L << 30;
@@ -55,6 +60,12 @@ final class Fetcher {
 
   private @Nullable String unfinishedSource;
   private long installedSeqno = -1;
+
+  /**
+   * After a replay has failed or been ruled out, only a peer's copy is tried until one is
+   * installed.
+   */
+  private boolean awaitsCopy;
 
   /** The log's source has trimmed through here, so an earlier checkpoint is of no use. */
   private volatile long neededSeqno;
@@ -93,6 +104,54 @@ final class Fetcher {
           source, e instanceof Incoming.DamagedFileException ? PATIENCE : 1, Integer::sum);
       LOG.warn("The checkpoint from {} was interrupted: {}", source, e.toString());
     }
+  }
+
+  /** Tries to catch up without a peer's copy, and says whether that is no longer needed. */
+  boolean replayFromArchive(String leader, long throughSeqno, Transfers.Installer installer)
+      throws InterruptedException {
+    if (awaitsCopy || throughSeqno <= installedSeqno) {
+      return false;
+    }
+    awaitsCopy = true;
+    try {
+      Optional<LogPosition> end = installer.planReplay(throughSeqno);
+      if (end.isPresent()) {
+        replayTo(vouchedBy(leader, end.get()), installer);
+      }
+      return end.isPresent();
+    } catch (IOException | ExecutionException | RuntimeException e) {
+      LOG.warn(
+          "This node cannot catch up from the archive, and fetches a peer's state: {}",
+          e.toString());
+      return false;
+    }
+  }
+
+  /**
+   * The archive may hold commits that a recovery gave up, so the leader's log must have its end.
+   */
+  private LogPosition vouchedBy(String leader, LogPosition end)
+      throws IOException, ExecutionException, InterruptedException {
+    Thread.sleep(DRAIN_TIME);
+    byte[] reply = neighbours.ask(leader, new TransferCall.InLog(end.seqno())).get();
+    LogPosition leaders = LogPosition.decode(ByteBuffer.wrap(reply));
+    if (!leaders.id().equals(end.id()) || leaders.hash() != end.hash()) {
+      throw new IOException("its end, %s, is not in the log of %s".formatted(end.id(), leader));
+    }
+    return leaders;
+  }
+
+  private void replayTo(LogPosition position, Transfers.Installer installer)
+      throws IOException, ExecutionException, InterruptedException {
+    installer.vet(position, true);
+    Thread holder = Thread.startVirtualThread(() -> holdUntilInterrupted(position.seqno()));
+    try {
+      InstalledPosition.write(folders, position);
+      installer.replayTo(position);
+    } finally {
+      holder.interrupt();
+    }
+    noteInstalled(position);
   }
 
   private @Nullable String chooseSource(String leader, long throughSeqno) {
@@ -167,7 +226,12 @@ final class Fetcher {
       holder.interrupt();
     }
     // Not after an interrupt, when the engine may still be taking the folder.
+    noteInstalled(position);
+  }
+
+  private void noteInstalled(LogPosition position) {
     Incoming.discard(folders);
+    awaitsCopy = false;
     installedSeqno = position.seqno();
     failures.clear();
     catchUp.begin();

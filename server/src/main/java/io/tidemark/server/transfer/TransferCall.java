@@ -11,6 +11,9 @@ sealed interface TransferCall {
   /** The reply is the engine's sequence number. */
   record Position() implements TransferCall {}
 
+  /** The reply is the position in the committed log at which {@code seqno} ends an entry. */
+  record InLog(long seqno) implements TransferCall {}
+
   /** Keep the log after {@code seqno} for a while. */
   record Hold(long seqno) implements TransferCall {
     /** Ends a hold. */
@@ -39,6 +42,7 @@ sealed interface TransferCall {
     var out = TransferRequest.newBuilder();
     switch (this) {
       case Position() -> out.setPosition(true);
+      case InLog(long seqno) -> out.setLogPosition(seqno);
       case Hold(long seqno) -> out.setHold(seqno);
       case Offer(long resumeId) -> out.setOffer(resumeId);
       case Read(long id, Chunk chunk) ->
@@ -58,6 +62,7 @@ sealed interface TransferCall {
     var rows = in.getSalvage();
     return switch (in.getKindCase()) {
       case POSITION -> new Position();
+      case LOG_POSITION -> new InLog(in.getLogPosition());
       case HOLD -> new Hold(in.getHold());
       case OFFER -> new Offer(in.getOffer());
       case READ -> new Read(read.getCheckpoint(), new Chunk(read.getFile(), read.getOffset()));

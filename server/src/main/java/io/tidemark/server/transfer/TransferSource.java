@@ -57,6 +57,12 @@ final class TransferSource {
   byte[] serve(String peer, TransferCall request) throws IOException {
     return switch (request) {
       case TransferCall.Position() -> Longs.toByteArray(engine.position().seqno());
+      case TransferCall.InLog(long seqno) -> {
+        if (seqno > engine.position().seqno()) {
+          throw new IOException("its state has not reached sequence number " + seqno);
+        }
+        yield log.positionAt(seqno).encode();
+      }
       case TransferCall.Hold(long seqno) -> {
         hold(peer, seqno);
         yield new byte[0];

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -42,6 +43,19 @@ public final class Transfers implements AutoCloseable {
      * @param isVouchedFor whether it is the leader's, or its copy has been allowed to begin
      */
     default void vet(LogPosition position, boolean isVouchedFor)
+        throws IOException, ExecutionException, InterruptedException {}
+
+    /**
+     * Where the archive's log ends, if replaying that on this node's own state would take it
+     * through a sequence number, and would cost less than a peer's copy.
+     */
+    default Optional<LogPosition> planReplay(long throughSeqno)
+        throws IOException, InterruptedException {
+      return Optional.empty();
+    }
+
+    /** Makes a checkpoint at a position by that replay, and {@linkplain #install installs} it. */
+    default void replayTo(LogPosition position)
         throws IOException, ExecutionException, InterruptedException {}
 
     /** How much disk a checkpoint must leave free. */
@@ -160,7 +174,7 @@ public final class Transfers implements AutoCloseable {
           try {
             if (isRepair) {
               repair(leader, throughSeqno, installer);
-            } else {
+            } else if (!fetcher.replayFromArchive(leader, throughSeqno, installer)) {
               fetcher.attempt(leader, throughSeqno, installer);
             }
           } catch (InterruptedException stopping) {

@@ -100,6 +100,26 @@ class ArchivedStateTest {
     assertThatThrownBy(() -> assertRepairs(heir)).hasMessageContaining("since the restore");
   }
 
+  @Test
+  void aNodeThatWasAwayReplaysOnlyALogThatContinuesItsOwn() throws Exception {
+    ArchivedCluster cluster = archiveDays(founded(archive, random), 1);
+    LogPosition left = new MissedLog(archive, IN_TURN).end().orElseThrow();
+    cluster.committed.flush();
+    MemoryEngine away = cluster.committed.afterCrash();
+    MemoryEngine forked = cluster.committed.afterCrash();
+    cluster.term++;
+    archiveDays(cluster, 1);
+    var missed = new MissedLog(archive, IN_TURN);
+    LogPosition end = missed.end().orElseThrow();
+
+    missed.replay(away, left, end, Long.MAX_VALUE, _ -> {});
+
+    assertThat(StateDigest.of(away.view())).isEqualTo(StateDigest.of(cluster.committed.view()));
+    LogPosition otherHistory = new LogPosition(left.id(), left.hash() + 1, left.terms());
+    assertThatThrownBy(() -> missed.replay(forked, otherHistory, end, Long.MAX_VALUE, _ -> {}))
+        .hasMessageContaining("does not lead");
+  }
+
   private ArchivedCluster founded(Archive place, Random draws) {
     return new ArchivedCluster(place, new MemoryEngine(), LogPosition.ORIGIN, null, draws, scratch);
   }

@@ -16,6 +16,7 @@ import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.InstantSource;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +51,10 @@ class RottenStateTest {
     rotten = RocksEngine.open(folder.resolve("rotten"), SMALL);
     rotten.apply(cluster.committed.durableBatches());
     rotten.flush();
+    flipABit();
+  }
+
+  private void flipABit() throws IOException {
     // A link to the file of the rows.
     Path file =
         MoreFiles.listFiles(folder.resolve("rotten/db")).stream()
@@ -58,7 +63,8 @@ class RottenStateTest {
             .orElseThrow();
     byte[] bytes = Files.readAllBytes(file);
     bytes[10] ^= 1;
-    Files.write(file, bytes);
+    FileTime written = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.write(file, bytes), written);
   }
 
   @AfterEach
@@ -79,6 +85,28 @@ class RottenStateTest {
     copy(Reflection.newProxy(Engine.class, (_, _, to) -> rotten.checkpoint((Path) to[0])));
     assertThat(StateCopy.list(archive)).hasSize(1);
 
+    assertRestores();
+  }
+
+  @Test
+  void aFileThatWasSoundAtTheLastCopyIsReadAgainOnlyIfTheArchiveLosesIt() throws IOException {
+    flipABit();
+    StateCopier copier = copierOf(rotten);
+    copier.step();
+    flipABit();
+
+    store.names("/state/").forEach(store.objects::remove);
+    copier.step();
+    assertThat(StateCopy.list(archive)).hasSize(1);
+    assertThat(rotten.damage()).isEmpty();
+    assertRestores();
+
+    store.names("/pieces/").forEach(store.objects::remove);
+    assertThatThrownBy(copier::step).hasMessageContaining("has changed");
+    assertThatThrownBy(copier::step).isInstanceOf(EngineException.class);
+  }
+
+  private void assertRestores() throws IOException {
     try (RocksEngine restored = RocksEngine.open(folder.resolve("restored"), SMALL)) {
       var _ =
           ArchiveRestore.to(archive, rotten.position())
@@ -91,19 +119,13 @@ class RottenStateTest {
   }
 
   private void copy(Engine engine) throws IOException {
+    copierOf(engine).step();
+  }
+
+  private StateCopier copierOf(Engine engine) {
     var due = new Archiver.Progress(rotten.position(), false, true, cluster.millis, 0);
     InstantSource clock = InstantSource.system();
-    new StateCopier(
-            archive,
-            "n",
-            engine,
-            folder.resolve("copy"),
-            null,
-            () -> due,
-            clock,
-            clock,
-            ONE,
-            _ -> {})
-        .step();
+    return new StateCopier(
+        archive, "n", engine, folder.resolve("copy"), null, () -> due, clock, clock, ONE, _ -> {});
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.store.data.TxBatch;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Holds committed state. {@link #apply}, {@link #maintain} and {@link #replaceWith} belong to one
@@ -64,8 +65,10 @@ public interface Engine extends AutoCloseable {
 
   /**
    * The same, for a copy that nobody else checks. It throws {@code DAMAGED} unless all is sound.
+   *
+   * @param isCopied the files that the caller already has a sound copy of, which are not read
    */
-  default TxId verifiedCheckpoint(Path folder) {
+  default TxId verifiedCheckpoint(Path folder, Predicate<Path> isCopied) {
     return checkpoint(folder);
   }
 

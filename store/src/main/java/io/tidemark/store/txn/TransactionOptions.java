@@ -6,6 +6,7 @@ import io.tidemark.store.Snapshot;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallClockDoubt how far the wall clock may be off, while clocks disagree
  * @param nanoClock times procedures
  * @param recordIndexes serves queries
+ * @param refusesUndatedIds whether the disk has no room for more of an identity's undated IDs
  */
 public record TransactionOptions(
     Duration requestRetention,
@@ -25,7 +27,8 @@ public record TransactionOptions(
     InstantSource wallClock,
     Supplier<Duration> wallClockDoubt,
     LongSupplier nanoClock,
-    IndexFinder recordIndexes) {
+    IndexFinder recordIndexes,
+    Predicate<String> refusesUndatedIds) {
 
   /** Finds an application's index of its record, for a query on one version. */
   @FunctionalInterface
@@ -40,25 +43,49 @@ public record TransactionOptions(
           InstantSource.system(),
           () -> Duration.ZERO,
           System::nanoTime,
-          (_, _) -> null);
+          (_, _) -> null,
+          _ -> false);
 
   public TransactionOptions withRequestRetention(Duration retention) {
     return new TransactionOptions(
-        retention, timeLimit, wallClock, wallClockDoubt, nanoClock, recordIndexes);
+        retention,
+        timeLimit,
+        wallClock,
+        wallClockDoubt,
+        nanoClock,
+        recordIndexes,
+        refusesUndatedIds);
   }
 
   public TransactionOptions withClocks(InstantSource wall, LongSupplier nanos) {
     return new TransactionOptions(
-        requestRetention, timeLimit, wall, wallClockDoubt, nanos, recordIndexes);
+        requestRetention, timeLimit, wall, wallClockDoubt, nanos, recordIndexes, refusesUndatedIds);
   }
 
   public TransactionOptions withWallClockDoubt(Supplier<Duration> doubt) {
     return new TransactionOptions(
-        requestRetention, timeLimit, wallClock, doubt, nanoClock, recordIndexes);
+        requestRetention, timeLimit, wallClock, doubt, nanoClock, recordIndexes, refusesUndatedIds);
   }
 
   public TransactionOptions withRecordIndexes(IndexFinder indexes) {
     return new TransactionOptions(
-        requestRetention, timeLimit, wallClock, wallClockDoubt, nanoClock, indexes);
+        requestRetention,
+        timeLimit,
+        wallClock,
+        wallClockDoubt,
+        nanoClock,
+        indexes,
+        refusesUndatedIds);
+  }
+
+  public TransactionOptions withUndatedIdsRefusedTo(Predicate<String> identities) {
+    return new TransactionOptions(
+        requestRetention,
+        timeLimit,
+        wallClock,
+        wallClockDoubt,
+        nanoClock,
+        recordIndexes,
+        identities);
   }
 }

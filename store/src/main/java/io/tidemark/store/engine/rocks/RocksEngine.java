@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** The engine that a node runs: RocksDB without its write-ahead log, plus undo records. */
 public final class RocksEngine implements Engine {
@@ -245,7 +246,7 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
-  public TxId verifiedCheckpoint(Path target) {
+  public TxId verifiedCheckpoint(Path target, Predicate<Path> isCopied) {
     Database source = state.database();
     Optional<EngineException> known = source.damage();
     if (known.isPresent()) {
@@ -253,7 +254,7 @@ public final class RocksEngine implements Engine {
     }
     TxId position = checkpoint(target);
     try {
-      verify(target);
+      var _ = Checkpoints.verifyAllBut(target, isCopied);
       return position;
     } catch (EngineException e) {
       if (e.kind() == EngineException.Kind.DAMAGED) {

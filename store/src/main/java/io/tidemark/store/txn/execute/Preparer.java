@@ -85,7 +85,9 @@ public final class Preparer {
     this.catalogs = catalogs;
     this.options = options;
     this.busyReruns = new BusyReruns(options.nanoClock());
-    this.age = new RequestAge(options.requestRetention(), new UnfinishedUpgrade());
+    this.age =
+        new RequestAge(
+            options.requestRetention(), new UnfinishedUpgrade(), options.refusesUndatedIds());
     this.failures = new RunFailures();
     this.reach = Reach.BY_DATE;
   }

@@ -13,6 +13,7 @@ import io.tidemark.store.txn.request.RequestSpelling;
 import io.tidemark.store.txn.request.UnfinishedUpgrade;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Predicate;
 
 /**
  * Decides whether a request ID that was not found is really new.
@@ -22,7 +23,8 @@ import java.time.Instant;
  * retention refuses a little sooner than the horizon does, so that callers see a limit which they
  * can predict.
  */
-record RequestAge(Duration retention, UnfinishedUpgrade upgrade) {
+record RequestAge(
+    Duration retention, UnfinishedUpgrade upgrade, Predicate<String> refusesUndatedIds) {
   /** How far ahead of the cluster's a client's clock may be when it states its first attempt. */
   private static final long CLOCK_SKEW_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -64,6 +66,13 @@ record RequestAge(Duration retention, UnfinishedUpgrade upgrade) {
             "release 0.1.0 may have run this request and forgotten its ID. If this is a resend, do not send it again. A new request needs a UUIDv7 until an admin has called "
                 + FinishUpgrade.PROCEDURE);
       }
+    }
+    if (dateMillis == RequestId.UNDATED
+        && !cancels
+        && refusesUndatedIds.test(request.caller().name())) {
+      throw TidemarkException.forbidden(
+          "the disks have no room for more undated request IDs of %s, which are kept for good. This request has not run. Give it a UUIDv7, or an ID that starts with YYYY-MM-DD/"
+              .formatted(request.caller().name()));
     }
   }
 

@@ -54,6 +54,42 @@ class ArchiveRepairIT {
   }
 
   @Test
+  void aNodeThatIsBehindItsPeersLogsCatchesUpFromTheArchiveAndElseFromAPeer() throws IOException {
+    try (var cluster = startArchived(3);
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      List<String> names = cluster.file().names();
+      String away = names.getLast();
+      notes.write(2);
+      shell.eventually("tidemark compare --dir c", "3 of 3");
+      cluster.process(away).stop();
+      shell.ok("cp -a %s before".formatted(notes.data(away, "")));
+      notes.write(ROWS);
+      List<Path> needed =
+          names.subList(0, 2).stream()
+              .flatMap(peer -> notes.files(peer, "log", ".seg").stream())
+              .toList();
+      notes.write(ROWS); // In all, more than the leader keeps in memory.
+      Await.until("trimmed logs", Notes.PATIENCE, () -> needed.stream().noneMatch(Files::exists));
+
+      cluster.start(List.of(away));
+      shell.eventually("tidemark compare --dir c", "3 of 3");
+      assertThat(cluster.process(away).log())
+          .content()
+          .contains("by the archive's log")
+          .doesNotContain("Fetching the checkpoint");
+
+      cluster.process(away).stop();
+      shell.ok(
+          "sh -c 'rm -r %1$s && mv before %1$s && mv c/archive unmounted'"
+              .formatted(notes.data(away, "")));
+      cluster.start(List.of(away));
+      shell.eventually("tidemark compare --dir c", "3 of 3");
+      assertThat(cluster.process(away).log()).content().contains("Fetching the checkpoint");
+    }
+  }
+
+  @Test
   void aLoneNodeRepairsDamageThatAReadFindsWhileItServes() throws IOException {
     try (var cluster = startArchived(1);
         var notes = Notes.in(cluster)) {

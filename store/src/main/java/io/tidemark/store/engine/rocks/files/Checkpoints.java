@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
@@ -43,9 +44,19 @@ public final class Checkpoints {
 
   /** Reads every data file, and throws {@code DAMAGED} unless all are as they were written. */
   public static StateHeader verify(Path folder) {
+    return verifyAllBut(folder, _ -> false);
+  }
+
+  /** The same, without reading some of the files. */
+  public static StateHeader verifyAllBut(Path folder, Predicate<Path> isLeftOut) {
     ManifestFile.verifyFinished(folder);
     Contents contents = open(folder);
-    contents.files.forEach((name, sum) -> DataFiles.check(folder.resolve(name), sum, _ -> {}));
+    contents.files.forEach(
+        (name, sum) -> {
+          if (!isLeftOut.test(folder.resolve(name))) {
+            DataFiles.check(folder.resolve(name), sum, _ -> {});
+          }
+        });
     return contents.head;
   }
 

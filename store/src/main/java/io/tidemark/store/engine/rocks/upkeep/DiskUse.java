@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Range;
 import org.rocksdb.SizeApproximationFlag;
@@ -75,7 +76,8 @@ public final class DiskUse {
     }
     if (due || whole < measuredBytes) {
       measuredBytes = whole;
-      last = new DiskUsage(tableBytes(history), growthPerDay());
+      Map<String, Long> undated = undatedByCaller();
+      last = new DiskUsage(tableBytes(history, undated), undated, growthPerDay());
     }
     return last;
   }
@@ -88,7 +90,7 @@ public final class DiskUse {
         : OptionalLong.of(Math.round(grown * Duration.ofDays(1).toMillis() / span.toMillis()));
   }
 
-  private Map<String, Long> tableBytes(long history) {
+  private Map<String, Long> tableBytes(long history, Map<String, Long> undated) {
     Map<String, Long> tables = new HashMap<>();
     for (Column column : List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.RECORD)) {
       Map<String, Double> weights = new HashMap<>();
@@ -100,7 +102,8 @@ public final class DiskUse {
     }
     tables.put("(history)", history);
     tables.put("(remembered keys)", bytesOf(Column.REMEMBERED));
-    long itemised = addUndatedByCaller(tables);
+    undated.forEach((caller, bytes) -> tables.put(DiskUsage.UNDATED_OF + caller + ")", bytes));
+    long itemised = undated.values().stream().mapToLong(Long::longValue).sum();
     long requests = bytesOf(Column.REQUESTS) + bytesOf(Column.DATED) + bytesOf(Column.UNDATED);
     tables.put("(request IDs)", requests - itemised);
     Map<String, Long> listed = new LinkedHashMap<>();
@@ -116,11 +119,11 @@ public final class DiskUse {
     return Collections.unmodifiableMap(listed);
   }
 
-  /** Adds the callers whose IDs, which are kept for good, take a megabyte. Returns their sum. */
-  private long addUndatedByCaller(Map<String, Long> tables) {
+  /** The callers whose IDs, which are kept for good, take a megabyte. */
+  private Map<String, Long> undatedByCaller() {
     Space space = RequestKeys.UNDATED;
     byte[] from = space.start();
-    long sum = 0;
+    Map<String, Long> callers = new TreeMap<>();
     for (int count = 0; count < MEASURED_TABLES; count++) {
       byte[] first = firstKey(Column.UNDATED, from, space.end());
       if (first == null) {
@@ -132,11 +135,10 @@ public final class DiskUse {
       long bytes = approximateBytes(Column.UNDATED, first, from);
       if (bytes >= 1 << 20) {
         String caller = Space.userKey(Arrays.copyOf(first, slash)).asUtf8();
-        tables.put(DiskUsage.UNDATED_OF + caller + ")", bytes);
-        sum += bytes;
+        callers.put(caller, bytes);
       }
     }
-    return sum;
+    return Collections.unmodifiableMap(callers);
   }
 
   private byte @Nullable [] firstKey(Column column, byte[] from, byte[] to) {

@@ -1,0 +1,26 @@
+# A disk that stops growing
+
+**Decided:** With an archive, the record retires once the free disk has no room for a second state. A copy to the archive does not read unchanged files. Undated request IDs are refused just before they would fill the disk.
+**Still holds:** Yes. None of it has run for days on a full-sized disk.
+
+## When the record retires
+
+It used to retire early only when under a quarter of the disk was free. By then a peer's copy no longer fitted beside the state.
+
+| Way, by reasoning | Flaw |
+| --- | --- |
+| A default retention of two days | A small user, whose disk would last for years, would get `TOO_OLD` for last week's listing |
+| A budget in bytes for the record | One more setting, which must follow the volume's size |
+| **Retire while the free disk is under 1.25 times the state** | Over half of the disk stays empty |
+
+## Copies of the state
+
+Each daily copy read every file twice, for its checksums and for its pieces' hashes, and read every shared piece back from the archive. Data files never change, so the copier now remembers their pieces by inode, size and time.
+It keeps that in memory, as a file of it would be one more thing to distrust after a crash. So the first copy after a start still reads everything. Each copy reads back a thirtieth of the shared pieces, or a gigabyte if that is more.
+
+**The record is still archived twice,** in the log and in the copies of the state. To leave it out of the copies, a restore would have to rebuild its segments from the log, or treat all of it as retired. Neither was built. One damaged file of the record also still costs a whole copy.
+
+## Undated request IDs
+
+Forgetting old ones would allow a payment to be made twice, so none is forgotten without an operator's order. A full disk stops every bank, and a refusal of all undated IDs would hit banks that hold few.
+So the warning names the holders, and the refusal hits only the largest. It is made where a write is executed, and applying the log never asks, so replicas with different disks cannot diverge. Resends are still answered.
