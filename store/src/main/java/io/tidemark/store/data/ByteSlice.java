@@ -80,7 +80,8 @@ public sealed class ByteSlice permits VersionSlice {
   /** Whether both are absent, or both have the same bytes. */
   public final boolean matches(ByteSlice other) {
     return length == other.length
-        && Arrays.equals(array, offset, end(), other.array, other.offset, other.end());
+        && ((array == other.array && offset == other.offset)
+            || Arrays.equals(array, offset, end(), other.array, other.offset, other.end()));
   }
 
   /** A copy, which is empty if the slice is absent. */

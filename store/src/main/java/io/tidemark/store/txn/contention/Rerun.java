@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * io.tidemark.store.txn.sequence.Sequencer#resume}.
  */
 public final class Rerun<T> {
-  /** Others wait for the reserved keys, so no further call is begun after this long. */
-  static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
-
   /** A run that notices its own time limit has this long to say so. */
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -81,7 +78,7 @@ public final class Rerun<T> {
       }
       PredictedWrites predicted = new PredictedWrites();
       long nanos = 0;
-      for (int i = 0; i < calls().size() && nanos < TURN_NANOS; i++) {
+      for (int i = 0; i < calls().size() && nanos < reservation.turnNanos; i++) {
         Attempt<T> call = calls().get(i);
         ahead.begin(i);
         Prepared<T> run = call.preparer.runAgain(call, ahead.snapshot(), predicted);

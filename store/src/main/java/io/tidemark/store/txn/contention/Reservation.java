@@ -29,9 +29,9 @@ final class Reservation<T> {
 
   /**
    * Calls that a rerun's turn does not reach are handed back, and seating them again and again
-   * could fill the sequencer's time. The margin is for first runs, which are slower than reruns.
+   * could fill the sequencer's time. So a rerun is given only as much work as this many turns.
    */
-  private static final long MAX_NANOS = 2 * Rerun.TURN_NANOS;
+  private static final int MAX_TURNS = 2;
 
   /** So many may share a rerun whatever they took, as one stalled run says little. */
   private static final int FEW_CALLS = 16;
@@ -48,6 +48,9 @@ final class Reservation<T> {
 
   /** If this is long, such calls wait here instead, so that their lines go on. */
   final List<Attempt<T>> setAside = new ArrayList<>();
+
+  /** Its rerun begins no further call after this long. */
+  final long turnNanos;
 
   /** The lowest of its calls' tickets. */
   long ticket = Attempt.NO_TICKET;
@@ -71,13 +74,17 @@ final class Reservation<T> {
    */
   private final long[] filter = new long[FILTER_WORDS];
 
-  /** What its calls are expected to take, going by their last runs. */
+  /** What its calls are expected to take. */
   private long nanos;
 
   /** The writes again, in order, from the first time that a range is tested against them. */
   private @Nullable NavigableSet<Bytes> sortedWrites;
 
   private int keys;
+
+  Reservation(long turnNanos) {
+    this.turnNanos = turnNanos;
+  }
 
   /** Whether the call and all of these may share one rerun. A slow call goes alone. */
   static <T> boolean fitTogether(List<Reservation<T>> all, Attempt<T> call) {
@@ -95,7 +102,7 @@ final class Reservation<T> {
     return !call.isSlow()
         && calls <= RerunLimits.MAX_CALLS
         && keys <= MAX_KEYS
-        && (calls <= FEW_CALLS || nanos <= MAX_NANOS);
+        && (calls <= FEW_CALLS || nanos <= MAX_TURNS * all.getFirst().turnNanos);
   }
 
   int keys() {

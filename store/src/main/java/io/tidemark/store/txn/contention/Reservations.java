@@ -52,6 +52,11 @@ public final class Reservations<T> {
   private final long roomBytes;
 
   private final LongHolds longHolds = new LongHolds();
+  private final RerunPace pace = new RerunPace();
+
+  /** The reruns that have come back since the clock was last read. */
+  private final List<Rerun<T>> returned = new ArrayList<>();
+
   private long nowNanos;
   private long waitingBytes;
   private long nextNumber;
@@ -104,7 +109,7 @@ public final class Reservations<T> {
         call.ticket = Attempt.NO_TICKET; // An old ticket is for the front of a line.
       }
       call.lockRequest = lockRequest;
-      call.runNanos = prepared.runNanos;
+      call.runNanos = pace.expectedNanos(prepared);
       call.wrote = run.keys().anyMatch(FlatKey::isWrite);
       lines.add(call);
     }
@@ -118,6 +123,7 @@ public final class Reservations<T> {
 
   /** Ends the rerun's reservation, unless it has lapsed. */
   public void release(Rerun<T> rerun) {
+    returned.add(rerun);
     if (out.remove(rerun.reservation)) {
       wakeAfter(rerun.reservation);
     }
@@ -126,6 +132,10 @@ public final class Reservations<T> {
   /** Ends the reservations of reruns that have been away for too long. */
   public void lapse(long nowNanos) {
     this.nowNanos = nowNanos;
+    while (!returned.isEmpty()) {
+      Rerun<T> rerun = returned.removeLast();
+      pace.onReturned(rerun, nowNanos - rerun.reservation.sentNanos);
+    }
     for (int i = 0; i < out.size() && nowNanos - out.get(i).sentNanos > RerunLimits.LAPSE_NANOS; ) {
       Reservation<T> late = out.get(i);
       // The window keeps every write since a reservation began, drained or not.
@@ -156,12 +166,12 @@ public final class Reservations<T> {
       return List.of();
     }
     for (Reservation<T> away : out) {
-      if (!away.isSlow() && nowNanos - away.sentNanos <= RerunLimits.LATE_NANOS) {
+      if (!away.isSlow() && nowNanos - away.sentNanos <= pace.lateNanos()) {
         return List.of();
       }
     }
     List<Rerun<T>> reruns = new ArrayList<>();
-    for (Reservation<T> reservation : lines.nextRound(out)) {
+    for (Reservation<T> reservation : lines.nextRound(out, pace.turnNanos())) {
       reservation.calls.forEach(call -> waitingBytes -= call.chargedBytes);
       reservation.sentSeqno = store.head().seqno();
       reservation.sentNanos = nowNanos;

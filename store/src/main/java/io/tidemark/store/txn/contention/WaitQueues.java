@@ -86,7 +86,7 @@ final class WaitQueues<T> {
   }
 
   /** Forms the next reruns, none of which clashes with another or with those that are out. */
-  List<Reservation<T>> nextRound(Collection<Reservation<T>> out) {
+  List<Reservation<T>> nextRound(Collection<Reservation<T>> out, long turnNanos) {
     round++;
     List<Reservation<T>> forming = new ArrayList<>();
     List<WaitQueue<T>> unseated = new ArrayList<>();
@@ -108,7 +108,7 @@ final class WaitQueues<T> {
         } else {
           blocker.lines.add(line);
         }
-      } else if (!seat(call, forming, RerunLimits.MAX_RERUNS - out.size())) {
+      } else if (!seat(call, forming, RerunLimits.MAX_RERUNS - out.size(), turnNanos)) {
         setbacks++;
         unseated.add(line);
       } else {
@@ -161,7 +161,7 @@ final class WaitQueues<T> {
   }
 
   /** Adds the call to a forming rerun, if all that it clashes with fit into one. */
-  private boolean seat(Attempt<T> call, List<Reservation<T>> forming, int room) {
+  private boolean seat(Attempt<T> call, List<Reservation<T>> forming, int room, long turnNanos) {
     List<Reservation<T>> together = new ArrayList<>(2);
     for (Reservation<T> other : forming) {
       if (other.clashesWith(call.lockRequest())) {
@@ -169,7 +169,7 @@ final class WaitQueues<T> {
       }
     }
     if (together.isEmpty() && forming.size() < room && !joinsLast(call, forming)) {
-      forming.add(new Reservation<>());
+      forming.add(new Reservation<>(turnNanos));
       together.add(forming.getLast());
     } else {
       if (together.isEmpty()) {

@@ -41,10 +41,10 @@ public final class Attempt<T> {
   /** How many reruns it has waited for at the front of that line. */
   public int waits;
 
-  /** How long its last run took. */
+  /** How long its next run is expected to take. */
   public long runNanos;
 
-  /** Whether that run wrote anything. */
+  /** Whether its last run wrote anything. */
   public boolean wrote;
 
   /**
@@ -96,7 +96,7 @@ public final class Attempt<T> {
     }
   }
 
-  /** Whether its last run took so long that it should share a rerun with nobody. */
+  /** Whether it takes so long that it should share a rerun with nobody. */
   public boolean isSlow() {
     return runNanos > RerunLimits.LATE_NANOS;
   }
