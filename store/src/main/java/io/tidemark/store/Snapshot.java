@@ -93,7 +93,7 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
     return this;
   }
 
-  /** From now on asks the engine only once for a key. Call it before other threads read. */
+  /** From now on looks each key up only once. Call it before other threads read. */
   public RememberedReads rememberReads() {
     remembered = new RememberedReads();
     return remembered;
@@ -230,11 +230,12 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   @Override
   public @Nullable Versioned read(StoredKey key) {
     requireReadable();
+    return remembered == null ? lookUp(key) : remembered.read(key, this::lookUp);
+  }
+
+  private @Nullable Versioned lookUp(StoredKey key) {
     Versioned found = findInWindow(key);
-    if (found != null) {
-      return WindowView.valueOf(found);
-    }
-    return remembered == null ? base.get(key.bytes()) : remembered.read(key, base);
+    return found != null ? WindowView.valueOf(found) : base.get(key.bytes());
   }
 
   /** Like a {@link #read} of each key, with their waits for memory and for the disk overlapped. */

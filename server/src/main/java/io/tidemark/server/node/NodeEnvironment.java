@@ -104,19 +104,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
             1,
             TimeUnit.MINUTES,
             new SynchronousQueue<>(),
-            threads("read-ahead-", onFailure),
+            promptThreads("read-ahead-", onFailure),
             new ThreadPoolExecutor.DiscardPolicy());
     logReads = Executors.newFixedThreadPool(LOG_READ_THREADS, threads("log-reader-", onFailure));
     // Writers of the reserved keys wait for a rerun, so it must not wait for a processor.
-    ThreadFactory rerunThreads = threads("rerun-", onFailure);
-    reruns =
-        newRerunPool(
-            work ->
-                rerunThreads.newThread(
-                    () -> {
-                      Scheduler.takeShortTurns();
-                      work.run();
-                    }));
+    reruns = newRerunPool(promptThreads("rerun-", onFailure));
     readIndexes =
         peers.open(
             Topic.READ_INDEX,
@@ -301,6 +293,16 @@ final class NodeEnvironment implements Environment, AutoCloseable {
         new LinkedBlockingQueue<>(QUEUED_RERUNS),
         threads,
         new ThreadPoolExecutor.DiscardOldestPolicy());
+  }
+
+  private static ThreadFactory promptThreads(String prefix, Consumer<Throwable> onFailure) {
+    ThreadFactory plain = threads(prefix, onFailure);
+    return work ->
+        plain.newThread(
+            () -> {
+              Scheduler.takeShortTurns();
+              work.run();
+            });
   }
 
   private static ThreadFactory threads(String prefix, Consumer<Throwable> onFailure) {

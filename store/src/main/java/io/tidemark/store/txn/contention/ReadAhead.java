@@ -2,6 +2,7 @@ package io.tidemark.store.txn.contention;
 
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.txn.execute.Attempt;
+import io.tidemark.store.txn.execute.LockRequest;
 import io.tidemark.store.window.RememberedReads;
 import io.tidemark.store.window.StoredKey;
 import java.util.List;
@@ -45,9 +46,9 @@ final class ReadAhead implements AutoCloseable {
       return;
     }
     RememberedReads remembered = snapshot.rememberReads();
-    List<List<StoredKey>> keys = reservation.calls.stream().map(ReadAhead::keysOf).toList();
+    List<LockRequest> calls = reservation.calls.stream().map(Attempt::lockRequest).toList();
     for (int i = 0; i < wanted; i++) {
-      helpers.execute(() -> help(keys, remembered));
+      helpers.execute(() -> help(calls, remembered));
     }
   }
 
@@ -62,17 +63,17 @@ final class ReadAhead implements AutoCloseable {
     release();
   }
 
-  private static List<StoredKey> keysOf(Attempt<?> call) {
-    return call.lockRequest().reads();
-  }
-
-  private void help(List<List<StoredKey>> keys, RememberedReads remembered) {
+  private void help(List<LockRequest> calls, RememberedReads remembered) {
     if (users.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
       return;
     }
     try {
-      for (int call = next.getAndIncrement(); call < keys.size(); call = next.getAndIncrement()) {
-        for (StoredKey key : keys.get(call)) {
+      for (int call = next.getAndIncrement(); call < calls.size(); call = next.getAndIncrement()) {
+        StoredKey requestRow = calls.get(call).requestRow();
+        if (requestRow != null) {
+          var _ = snapshot.read(requestRow);
+        }
+        for (StoredKey key : calls.get(call).reads()) {
           if (closed || remembered.isFull()) {
             return;
           }

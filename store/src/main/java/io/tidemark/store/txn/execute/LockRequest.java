@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param line the name of the line that the call waits in: the key that it lost on, or the start of
  *     the range. It is among the writes, so that calls of one line never run side by side. Null if
  *     the run lost only because its snapshot was too old
+ * @param requestRow where the call will look for an earlier attempt, if it has a request ID
  */
 public record LockRequest(
-    @Nullable StoredKey line, List<StoredKey> reads, List<StoredKey> writes, List<Span> ranges) {
+    @Nullable StoredKey line, List<StoredKey> reads, List<StoredKey> writes, List<Span> ranges, @Nullable StoredKey requestRow) {
   private static final int BYTES_PER_KEY = 48;
 
   /** The claim of a run that found {@code contested} changed. */
@@ -46,7 +47,9 @@ public record LockRequest(
       writes.add(line);
     }
     ranges.addAll(tables);
-    return new LockRequest(line, reads, writes, ranges);
+    StoredKey requestRow =
+        run.requestKey().isAbsent() ? null : new StoredKey(run.requestKey().toArray());
+    return new LockRequest(line, reads, writes, ranges, requestRow);
   }
 
   /** How many keys and ranges it names, which is what the time to look at it depends on. */
