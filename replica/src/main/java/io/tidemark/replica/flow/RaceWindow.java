@@ -9,6 +9,11 @@ package io.tidemark.replica.flow;
  * started, scaled by how crowded it found the leader. So a round trip's worth of bad news makes one
  * correction, and not one for each answer. A far identity then gets the rate of a near one, and a
  * backlog keeps the leader at work.
+ *
+ * <p>The window is for a crowd that lasts. A pulse is better off at the leader, where only the calls
+ * on busy keys wait, and not all their identity's writes behind them. So each write that had no
+ * queue before it earns one start beyond the window. The savings fade within seconds, and an
+ * identity with a standing queue earns none.
  */
 public final class RaceWindow {
   private static final int LEAST = 4;
@@ -41,12 +46,32 @@ public final class RaceWindow {
   /** Over about this many answers, {@link #runShare} is an average. */
   private static final double SHARE_MEMORY = 256;
 
+  /** Savings fade by about two thirds in this time, so they come to that long's worth of writes. */
+  private static final double SAVINGS_NANOS = 2e9;
+
+  private double savedStarts;
+  private long savedAtNanos;
   private double size = Double.MAX_VALUE;
 
   /** The share of its recent writes that the leader ran. */
   private double runShare;
 
   public boolean admits(int unanswered) {
+    return isWithin(unanswered) || savedStarts >= 1;
+  }
+
+  /** Notes a write that starts while so many are unanswered, and whether a queue stands. */
+  public void onStart(int unanswered, boolean hasQueue, long nowNanos) {
+    savedStarts *= Math.clamp(1 - (nowNanos - savedAtNanos) / SAVINGS_NANOS, 0, 1);
+    savedAtNanos = nowNanos;
+    if (!isWithin(unanswered)) {
+      savedStarts--;
+    } else if (!hasQueue) {
+      savedStarts++;
+    }
+  }
+
+  private boolean isWithin(int unanswered) {
     return unanswered < size || runShare * SELDOM < 1;
   }
 

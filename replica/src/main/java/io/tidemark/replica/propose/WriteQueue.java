@@ -138,6 +138,7 @@ final class WriteQueue {
       underWay++;
       next.underWay = true;
       next.unanswered = true;
+      share.raceWindow.onStart(share.unanswered, now - next.submittedNanos > LATE_NANOS, now);
       next.unansweredAmong = ++share.unanswered;
       next.startedNanos = now;
       next.startedAmong = ++share.underWay;
