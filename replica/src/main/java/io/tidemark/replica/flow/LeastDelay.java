@@ -15,6 +15,7 @@ public final class LeastDelay {
    *
    * <p>The limit falls only if the queue was longer than that. A sender that had little to send
    * keeps its limit, and so need not win it back over several round trips at its next burst.
+   * While next to nothing queues the limit doubles, so that a backlog soon drains at full speed.
    */
   public long nextLimit(long limit, long queue, long among, long delayNanos, long nowNanos) {
     if (nowNanos >= periodEndNanos) {
@@ -24,7 +25,8 @@ public final class LeastDelay {
     }
     periodLeastNanos = Math.min(periodLeastNanos, delayNanos);
     leastNanos = Math.min(leastNanos, delayNanos);
-    long next = (long) ((double) among * leastNanos / delayNanos) + queue;
+    long moving = (long) ((double) among * leastNanos / delayNanos);
+    long next = moving + (among - moving < queue / 8 ? Math.max(queue, among) : queue);
     return next < among ? next : Math.max(limit, next);
   }
 

@@ -43,12 +43,18 @@ public final class RaceWindow {
 
   private static final int LEAST_BURST = 256;
 
+  /** A window grows by no more in a round trip, as all of the growth may stand in the line. */
+  private static final int MOST_GROWTH = 1500;
+
   /** Over about this many answers, {@link #runShare} is an average. */
   private static final double SHARE_MEMORY = 256;
 
   /** Savings fade by about two thirds in this time, so they come to that long's worth of writes. */
   private static final double SAVINGS_NANOS = 2e9;
 
+  private long answeredAtNanos;
+  private double meanBusyPercent;
+  private double meanHeldNanos;
   private double savedStarts;
   private long savedAtNanos;
   private double size = Double.MAX_VALUE;
@@ -88,20 +94,29 @@ public final class RaceWindow {
    * @param heldNanos from when the leader was known to have the write until that answer
    * @param roundTripNanos the least that any answer takes
    */
-  public void onRunByLeader(int among, int busyPercent, long heldNanos, long roundTripNanos) {
+  public void onRunByLeader(int among, int busyPercent, long heldNanos, long roundTripNanos, long nowNanos) {
+    // By time, and not by answer: the last answers of a clump always find the leader crowded, though
+    // it may then be idle for the rest of the round trip.
+    double weight = Math.clamp((1.0 + nowNanos - answeredAtNanos) / (1 + roundTripNanos / 2.0), 0, 1);
+    answeredAtNanos = nowNanos;
+    meanBusyPercent += weight * (busyPercent - meanBusyPercent);
+    meanHeldNanos += weight * (heldNanos - meanHeldNanos);
     runShare += (1 - runShare) / SHARE_MEMORY;
-    double burst = Math.max(LEAST_BURST, BURST * among);
+    double burst = Math.clamp((long) BURST * among, LEAST_BURST, among + MOST_GROWTH);
     double keepsLine =
         (double) among
             * (roundTripNanos + KEPT_LINE_NANOS)
-            / Math.max(1, roundTripNanos + heldNanos);
+            / Math.max(1, roundTripNanos + meanHeldNanos);
     // Room for a burst fades as a line forms, or the window would swing between the two.
-    double next = Math.min(burst, keepsLine + burst * Math.max(0, 1 - heldNanos / LINE_NANOS));
-    if (busyPercent > CALM_PERCENT) {
+    double next = Math.min(burst, keepsLine + burst * Math.max(0, 1 - meanHeldNanos / LINE_NANOS));
+    if (meanBusyPercent > CALM_PERCENT) {
       // Squared, because only about half of the thread's work falls with the window.
-      next = Math.min(next, among * Math.pow(allowedPercent() / busyPercent, 2));
+      next = Math.min(next, among * Math.pow(allowedPercent() / meanBusyPercent, 2));
     }
-    size = Math.max(Math.floor(next), LEAST + roundTripNanos / LEAST_PACE_NANOS);
+    // Behind a line, the least window gives a far identity no higher rate than a near one.
+    double lineNanos = Math.min(meanHeldNanos, 4 * KEPT_LINE_NANOS);
+    double paceNanos = Math.max(LEAST_PACE_NANOS, lineNanos * runShare / LEAST);
+    size = Math.max(Math.floor(next), LEAST + roundTripNanos / paceNanos);
   }
 
   /** Those who make the leader run the most are held back first. */

@@ -20,7 +20,7 @@ class RaceWindowTest {
   private void answer(int oneIn, int busyPercent, long heldNanos) {
     for (int i = 1; i <= 10_000; i++) {
       if (i % oneIn == 0) {
-        window.onRunByLeader(unanswered(), busyPercent, heldNanos, 0);
+        window.onRunByLeader(unanswered(), busyPercent, heldNanos, 0, 0);
       } else {
         window.onPassed();
       }
@@ -57,7 +57,7 @@ class RaceWindowTest {
 
   @Test
   void aWideWindowClosesWithinAFewDozenRuns() {
-    IntStream.range(0, 60).forEach(_ -> window.onRunByLeader(unanswered(), 100, 0, 0));
+    IntStream.range(0, 60).forEach(_ -> window.onRunByLeader(unanswered(), 100, 0, 0, 0));
 
     assertThat(window.admits(10)).isFalse();
   }
@@ -67,11 +67,25 @@ class RaceWindowTest {
   void onAFullLeaderAWideWindowHalvesInEachRoundTrip() {
     for (int roundTrip = 0; roundTrip < 6; roundTrip++) {
       int sent = unanswered();
-      IntStream.range(0, sent).forEach(_ -> window.onRunByLeader(sent, 100, 0, 0));
+      IntStream.range(0, sent).forEach(_ -> window.onRunByLeader(sent, 100, 0, 0, 0));
 
       assertThat(unanswered()).isLessThanOrEqualTo(sent / 2);
     }
     assertThat(window.admits(10)).isFalse();
+  }
+
+  @Test
+  void writesThatDidNotQueueEarnStartsBeyondAClosedWindowOnlyOnce() {
+    IntStream.range(0, 100).forEach(_ -> window.onStart(0, false, 0));
+    answer(4, 100, LONG_HOLD_NANOS);
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(window.admits(UNANSWERED)).isTrue();
+      window.onStart(UNANSWERED, true, 0);
+    }
+    IntStream.range(0, 100).forEach(_ -> window.onStart(0, true, 0));
+
+    assertThat(window.admits(UNANSWERED)).isFalse();
   }
 
   @Test

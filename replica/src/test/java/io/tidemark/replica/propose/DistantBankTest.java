@@ -35,6 +35,23 @@ class DistantBankTest {
     assertThat(leader.takeLongestExcessMillis()).isLessThan(60);
   }
 
+  /** In each pulse the leader falls 100 ms behind. The gates must add little to that. */
+  @ParameterizedTest
+  @CsvSource({"2", "20", "80", "130", "160"})
+  void pulsesBeyondWhatTheLeaderCanRerunDelayANearAndAFarBankAlike(int roundTripMillis) {
+    var leader = new ModelLeader(roundTripMillis, true);
+    leader.offer(22, 4000);
+    var _ = leader.takeLongestExcessMillis();
+
+    for (int pulse = 0; pulse < 3; pulse++) {
+      leader.offer(15, 1500);
+      leader.offer(43, 500);
+    }
+    leader.offer(15, 1500);
+
+    assertThat(leader.takeLongestExcessMillis()).isLessThan(170);
+  }
+
   /** A leader that never paused would need 2.7 s. It keeps a fifth of its time free for others. */
   @ParameterizedTest
   @CsvSource({"2, true", "130, true", "130, false"})
