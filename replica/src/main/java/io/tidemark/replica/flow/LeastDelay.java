@@ -14,8 +14,8 @@ public final class LeastDelay {
    * way: the rate times the least delay, and a queue of a fixed size, as in FAST TCP.
    *
    * <p>The limit falls only if the queue was longer than that. A sender that had little to send
-   * keeps its limit, and so need not win it back over several round trips at its next burst.
-   * While next to nothing queues the limit doubles, so that a backlog soon drains at full speed.
+   * keeps its limit, and so need not win it back over several round trips at its next burst. While
+   * next to nothing queues the limit doubles, so that a backlog soon drains at full speed.
    */
   public long nextLimit(long limit, long queue, long among, long delayNanos, long nowNanos) {
     if (nowNanos >= periodEndNanos) {

@@ -10,9 +10,9 @@ package io.tidemark.replica.flow;
  * correction, and not one for each answer. A far identity then gets the rate of a near one, and a
  * backlog keeps the leader at work.
  *
- * <p>The window is for a crowd that lasts. A pulse is better off at the leader, where only the calls
- * on busy keys wait, and not all their identity's writes behind them. So each write that had no
- * queue before it earns one start beyond the window. The savings fade within seconds, and an
+ * <p>The window is for a crowd that lasts. A pulse is better off at the leader, where only the
+ * calls on busy keys wait, and not all their identity's writes behind them. So each write that had
+ * no queue before it earns one start beyond the window. The savings fade within seconds, and an
  * identity with a standing queue earns none.
  */
 public final class RaceWindow {
@@ -94,10 +94,13 @@ public final class RaceWindow {
    * @param heldNanos from when the leader was known to have the write until that answer
    * @param roundTripNanos the least that any answer takes
    */
-  public void onRunByLeader(int among, int busyPercent, long heldNanos, long roundTripNanos, long nowNanos) {
-    // By time, and not by answer: the last answers of a clump always find the leader crowded, though
+  public void onRunByLeader(
+      int among, int busyPercent, long heldNanos, long roundTripNanos, long nowNanos) {
+    // By time, and not by answer: the last answers of a clump always find the leader crowded,
+    // though
     // it may then be idle for the rest of the round trip.
-    double weight = Math.clamp((1.0 + nowNanos - answeredAtNanos) / (1 + roundTripNanos / 2.0), 0, 1);
+    double weight =
+        Math.clamp((1.0 + nowNanos - answeredAtNanos) / (1 + roundTripNanos / 2.0), 0, 1);
     answeredAtNanos = nowNanos;
     meanBusyPercent += weight * (busyPercent - meanBusyPercent);
     meanHeldNanos += weight * (heldNanos - meanHeldNanos);

@@ -381,7 +381,11 @@ final class InflightProposals {
     if (ranAtLeader) {
       long heldNanos = contact.nowNanos() - offer.receivedNanos;
       share.raceWindow.onRunByLeader(
-          write.unansweredAmong, message.busyPercent(), heldNanos, leastRoundTrip.nanos(), contact.nowNanos());
+          write.unansweredAmong,
+          message.busyPercent(),
+          heldNanos,
+          leastRoundTrip.nanos(),
+          contact.nowNanos());
     } else {
       share.raceWindow.onPassed();
     }

@@ -78,6 +78,7 @@ public sealed class ByteSlice permits VersionSlice {
   }
 
   /** Whether both are absent, or both have the same bytes. */
+  @SuppressWarnings("ReferenceEquality") // The same bytes need not be fetched to be compared.
   public final boolean matches(ByteSlice other) {
     return length == other.length
         && ((array == other.array && offset == other.offset)

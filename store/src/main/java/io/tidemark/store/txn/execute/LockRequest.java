@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param requestRow where the call will look for an earlier attempt, if it has a request ID
  */
 public record LockRequest(
-    @Nullable StoredKey line, List<StoredKey> reads, List<StoredKey> writes, List<Span> ranges, @Nullable StoredKey requestRow) {
+    @Nullable StoredKey line,
+    List<StoredKey> reads,
+    List<StoredKey> writes,
+    List<Span> ranges,
+    @Nullable StoredKey requestRow) {
   private static final int BYTES_PER_KEY = 48;
 
   /** The claim of a run that found {@code contested} changed. */
