@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks;
 import io.tidemark.api.Check;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.DiskUsage;
@@ -31,7 +32,7 @@ import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
-import io.tidemark.store.engine.rocks.requests.UndatedFilter;
+import io.tidemark.store.engine.rocks.requests.FamilyFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
 import io.tidemark.store.engine.rocks.undo.RowHistory;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
@@ -67,7 +68,8 @@ final class OpenState implements AutoCloseable {
   private final Flusher flusher;
   private final Drain drain;
   private final Frontiers frontiers;
-  private final UndatedFilter undated;
+  private final FamilyFilter undated;
+  private final FamilyFilter remembered;
   private final Upkeep upkeep;
   private final Scrubber scrubber;
   private final DiskUse diskUse;
@@ -94,8 +96,9 @@ final class OpenState implements AutoCloseable {
     historyBytes = options.historyBytes();
     UndoRun.dropBlocksAfter(head.position(), database);
     pieceBytes = Math.min(bufferBytes / 8, MOST_PIECE_BYTES);
-    undated = new UndatedFilter(Tuning.undatedFilterBytes(options.memoryBytes()));
-    frontiers = new Frontiers(database.live(), undated);
+    undated = new FamilyFilter(Tuning.undatedFilterBytes(options.memoryBytes()));
+    remembered = new FamilyFilter(Tuning.rememberedFilterBytes(options.memoryBytes()));
+    frontiers = new Frontiers(database.live(), undated, remembered);
     retention = new Retention(options, pinned, head.oldest());
     RecordSegments segments = new RecordSegments(database.live(), lastFlush, bufferBytes);
     expiry = new Expiry(database, segments);
@@ -123,11 +126,13 @@ final class OpenState implements AutoCloseable {
     flusher = new Flusher(database, lastFlush, states, segments, this::head, clock, bufferBytes);
     seeHorizon();
     survey.start();
-    undated.survey(
-        database.live(),
-        database.call(
-            db ->
-                db.getLongProperty(database.handle(Column.UNDATED), "rocksdb.estimate-num-keys")));
+    undated.survey(database.live(), Family.UNDATED, estimatedKeys(Column.UNDATED));
+    remembered.survey(database.live(), Family.REMEMBERED, estimatedKeys(Column.REMEMBERED));
+  }
+
+  private long estimatedKeys(Column column) {
+    return database.call(
+        db -> db.getLongProperty(database.handle(column), "rocksdb.estimate-num-keys"));
   }
 
   Database database() {
@@ -260,6 +265,7 @@ final class OpenState implements AutoCloseable {
             + hot.sizeBytes()
             + large.sizeBytes()
             + undated.sizeBytes()
+            + remembered.sizeBytes()
             + flusher.bytes(),
         database.sum("estimate-pending-compaction-bytes"),
         upkeep.isHoldingWrites(),
@@ -287,6 +293,7 @@ final class OpenState implements AutoCloseable {
     } finally {
       survey.close();
       undated.close();
+      remembered.close();
       upkeep.close();
       scrubber.close();
       drain.close();

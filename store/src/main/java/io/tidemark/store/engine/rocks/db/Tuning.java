@@ -48,7 +48,7 @@ public final class Tuning implements AutoCloseable {
   public Tuning(long memoryBytes) {
     writeBufferBytes = writeBufferBytes(memoryBytes);
     blobCacheBytes = blobCacheBytes(memoryBytes);
-    long cacheBytes = remainingBytes(memoryBytes) - undatedFilterBytes(memoryBytes);
+    long cacheBytes = remainingBytes(memoryBytes) - undatedFilterBytes(memoryBytes) - rememberedFilterBytes(memoryBytes);
     blockCache = own(new HyperClockCache(cacheBytes, 0, -1, false));
   }
 
@@ -65,6 +65,11 @@ public final class Tuning implements AutoCloseable {
   /** It spares the block cache the filters of request IDs, and so takes a share of its memory. */
   public static long undatedFilterBytes(long memoryBytes) {
     return remainingBytes(memoryBytes) / 4;
+  }
+
+  /** The same for remembered keys, of which there are fewer. */
+  public static long rememberedFilterBytes(long memoryBytes) {
+    return remainingBytes(memoryBytes) / 10;
   }
 
   public static long largeValueCacheBytes(long memoryBytes) {

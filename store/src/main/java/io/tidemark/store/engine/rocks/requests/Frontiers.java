@@ -23,16 +23,18 @@ import java.util.Map;
  * <p>For each {@code owner/} prefix it keeps the greatest tail ever written after the first slash,
  * which suits {@code owner/ID}, and after the second, which suits {@code owner/other/TIME}. A key
  * with a greater tail was never written. Other keys lose nothing but this check. Dated request IDs
- * have frontiers of their own, in {@link RecentRequests}, and undated ones the {@link
- * UndatedFilter}.
+ * have frontiers of their own, in {@link RecentRequests}, and undated ones and remembered keys a
+ * {@link FamilyFilter} each.
  */
 public final class Frontiers {
 
   private final FrontierTable table = new FrontierTable();
   private final RecentRequests recentRequests;
-  private final UndatedFilter undated;
+  private final FamilyFilter undated;
+  private final FamilyFilter remembered;
 
-  public Frontiers(RecordReader stored, UndatedFilter undated) {
+  public Frontiers(RecordReader stored, FamilyFilter undated, FamilyFilter remembered) {
+    this.remembered = remembered;
     this.undated = undated;
     if (stored.get(Column.META, MetaKey.FRONTIERS_FULL.key()) != null) {
       table.close();
@@ -52,13 +54,15 @@ public final class Frontiers {
     return column == Column.REQUESTS
         || column == Column.APPEND
         || column == Column.DATED
-        || column == Column.UNDATED;
+        || column == Column.UNDATED
+        || column == Column.REMEMBERED;
   }
 
   public boolean provesAbsent(byte[] key) {
     return switch (Column.ofKey(key)) {
       case DATED -> recentRequests.provesAbsent(key);
       case UNDATED -> undated.provesAbsent(key);
+      case REMEMBERED -> remembered.provesAbsent(key);
       default -> table.provesAbsent(key);
     };
   }
@@ -76,6 +80,7 @@ public final class Frontiers {
         recentRequests.put(writes);
       }
       case UNDATED -> undated.addAll(keys);
+      case REMEMBERED -> remembered.addAll(keys);
       case REQUESTS, APPEND -> raiseOwners(keys, writes);
       default -> {}
     }

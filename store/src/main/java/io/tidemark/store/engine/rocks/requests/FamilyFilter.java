@@ -14,15 +14,15 @@ import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Bloom filter of every undated request ID, so that a new one costs one cache miss and not a
+ * One Bloom filter of every key of a family, such as the undated request IDs, so that a new one costs one cache miss and not a
  * probe of each layer and each of RocksDB's runs. It is only a cache: its size is fixed, and as it
- * fills it passes more look-ups on. With one ID for each byte that is a few in a hundred, and with
+ * fills it passes more look-ups on. With one key for each byte that is a few in a hundred, and with
  * two about one in six.
  *
- * <p>It is not stored. After a start it proves nothing until its own thread has read the stored IDs
+ * <p>It is not stored. After a start it proves nothing until its own thread has read the stored keys
  * in, while the drain thread adds the new ones. Any thread asks.
  */
-public final class UndatedFilter implements AutoCloseable {
+public final class FamilyFilter implements AutoCloseable {
   private static final VarHandle WORD = ValueLayout.JAVA_LONG.varHandle();
   private static final int PAGE_BYTES = 4096;
 
@@ -36,14 +36,14 @@ public final class UndatedFilter implements AutoCloseable {
 
   private @Nullable KeySurvey survey;
 
-  public UndatedFilter(long bytes) {
+  public FamilyFilter(long bytes) {
     words = Platform.untouched(bytes / Long.BYTES * Long.BYTES, Long.BYTES, arena);
   }
 
-  /** Begins to read the stored IDs in, unless there are too many. */
-  public void survey(RecordReader stored, long estimatedKeys) {
+  /** Begins to read the stored keys in, unless there are too many. */
+  public void survey(RecordReader stored, Family family, long estimatedKeys) {
     if (estimatedKeys <= MOST_KEYS_PER_BYTE * words.byteSize()) {
-      survey = new KeySurvey(stored, Family.UNDATED, Long.MAX_VALUE, this::add, this::endSurvey);
+      survey = new KeySurvey(stored, family, Long.MAX_VALUE, this::add, this::endSurvey);
       survey.start();
     }
   }
