@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.CombinedChannelDuplexHandler;
+import io.netty.handler.logging.LoggingHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tidemark.api.Principal;
@@ -34,6 +35,8 @@ final class Handshakes extends ChannelInboundHandlerAdapter {
       } else if (http1 != null) {
         pipeline.addAfter(http1.name(), null, new PipelineLimit()).addFirst(new LingeringClose());
       } else {
+        pipeline.addAfter(pipeline.context(SslHandler.class).name(), null, new EmptyFlushFilter());
+        pipeline.remove(LoggingHandler.class); // Armeria's dump of all traffic, which is never on.
         DirectStreams.install(context.channel());
       }
       pipeline.remove(this);
