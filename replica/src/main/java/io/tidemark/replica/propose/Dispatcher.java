@@ -38,6 +38,9 @@ final class Dispatcher {
 
   private long nextStartNanos = Long.MIN_VALUE;
 
+  /** Whether writes have waited for each other before they come. Any thread may set it. */
+  volatile boolean arriveGathered;
+
   Dispatcher(
       Proposer.Host host,
       Runnable startExecutor,
@@ -75,7 +78,7 @@ final class Dispatcher {
       return Runner.Step.RUN;
     }
     boolean othersWait = awake - 1 == countWaiting();
-    boolean rests = othersWait && !runner.spare && inflight.isStreaming();
+    boolean rests = othersWait && !runner.spare && !arriveGathered && inflight.isStreaming();
     inflight.sendOpen();
     if (rests) {
       // The runs since the last rest count toward the spacing.

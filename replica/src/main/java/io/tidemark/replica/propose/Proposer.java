@@ -54,6 +54,14 @@ public final class Proposer implements WriteFlow {
   /** How long a write may wait for its turn. It is less than a single request's deadline. */
   static final long LONGEST_QUEUE_NANOS = 8_000_000_000L;
 
+  /** Writes are gathered for at most this part of the least time that a commit takes. */
+  private static final int GATHERS_PER_COMMIT = 20;
+
+  private static final long LONGEST_GATHER_NANOS = 1_000_000;
+
+  /** A shorter wait would spare no wake-up. */
+  private static final long SHORTEST_GATHER_NANOS = 400_000;
+
   private static final long BUSY_TICK_NANOS = 5_000_000;
   private static final long IDLE_TICK_NANOS = 200_000_000;
 
@@ -115,6 +123,7 @@ public final class Proposer implements WriteFlow {
   private volatile int waiting;
   private volatile boolean outOfTouch;
   private volatile boolean saturated;
+  private volatile long leastCommitNanos;
 
   /** Whether a write is likely to wait for this node's own status, and not the leader's word. */
   private volatile boolean watching;
@@ -230,6 +239,17 @@ public final class Proposer implements WriteFlow {
   @Override
   public int waiting() {
     return waiting;
+  }
+
+  @Override
+  public long gatherNanos() {
+    long nanos = Math.min(leastCommitNanos / GATHERS_PER_COMMIT, LONGEST_GATHER_NANOS);
+    return nanos < SHORTEST_GATHER_NANOS ? 0 : nanos;
+  }
+
+  @Override
+  public void setGathered(boolean gathered) {
+    dispatcher.arriveGathered = gathered;
   }
 
   @Override
@@ -362,6 +382,7 @@ public final class Proposer implements WriteFlow {
     giveUpIfDue();
     writeQueue.noteLate(nowNanos);
     saturated = contact.hasLeader() && writeQueue.hasLateStart(nowNanos);
+    leastCommitNanos = writeQueue.leastCommitNanos();
     inflight.askAgainIfDue();
     gates.sample(
         nowNanos - sampledNanos,

@@ -205,6 +205,11 @@ final class WriteQueue {
             write.share.allowance, Share.QUEUED_WRITES, write.startedAmong, delayNanos, now);
   }
 
+  /** What a commit takes from here when nothing queues. Zero until this term has had one. */
+  long leastCommitNanos() {
+    return leastCommit.nanos();
+  }
+
   /** Frees what a write holds until the leader answers it. */
   void answered(Submission write) {
     charge(write, 0);

@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.OrderIntake;
@@ -16,6 +17,8 @@ import io.tidemark.server.front.grpc.GrpcApi;
 import io.tidemark.server.front.grpc.Sessions;
 import io.tidemark.server.front.heads.Heads;
 import io.tidemark.server.front.http.HttpApi;
+import io.tidemark.server.front.loop.Beat;
+import io.tidemark.server.front.loop.Loops;
 import io.tidemark.server.front.operation.FeedTicker;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
@@ -87,7 +90,9 @@ public final class Front implements AutoCloseable {
     feedTicker = new FeedTicker(parts.sources());
     admission = new Admission(replica.writeFlow());
     admission.bindTo(parts.registry());
-    loops = Loops.start();
+    WriteFlow flow = replica.writeFlow();
+    var beat = new Beat(tally::admitted, tally::received, flow::gatherNanos, System.nanoTime());
+    loops = new Loops(Loops.COUNT, beat, flow::setGathered);
     var forwardedTo = new CompletableFuture<Operations>();
     var forwarder =
         new Forwarder(

@@ -84,7 +84,17 @@ public final class RequestCounts {
     return invalidReplies;
   }
 
-  long admitted() {
+  /** How many requests of all kinds have arrived. */
+  public long received() {
+    double sum = 0;
+    for (Counter counter : requests.values()) {
+      sum += counter.count();
+    }
+    return (long) sum;
+  }
+
+  /** How many writes have been let in. */
+  public long admitted() {
     return (long) admitted.count();
   }
 

@@ -48,7 +48,10 @@ public final class Tuning implements AutoCloseable {
   public Tuning(long memoryBytes) {
     writeBufferBytes = writeBufferBytes(memoryBytes);
     blobCacheBytes = blobCacheBytes(memoryBytes);
-    long cacheBytes = remainingBytes(memoryBytes) - undatedFilterBytes(memoryBytes) - rememberedFilterBytes(memoryBytes);
+    long cacheBytes =
+        remainingBytes(memoryBytes)
+            - undatedFilterBytes(memoryBytes)
+            - rememberedFilterBytes(memoryBytes);
     blockCache = own(new HyperClockCache(cacheBytes, 0, -1, false));
   }
 

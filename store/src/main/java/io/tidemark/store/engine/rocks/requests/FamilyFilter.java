@@ -14,13 +14,13 @@ import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Bloom filter of every key of a family, such as the undated request IDs, so that a new one costs one cache miss and not a
- * probe of each layer and each of RocksDB's runs. It is only a cache: its size is fixed, and as it
- * fills it passes more look-ups on. With one key for each byte that is a few in a hundred, and with
- * two about one in six.
+ * One Bloom filter of every key of a family, such as the undated request IDs, so that a new one
+ * costs one cache miss and not a probe of each layer and each of RocksDB's runs. It is only a
+ * cache: its size is fixed, and as it fills it passes more look-ups on. With one key for each byte
+ * that is a few in a hundred, and with two about one in six.
  *
- * <p>It is not stored. After a start it proves nothing until its own thread has read the stored keys
- * in, while the drain thread adds the new ones. Any thread asks.
+ * <p>It is not stored. After a start it proves nothing until its own thread has read the stored
+ * keys in, while the drain thread adds the new ones. Any thread asks.
  */
 public final class FamilyFilter implements AutoCloseable {
   private static final VarHandle WORD = ValueLayout.JAVA_LONG.varHandle();

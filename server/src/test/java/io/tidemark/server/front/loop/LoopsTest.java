@@ -1,0 +1,108 @@
+package io.tidemark.server.front.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Streams;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.Server;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The loops on real threads, as the beat begins and ends. */
+@Timeout(60)
+class LoopsTest {
+  private static final int COUNT = 3;
+
+  private final AtomicLong allowedNanos = new AtomicLong();
+
+  /** It sees a write in every nanosecond, so only {@link #allowedNanos} decides. */
+  private final Beat beat =
+      new Beat(System::nanoTime, () -> 0, allowedNanos::get, System.nanoTime());
+
+  private final Loops loops = new Loops(COUNT, beat, _ -> {});
+
+  @AfterEach
+  void allLoopsStopWhetherOrNotTheyAreLent() throws InterruptedException {
+    assertThat(loops.shutdownGracefully(0, 1, SECONDS).await(30, SECONDS)).isTrue();
+  }
+
+  @Test
+  void oneThreadServesTheSocketsAndTimersOfAllLoopsOnTheBeat() throws Exception {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (Server server =
+        Server.builder()
+            .http(address)
+            .workerGroup(loops, false)
+            .service("/", (_, _) -> HttpResponse.of(Thread.currentThread().getName()))
+            .build()) {
+      server.start().join();
+      allowedNanos.set(1_000_000);
+      String thread = awaitThreads(1).iterator().next().getName();
+
+      // Connections go to the loops in turn. A stall of this machine ends the beat for a while.
+      for (int inARow = 0; inARow < 2 * COUNT; ) {
+        inARow = get(server.activeLocalPort()).endsWith(thread) ? inARow + 1 : 0;
+      }
+      for (EventExecutor loop : loops) {
+        assertThat(loop.schedule(() -> loop.inEventLoop(), 5, MILLISECONDS).get()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aLoopsTasksRunOnceAndInOrderWhileItChangesThreads() {
+    EventExecutor loop = Streams.stream(loops).toList().getLast();
+    List<Integer> ran = new ArrayList<>();
+    int given = 0;
+    for (int change = 0; change < 6; change++) {
+      boolean beats = change % 2 == 0;
+      allowedNanos.set(beats ? 1_000_000 : 0);
+      do {
+        for (int i = 0; i < 10; i++) {
+          int number = given++;
+          loop.execute(() -> ran.add(loop.inEventLoop() ? number : -1));
+        }
+      } while (threads().size() != (beats ? 1 : COUNT));
+    }
+    assertThat(ran).isEqualTo(IntStream.range(0, given).boxed().toList());
+  }
+
+  private Set<Thread> awaitThreads(int count) throws InterruptedException {
+    Set<Thread> threads = threads();
+    while (threads.size() != count) {
+      Thread.sleep(5);
+      threads = threads();
+    }
+    return threads;
+  }
+
+  /** Those that run the loops' tasks now. */
+  private Set<Thread> threads() {
+    return Streams.stream(loops)
+        .map(loop -> loop.submit(Thread::currentThread).syncUninterruptibly().getNow())
+        .collect(Collectors.toSet());
+  }
+
+  private static String get(int port) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      String request = "GET / HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
+    }
+  }
+}
