@@ -12,6 +12,7 @@ import io.tidemark.lab.load.check.Violations;
 import io.tidemark.lab.load.drive.Drive;
 import io.tidemark.lab.load.drive.Schedule;
 import io.tidemark.lab.load.drive.Source;
+import io.tidemark.lab.load.measure.PhaseTally;
 import io.tidemark.lab.load.measure.Tally;
 import io.tidemark.lab.load.measure.Waits;
 import io.tidemark.lab.load.report.Figures;
@@ -191,6 +192,8 @@ final class Session implements AutoCloseable {
   void headline(Round round, int phase) {
     summary().remove(List.of("limited_by", "recovery_s"));
     summary().setAll(round.figures(phase));
+    PhaseTally tally = round.tally().phases().get(phase);
+    summary().set("excess_by_region", Figures.excessByRegion(tally, load.shared().population()));
     if (events != null) {
       Schedule.Phase span = round.schedule().phases().get(phase);
       Waits own =
@@ -206,7 +209,7 @@ final class Session implements AutoCloseable {
     report.details().set("timeline", Figures.timeline(round.tally(), round.schedule().endNanos()));
     report
         .details()
-        .set("banks", Figures.banks(round.tally().phases().get(phase), load.shared().population()));
+        .set("banks", Figures.banks(tally, load.shared().population()));
   }
 
   /** Checks the balances against every answer so far, and not the payments, which may be gone. */

@@ -9,6 +9,7 @@ import io.tidemark.lab.load.measure.PhaseTally;
 import io.tidemark.lab.load.measure.Tally;
 import io.tidemark.lab.load.measure.Tally.Count;
 import io.tidemark.lab.load.measure.Timeline;
+import io.tidemark.lab.load.measure.Waits;
 import io.tidemark.lab.load.traffic.Population;
 import java.util.Locale;
 
@@ -45,6 +46,7 @@ public final class Figures {
         .put("worst_bank", Population.name(worstBank))
         .put("read_p50_ms", phase.reads().millisAt(50))
         .put("read_p99_ms", phase.reads().millisAt(99))
+        .put("driver_late_p50_ms", phase.lateness().millisAt(50))
         .put("driver_late_p99_ms", phase.lateness().millisAt(99))
         .put("driver_late_max_ms", phase.lateness().millisAt(100))
         .put("commit_gap_ms", gap.millis());
@@ -83,6 +85,16 @@ public final class Figures {
       }
     }
     return rows;
+  }
+
+  /** The median and p99 of the excess of each region's banks. */
+  public static ObjectNode excessByRegion(PhaseTally phase, Population population) {
+    ObjectNode regions = Json.MAPPER.createObjectNode();
+    for (String region : population.regions()) {
+      Waits excess = phase.excessOf(bank -> population.region(bank).equals(region));
+      regions.putArray(region).add(excess.millisAt(50)).add(excess.millisAt(99));
+    }
+    return regions;
   }
 
   /** A row for each bank. */
