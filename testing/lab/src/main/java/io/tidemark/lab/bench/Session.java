@@ -207,9 +207,7 @@ final class Session implements AutoCloseable {
           .put("event_delay_p99_ms", delays.millisAt(99));
     }
     report.details().set("timeline", Figures.timeline(round.tally(), round.schedule().endNanos()));
-    report
-        .details()
-        .set("banks", Figures.banks(tally, load.shared().population()));
+    report.details().set("banks", Figures.banks(tally, load.shared().population()));
   }
 
   /** Checks the balances against every answer so far, and not the payments, which may be gone. */
