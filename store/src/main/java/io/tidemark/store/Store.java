@@ -38,6 +38,7 @@ public final class Store {
   private volatile UndrainedBatches backlog;
   private volatile StoredDate storedDate;
   private volatile long windowBytes;
+  private long releasedSeqno;
   private final List<CommitQueue> followers = new CopyOnWriteArrayList<>();
 
   /** How much of the window is in use, for status, metrics and admission. */
@@ -109,7 +110,9 @@ public final class Store {
 
   /** Writer: whether new writes must wait for commits and drains to make room. */
   public boolean isFull() {
-    releaseDrained();
+    if (drained().seqno() != releasedSeqno) {
+      releaseDrained();
+    }
     return usage().fraction() >= 1;
   }
 
@@ -238,6 +241,10 @@ public final class Store {
   private void releaseDrained() {
     long drained = drained().seqno();
     window.release(drained);
-    windowBytes = window.bytesAbove(drained);
+    releasedSeqno = drained;
+    long bytes = window.bytesAbove(drained);
+    if (bytes != windowBytes) { // It seldom changes, and writing it takes a fence.
+      windowBytes = bytes;
+    }
   }
 }

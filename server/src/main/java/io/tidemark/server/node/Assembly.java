@@ -46,6 +46,7 @@ import io.tidemark.store.engine.rocks.UnusableState;
 import io.tidemark.store.history.History;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.time.RunClock;
 import io.tidemark.store.txn.time.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.window.WindowLimits;
@@ -136,7 +137,7 @@ final class Assembly implements AutoCloseable {
       var options =
           TransactionOptions.DEFAULT
               .withRequestRetention(config.budget().requestRetention())
-              .withClocks(clock, running::nowNanos)
+              .withClocks(clock, RunClock.of(running::nowNanos, running::roughNanos))
               .withWallClockDoubt(clock::doubt)
               .withUndatedIdsRefusedTo(undatedIds::refuses)
               .withRecordIndexes(indexing.indexes()::viewOf);

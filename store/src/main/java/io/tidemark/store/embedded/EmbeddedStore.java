@@ -32,6 +32,7 @@ import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.txn.request.FinishUpgrade;
+import io.tidemark.store.txn.time.RunClock;
 import io.tidemark.store.window.WindowLimits;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -130,7 +131,7 @@ public final class EmbeddedStore implements AutoCloseable {
           ticker,
           code,
           TransactionOptions.DEFAULT
-              .withClocks(clock, ticker::nowNanos)
+              .withClocks(clock, RunClock.of(ticker::nowNanos, ticker::roughNanos))
               .withRequestRetention(options.requestRetention()));
     } catch (RuntimeException e) {
       ticker.close();
@@ -231,7 +232,7 @@ public final class EmbeddedStore implements AutoCloseable {
         new Operation.Inline(
             tx -> {
               try {
-                thrown.set(null);
+                thrown.setRelease(null);
                 body.accept(tx);
               } catch (Throwable e) {
                 thrown.set(e);

@@ -31,14 +31,24 @@ final class LocalWriter {
   /** Where one attempt's outcome arrives, and before it the reruns that its caller is to run. */
   static final class Reply {
     private final boolean isVirtual = Thread.currentThread().isVirtual();
-    private final Semaphore arrived = new Semaphore(0);
     private volatile @Nullable Rerun<Reply> rerun;
     private volatile @Nullable Outcome outcome;
-    private volatile Duration poll = LAPSE_POLL;
+    private volatile boolean isWatched;
+
+    /** Made under the lock, by a caller that has to wait. Most have their outcome at once. */
+    private @Nullable Semaphore arrived;
 
     private void wake() {
-      poll = LAPSE_POLL;
-      arrived.release();
+      if (arrived != null) {
+        isWatched = false;
+        arrived.release();
+      }
+    }
+
+    /** Says whether it was woken, and did not only reach the end of its poll. */
+    private boolean await() {
+      return Uninterruptibles.tryAcquireUninterruptibly(
+          Objects.requireNonNull(arrived), isWatched ? SLEEP : LAPSE_POLL);
     }
   }
 
@@ -46,7 +56,8 @@ final class LocalWriter {
   private final Object lock;
   private final Sequencer<Reply> sequencer;
 
-  // Both are guarded by the lock.
+  // These are guarded by the lock.
+  private long nowNanos = System.nanoTime();
   private final Lookout<Reply> platformLookout = new Lookout<>(Reply::wake);
   private final Lookout<Reply> virtualLookout = new Lookout<>(Reply::wake);
 
@@ -62,14 +73,18 @@ final class LocalWriter {
 
   Outcome sequence(Prepared<Reply> prepared) {
     Reply reply = prepared.token();
-    step(sequencer -> sequencer.submit(prepared));
+    synchronized (lock) {
+      sequencer.submit(prepared);
+      flush();
+      reply.arrived = reply.outcome == null ? new Semaphore(0) : null;
+    }
     while (reply.outcome == null) {
       Rerun<Reply> rerun = reply.rerun;
       if (rerun != null) {
         reply.rerun = null;
         rerun.run();
         step(sequencer -> sequencer.resume(rerun));
-      } else if (!Uninterruptibles.tryAcquireUninterruptibly(reply.arrived, reply.poll)) {
+      } else if (!reply.await()) {
         step(_ -> sleepIfWatched(reply));
       }
     }
@@ -83,7 +98,7 @@ final class LocalWriter {
 
   private void sleepIfWatched(Reply reply) {
     if (reply.outcome == null && reply.rerun == null && lookoutOf(reply).maySleep(reply)) {
-      reply.poll = SLEEP;
+      reply.isWatched = true;
     }
   }
 
@@ -99,10 +114,16 @@ final class LocalWriter {
   private void step(Consumer<Sequencer<Reply>> action) {
     synchronized (lock) {
       action.accept(sequencer);
-      do {
-        sequencer.flush(System.nanoTime());
-      } while (sequencer.hasWork());
+      flush();
     }
+  }
+
+  /** Reading the clock is a fortieth of a small transaction, and only lost races need the time. */
+  private void flush() {
+    do {
+      nowNanos = sequencer.hasReservations() ? System.nanoTime() : nowNanos;
+      sequencer.flush(nowNanos);
+    } while (sequencer.hasWork());
   }
 
   private final class Delivery implements Sequencer.Output<Reply> {

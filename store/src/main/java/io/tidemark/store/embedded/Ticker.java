@@ -20,6 +20,10 @@ final class Ticker implements AutoCloseable {
     return closed ? System.nanoTime() + offsetNanos : clock.nowNanos();
   }
 
+  long roughNanos() {
+    return closed ? nowNanos() : clock.roughNanos();
+  }
+
   private void run() {
     while (!closed) {
       LockSupport.parkNanos(clock.tick());

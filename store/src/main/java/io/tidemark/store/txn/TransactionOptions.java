@@ -3,9 +3,9 @@ package io.tidemark.store.txn;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.txn.time.RunClock;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public record TransactionOptions(
     Duration timeLimit,
     InstantSource wallClock,
     Supplier<Duration> wallClockDoubt,
-    LongSupplier nanoClock,
+    RunClock nanoClock,
     IndexFinder recordIndexes,
     Predicate<String> refusesUndatedIds) {
 
@@ -57,7 +57,7 @@ public record TransactionOptions(
         refusesUndatedIds);
   }
 
-  public TransactionOptions withClocks(InstantSource wall, LongSupplier nanos) {
+  public TransactionOptions withClocks(InstantSource wall, RunClock nanos) {
     return new TransactionOptions(
         requestRetention, timeLimit, wall, wallClockDoubt, nanos, recordIndexes, refusesUndatedIds);
   }

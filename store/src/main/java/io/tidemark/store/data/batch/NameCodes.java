@@ -19,6 +19,7 @@ final class NameCodes {
   /** One more than the code of the name in each slot, and zero if it is free. */
   private final short[] slots = new short[SLOTS];
 
+  private final short[] slotOfCode = new short[MOST_NAMES];
   private final int[] offsets = new int[MOST_NAMES];
   private final int[] lengths = new int[MOST_NAMES];
   private final long[] heads = new long[MOST_NAMES];
@@ -30,10 +31,10 @@ final class NameCodes {
   private long missedHead;
 
   void clear() {
-    if (count > 0) {
-      Arrays.fill(slots, (short) 0);
-      count = 0;
+    for (int code = 0; code < Math.min(count, MOST_NAMES); code++) {
+      slots[slotOfCode[code]] = 0;
     }
+    count = 0;
   }
 
   boolean isFull() {
@@ -68,6 +69,7 @@ final class NameCodes {
   /** Notes where the name that {@link #find} has just missed was written. */
   void add(int offset, int length) {
     if (!isFull()) {
+      slotOfCode[count] = (short) vacancy;
       offsets[count] = offset;
       lengths[count] = length;
       heads[count] = missedHead;

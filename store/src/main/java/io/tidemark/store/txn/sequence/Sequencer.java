@@ -281,6 +281,11 @@ public final class Sequencer<T> {
     return held.isEmpty() && refusals.isEmpty() && reservations.isEmpty() && away.isEmpty();
   }
 
+  /** Whether the next flush needs the present time. Otherwise that of the last one will do. */
+  public boolean hasReservations() {
+    return !reservations.isEmpty();
+  }
+
   /** How often a run turned out to be stale, conflicts included. */
   public long lostRaces() {
     return lostRaces;
@@ -310,6 +315,9 @@ public final class Sequencer<T> {
 
   /** All its calls may be sent again. The one that is to blame then overruns in a first run. */
   private void giveUpOnOverdueReruns() {
+    if (away.isEmpty()) {
+      return;
+    }
     for (Iterator<Rerun<T>> each = away.iterator(); each.hasNext(); ) {
       Rerun<T> rerun = each.next();
       if (rerun.isOverdue()) {

@@ -45,7 +45,7 @@ public final class ReadTimer {
   @SuppressWarnings("NonAtomicVolatileUpdate")
   public // Only the run's thread writes it.
   <V extends @Nullable Object> V time(Supplier<V> read) {
-    long sinceNanos = options.nanoClock().getAsLong();
+    long sinceNanos = options.nanoClock().roughNanos();
     readingSinceNanos.setRelease(sinceNanos);
     try {
       return read.get();
@@ -84,7 +84,7 @@ public final class ReadTimer {
   }
 
   private long stallSince(long sinceNanos) {
-    long nanos = options.nanoClock().getAsLong() - sinceNanos;
+    long nanos = options.nanoClock().roughNanos() - sinceNanos;
     return nanos > STALL_NANOS ? nanos : 0;
   }
 }

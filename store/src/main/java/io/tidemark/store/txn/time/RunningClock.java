@@ -30,6 +30,11 @@ public final class RunningClock {
     return last.runningAt(clock.getAsLong());
   }
 
+  /** The time of the last tick, which is far cheaper to read. */
+  public long roughNanos() {
+    return last.runningNanos;
+  }
+
   /** Returns how many nanoseconds may pass before the next call. */
   public long tick() {
     Tick before = last;
