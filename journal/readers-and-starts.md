@@ -51,6 +51,8 @@ Of the first thirty, twenty-seven were caught within 20 seeds at the first try. 
 | `feed-shows-stale-entry` | 336 | A disk is stale for milliseconds. A reader now joins a node whose disk lacks the watermark's term | 82 |
 | `cut-off-feed-goes-on` | none in 1,040 | After 10 s another rule ends the feed anyway, and the judge waited 30 s. It now waits 8 s | 3 |
 
+Seed 12 was luck. After other changes had dealt the seeds anew, `replay-remembers-a-grant` was first caught by seed 330, and then by seed 1,079.
+
 | Fact of a start | Its planted bug |
 | --- | --- |
 | Identity, members, incarnation | `start-ignores-identity`, `start-ignores-members`, `start-ignores-incarnation` |
