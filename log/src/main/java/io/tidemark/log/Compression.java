@@ -25,6 +25,13 @@ public final class Compression {
   /** Less than this takes one packet either way. */
   private static final int LEAST_WORTH_PACKING = 512;
 
+  // Zstandard's levels. The quick one has no entropy code: half the time, and 8% more bytes.
+  private static final int THOROUGH = 1;
+  private static final int QUICK = -1;
+
+  /** Below this, building an entropy code's tables is much of the work. */
+  private static final int LEAST_WORTH_CODING = 16 << 10;
+
   private static final int LEAST_WORTH_SAMPLING = 32 << 10;
   private static final int SAMPLE_PIECES = 4;
   private static final int PIECE_BYTES = 1024;
@@ -41,8 +48,17 @@ public final class Compression {
   }
 
   public static byte[] pack(byte[] plain) {
+    return pack(plain, THOROUGH);
+  }
+
+  /** For bytes that cross one link and are not stored. If they are few, time counts over size. */
+  public static byte[] packMessage(byte[] plain) {
+    return pack(plain, plain.length < LEAST_WORTH_CODING ? QUICK : THOROUGH);
+  }
+
+  private static byte[] pack(byte[] plain, int level) {
     if (plain.length >= LEAST_WORTH_PACKING && mayShrink(plain)) {
-      byte[] packed = compress(plain);
+      byte[] packed = compress(plain, level);
       if (packed.length < HEADER + plain.length) {
         return packed;
       }
@@ -60,13 +76,14 @@ public final class Compression {
       System.arraycopy(
           plain, i * (plain.length / SAMPLE_PIECES), sample, i * PIECE_BYTES, PIECE_BYTES);
     }
-    return compress(sample).length < sample.length - sample.length / 16;
+    return compress(sample, THOROUGH).length < sample.length - sample.length / 16;
   }
 
-  private static byte[] compress(byte[] plain) {
+  private static byte[] compress(byte[] plain, int level) {
     int room = (int) Zstd.compressBound(plain.length);
     var out = ByteBuffer.allocate(HEADER + room);
     ZstdCompressCtx packer = Objects.requireNonNullElseGet(PACKERS.poll(), Compression::newPacker);
+    packer.setLevel(level);
     int frameBytes = packer.compressByteArray(out.array(), HEADER, room, plain, 0, plain.length);
     PACKERS.push(packer);
     return Arrays.copyOf(out.putInt(-plain.length).array(), HEADER + frameBytes);
@@ -112,6 +129,6 @@ public final class Compression {
 
   /** Keys and names repeat in short runs, and a small table of them stays in the cache. */
   private static ZstdCompressCtx newPacker() {
-    return new ZstdCompressCtx().setLevel(1).setMinMatch(4).setHashLog(12);
+    return new ZstdCompressCtx().setMinMatch(5).setHashLog(12);
   }
 }

@@ -25,6 +25,17 @@ class CompressionTest {
   }
 
   @Test
+  void aShortMessageShrinksAndLeavesTheNextEntryItsThoroughPacking() {
+    byte[] before = Compression.pack(TEXT);
+
+    byte[] message = Compression.packMessage(TEXT);
+
+    assertThat(message.length).isLessThan(TEXT.length / 10);
+    assertThat(Compression.unpack(message, TEXT.length)).isEqualTo(TEXT);
+    assertThat(Compression.pack(TEXT)).isEqualTo(before);
+  }
+
+  @Test
   void aLargeInputShrinksThoughOnlyItsSecondHalfIsText() {
     byte[] plain = new byte[200_000];
     new Random(1).nextBytes(plain);

@@ -24,7 +24,7 @@ final class Redundancy {
   private long process;
 
   void send(List<Connection> connections, boolean far, Topic topic, byte[] message) {
-    byte[] packed = Compression.pack(message);
+    byte[] packed = Compression.packMessage(message);
     ByteBuf frame = Connection.newFrame(topic, HEADER_BYTES + packed.length);
     frame.writeLong(lastNumber.incrementAndGet());
     frame.writeBoolean(arrivals.isLossy(System.nanoTime())).writeBytes(packed);
