@@ -22,6 +22,15 @@ public record LogOptions(int segmentBytes, long cacheBytes, long retentionBytes)
     }
   }
 
+  /**
+   * Where a segment is closed: a large one up to a sixteenth early, by its random salt. Beginning
+   * the next takes three syncs, and no commit waits for those unless the voters all do it at once.
+   */
+  int lengthOfSegment(long salt) {
+    int mostMebibytes = (segmentBytes / 16) >> 20;
+    return segmentBytes - Math.floorMod(salt, (mostMebibytes << 20) + 1);
+  }
+
   /** Also shrinks the segments if need be, as the log is trimmed by whole ones. */
   public LogOptions withRetention(long retentionBytes) {
     long fitting = Math.max(1 << 20, retentionBytes / 16);

@@ -44,6 +44,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   /** Null until the first change: a start never appends to a file that may end in torn records. */
   private @Nullable SegmentAppender appender;
 
+  private long closeAtBytes;
   private long nextNumber;
   private @Nullable RuntimeException failure;
 
@@ -136,13 +137,13 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private void appendRun(Synced before) {
     cut.end();
     SegmentAppender target =
-        appender == null || appender.size() >= options.segmentBytes() || appender.isSpent()
+        appender == null || appender.size() >= closeAtBytes || appender.isSpent()
             ? startSegment(before.end(), false)
             : appender;
     mark.moveTo(nextNumber - 1);
     List<Change.Append> run = new ArrayList<>();
     long size = target.size();
-    long limit = Math.min(options.segmentBytes(), size + BUFFER_BYTES * 3 / 4);
+    long limit = Math.min(closeAtBytes, size + BUFFER_BYTES * 3 / 4);
     long appendedBytes = before.appendedBytes();
     for (Change change : taken) {
       if (!(change instanceof Change.Append append) || (size >= limit && !run.isEmpty())) {
@@ -174,6 +175,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     disk.rename(draft, segment.fileName());
     disk.syncFolder();
     newestSegmentBytes = 0;
+    closeAtBytes = options.lengthOfSegment(segment.salt);
     spares.remove(draft);
     nextNumber++;
     closeAppender();

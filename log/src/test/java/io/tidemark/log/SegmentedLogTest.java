@@ -55,6 +55,26 @@ class SegmentedLogTest {
   }
 
   @Test
+  void twoNodesThatWriteTheSameEntriesBeginTheirNextSegmentsAtDifferentOnes() {
+    assertThat(entriesInFirstSegment(1)).isNotEqualTo(entriesInFirstSegment(2));
+  }
+
+  private static long entriesInFirstSegment(long seed) {
+    var salts = new Random(seed);
+    var own = new SimulatedDisk(salts);
+    var opened = SegmentedLog.open(own, new LogOptions(16 << 20, 0, 1L << 30), salts, 0);
+    byte[] noise = new byte[16 << 10];
+    salts.nextBytes(noise);
+    for (int seqno = 1; seqno <= 1100; seqno++) {
+      opened.log().append(new LogEntry(1, seqno, 1, LogEntry.Kind.DATA, noise));
+    }
+    assertThat(opened.writer().step()).isEqualTo(Step.SYNCED);
+    try (var first = own.open(Segment.fileName(1, Segment.SUFFIX))) {
+      return first.size() / noise.length;
+    }
+  }
+
+  @Test
   void aLogThatIsNotWrittenGetsNoSpareSegment() {
     var opened = SegmentedLog.open(disk, TINY, random, 0);
 
