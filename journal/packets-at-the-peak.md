@@ -7,3 +7,5 @@ One machine cannot hold that load, and has neither real TCP windows nor a cost f
 
 1. Where do those 40 ms go: in the network, in `core`, or in repeats and detours?
 2. Which spacing of proposals and entries, and which routes, give the shortest wait there?
+3. What then limits the rate, and should proposals have a thread of their own again?
+4. Does the peak hold at an MTU of 1,500?

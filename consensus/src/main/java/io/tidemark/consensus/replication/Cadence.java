@@ -77,13 +77,14 @@ final class Cadence {
 
   /** Takes note of the watermark, and of the idle links' round trip to the nearest majority. */
   void observeCommit(long seqno, long majorityTrip, long now) {
-    if (timedSeqno == 0 || seqno < timedSeqno) {
+    // One lost packet delays a commit by a round trip, and must not pass for a lasting queue.
+    long mostNanos = 2 * QUEUEING_PER_SPACING * LONGEST_SPACING_NANOS;
+    // An entry that has waited that long is not waited for, or a full link would be noticed late.
+    if (timedSeqno == 0 || (seqno < timedSeqno && now - timedAt - majorityTrip < mostNanos)) {
       return;
     }
     timedSeqno = 0;
     commitNanos = now - timedAt;
-    // One lost packet delays a commit by a round trip, and must not pass for a lasting queue.
-    long mostNanos = 2 * QUEUEING_PER_SPACING * LONGEST_SPACING_NANOS;
     meanQueueingNanos =
         smoothed(meanQueueingNanos, Math.clamp(commitNanos - majorityTrip, 0, mostNanos));
     if (spacingNanos() >= SPLIT_BELOW_NANOS) {

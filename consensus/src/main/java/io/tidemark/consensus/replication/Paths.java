@@ -58,13 +58,22 @@ final class Paths {
 
   /** The route for the next message to these followers. */
   Route to(List<Progress> recipients, List<LogEntry> entries, long now) {
+    return plan(recipients, entries, followers.quorum(), now);
+  }
+
+  /** The same for followers that no commit waits for, so that no region needs a second copy. */
+  Route thriftilyTo(List<Progress> recipients, List<LogEntry> entries, long now) {
+    return plan(recipients, entries, 0, now);
+  }
+
+  private Route plan(List<Progress> recipients, List<LogEntry> entries, int quorum, long now) {
     List<Recipient> planned = describe(recipients, now);
     if (recipients.stream().allMatch(follower -> follower.fallback().wantsRelay())) {
       hubThatHas(entries.getLast().lastSeqno(), now).ifPresent(planned::add);
     }
     return planned.size() == 1
         ? Route.direct(routes.leader(), recipients.getFirst().name())
-        : routes.plan(planned, followers.quorum(), turn++);
+        : routes.plan(planned, quorum, turn++);
   }
 
   /**

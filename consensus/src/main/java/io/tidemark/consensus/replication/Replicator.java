@@ -173,7 +173,11 @@ public final class Replicator {
     }
     List<LogEntry> entries = log.messageAfter(seqno);
     Route route =
-        group == Group.DECISIVE ? paths.straightTo(to, entries, now) : paths.to(to, entries, now);
+        switch (group) {
+          case ALL -> paths.to(to, entries, now);
+          case DECISIVE -> paths.straightTo(to, entries, now);
+          case OTHERS -> paths.thriftilyTo(to, entries, now);
+        };
     sendNew(to, route, entries, now);
   }
 
