@@ -11,3 +11,9 @@ spaced 0.5 ms apart, so the spacing was blamed. That was wrong: with nothing cha
 One seed had both. The limit of 40,000 versions of lag had been meant to prevent the first. But how far back a leader can validate depends on the size of its window's generations and of the transactions, so no constant can.
 
 With both cures, 200 seeds of 200 hold. The test now runs six, of which five failed before.
+
+## Another of the kind
+
+`ElectionTest.aSuccessorIsNotDeposedWhileItWorksOffTheBacklogThatItInherited` failed once the spacing of entries changed. It failed on five seeds of eight with the new spacing, and on six with the old.
+The successor took the backlog that it had inherited for a sign that its own link was slow. If a review fell into the last moments of that backlog, it handed over to a farther member.
+A link is now judged only once the leader has a commit of its own.

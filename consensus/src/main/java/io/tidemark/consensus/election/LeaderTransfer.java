@@ -201,9 +201,13 @@ public final class LeaderTransfer {
     return attempt != null;
   }
 
-  /** Entries that reach no follower in time, not even a neighbour, are held up at the leader. */
+  /**
+   * Entries that reach no follower in time, not even a neighbour, are held up at the leader. A
+   * backlog that it inherited is no evidence of that.
+   */
   private boolean linkIsSlow(long now) {
     return commitLag > timing.patience()
+        && log.committed().term() == state.term()
         && followers.all().stream()
             .allMatch(follower -> follower.receiveLag(now) > timing.patience());
   }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who leads, and when that changes. All times are simulated. */
 class ElectionTest {
@@ -209,9 +210,10 @@ class ElectionTest {
   }
 
   /** Found by a seed: the successor holds a backlog that takes it over ten seconds to ship. */
-  @Test
-  void aSuccessorIsNotDeposedWhileItWorksOffTheBacklogThatItInherited() {
-    var s = new Scenario(Profile.reference(3).withInFlightBytes(1), 1);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 4})
+  void aSuccessorIsNotDeposedWhileItWorksOffTheBacklogThatItInherited(long seed) {
+    var s = new Scenario(Profile.reference(3).withInFlightBytes(1), seed);
     Machine old = s.leader();
     Machine heir = s.allBut(old).getFirst();
     Machine third = s.allBut(old).getLast();
