@@ -20,10 +20,33 @@ public final class RememberedKeys {
 
   public static final Bytes KEY = Bytes.utf8("generation");
 
+  /** The generation's hexadecimal digits follow the family's byte and a slash. */
+  private static final int GENERATION_OFFSET = 2;
+
+  private static final int GENERATION_END = GENERATION_OFFSET + 8;
+
   private RememberedKeys() {}
 
   public static byte[] of(int generation, Table table, Bytes key) {
     return space(generation, table.name()).key(key);
+  }
+
+  /**
+   * The generation of a stored key, or of the prefix that names its table. A key of another form
+   * counts as generation zero.
+   */
+  public static int generationOf(byte[] key) {
+    if (key.length < GENERATION_END || key[GENERATION_OFFSET - 1] != '/') {
+      return 0;
+    }
+    int generation = 0;
+    for (int at = GENERATION_OFFSET; at < GENERATION_END; at++) {
+      if (!HexFormat.isHexDigit(key[at])) {
+        return 0;
+      }
+      generation = generation << 4 | HexFormat.fromHexDigit(key[at]);
+    }
+    return Math.max(0, generation);
   }
 
   /** A bound above the keys that this generation has forgotten, and below the others. */

@@ -3,7 +3,6 @@ package io.tidemark.store.engine.rocks;
 import io.tidemark.api.Check;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
-import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.DiskUsage;
@@ -31,8 +30,9 @@ import io.tidemark.store.engine.rocks.read.RocksView;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
-import io.tidemark.store.engine.rocks.requests.FamilyFilter;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
+import io.tidemark.store.engine.rocks.requests.RememberedFilter;
+import io.tidemark.store.engine.rocks.requests.UndatedFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
 import io.tidemark.store.engine.rocks.undo.RowHistory;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
@@ -68,8 +68,8 @@ final class OpenState implements AutoCloseable {
   private final Flusher flusher;
   private final Drain drain;
   private final Frontiers frontiers;
-  private final FamilyFilter undated;
-  private final FamilyFilter remembered;
+  private final UndatedFilter undated;
+  private final RememberedFilter remembered;
   private final Upkeep upkeep;
   private final Scrubber scrubber;
   private final DiskUse diskUse;
@@ -96,8 +96,8 @@ final class OpenState implements AutoCloseable {
     historyBytes = options.historyBytes();
     UndoRun.dropBlocksAfter(head.position(), database);
     pieceBytes = Math.min(bufferBytes / 8, MOST_PIECE_BYTES);
-    undated = new FamilyFilter(Tuning.undatedFilterBytes(options.memoryBytes()));
-    remembered = new FamilyFilter(Tuning.rememberedFilterBytes(options.memoryBytes()));
+    undated = new UndatedFilter(Tuning.undatedFilterBytes(options.memoryBytes()));
+    remembered = new RememberedFilter(Tuning.rememberedFilterBytes(options.memoryBytes()));
     frontiers = new Frontiers(database.live(), undated, remembered);
     retention = new Retention(options, pinned, head.oldest());
     RecordSegments segments = new RecordSegments(database.live(), lastFlush, bufferBytes);
@@ -126,8 +126,8 @@ final class OpenState implements AutoCloseable {
     flusher = new Flusher(database, lastFlush, states, segments, this::head, clock, bufferBytes);
     seeHorizon();
     survey.start();
-    undated.survey(database.live(), Family.UNDATED, estimatedKeys(Column.UNDATED));
-    remembered.survey(database.live(), Family.REMEMBERED, estimatedKeys(Column.REMEMBERED));
+    undated.survey(database.live(), estimatedKeys(Column.UNDATED));
+    remembered.survey(database.live(), estimatedKeys(Column.REMEMBERED));
   }
 
   private long estimatedKeys(Column column) {

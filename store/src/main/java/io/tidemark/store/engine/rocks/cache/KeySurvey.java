@@ -1,7 +1,6 @@
 package io.tidemark.store.engine.rocks.cache;
 
 import io.tidemark.store.data.Family;
-import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
@@ -9,7 +8,7 @@ import io.tidemark.store.engine.rocks.db.RecordReader;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Shows a new cache or filter the stored rows of one family, a slice at a time. Slices may see
@@ -35,12 +34,9 @@ public final class KeySurvey implements AutoCloseable {
     this(stored, Family.SMALL, hot.filterCapacity(), hot::noteStored, hot::endSurvey);
   }
 
-  /**
-   * Gives the hash of each key, and runs {@code onEnd} if there are no more than {@code mostKeys}.
-   */
-  public KeySurvey(
-      RecordReader stored, Family family, long mostKeys, LongConsumer hashes, Runnable onEnd) {
-    this(stored, family, mostKeys, (key, _) -> hashes.accept(KeyHash.of(key)), onEnd);
+  /** Gives each key, and then runs {@code onEnd}. */
+  public KeySurvey(RecordReader stored, Family family, Consumer<byte[]> keys, Runnable onEnd) {
+    this(stored, family, Long.MAX_VALUE, (key, _) -> keys.accept(key), onEnd);
   }
 
   private KeySurvey(

@@ -23,17 +23,17 @@ import java.util.Map;
  * <p>For each {@code owner/} prefix it keeps the greatest tail ever written after the first slash,
  * which suits {@code owner/ID}, and after the second, which suits {@code owner/other/TIME}. A key
  * with a greater tail was never written. Other keys lose nothing but this check. Dated request IDs
- * have frontiers of their own, in {@link RecentRequests}, and undated ones and remembered keys a
- * {@link FamilyFilter} each.
+ * have frontiers of their own, in {@link RecentRequests}. Undated ones have the {@link
+ * UndatedFilter}, and remembered keys the {@link RememberedFilter}.
  */
 public final class Frontiers {
 
   private final FrontierTable table = new FrontierTable();
   private final RecentRequests recentRequests;
-  private final FamilyFilter undated;
-  private final FamilyFilter remembered;
+  private final UndatedFilter undated;
+  private final RememberedFilter remembered;
 
-  public Frontiers(RecordReader stored, FamilyFilter undated, FamilyFilter remembered) {
+  public Frontiers(RecordReader stored, UndatedFilter undated, RememberedFilter remembered) {
     this.remembered = remembered;
     this.undated = undated;
     if (stored.get(Column.META, MetaKey.FRONTIERS_FULL.key()) != null) {

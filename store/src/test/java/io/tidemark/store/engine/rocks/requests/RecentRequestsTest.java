@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.RequestId;
-import io.tidemark.store.data.Family;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.engine.View;
@@ -57,9 +56,9 @@ class RecentRequestsTest {
           writer -> IntStream.range(0, count).forEach(i -> writer.insert(undated(i), new byte[1])));
     }
     try (Database database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
-        FamilyFilter filter = new FamilyFilter(count)) {
+        UndatedFilter filter = new UndatedFilter(count)) {
       assertThat(filter.provesAbsent(undated(-1))).isFalse();
-      filter.survey(database.live(), Family.UNDATED, count);
+      filter.survey(database.live(), count);
       while (IntStream.range(-50, 0).noneMatch(i -> filter.provesAbsent(undated(i)))) {
         Thread.sleep(5);
       }

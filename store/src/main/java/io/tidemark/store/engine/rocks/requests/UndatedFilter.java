@@ -1,0 +1,70 @@
+package io.tidemark.store.engine.rocks.requests;
+
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.KeyHash;
+import io.tidemark.store.engine.rocks.buffer.TableWrites;
+import io.tidemark.store.engine.rocks.cache.KeySurvey;
+import io.tidemark.store.engine.rocks.db.RecordReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Bloom filter of every undated request ID, so that a new one costs one cache miss and not a
+ * probe of each layer and each of RocksDB's runs. It is only a cache: its size is fixed, and as it
+ * fills it passes more look-ups on.
+ *
+ * <p>It is not stored. After a start it proves nothing until its own thread has read the stored IDs
+ * in, while the drain thread adds the new ones. Any thread asks.
+ */
+public final class UndatedFilter implements AutoCloseable {
+  private final BloomBits bits;
+  private volatile boolean complete;
+  private @Nullable KeySurvey survey;
+
+  public UndatedFilter(long bytes) {
+    bits = new BloomBits(bytes);
+  }
+
+  /** Begins to read the stored IDs in, unless there are too many. */
+  public void survey(RecordReader stored, long estimatedKeys) {
+    if (estimatedKeys <= bits.capacity()) {
+      survey =
+          new KeySurvey(stored, Family.UNDATED, key -> bits.add(KeyHash.of(key)), this::endSurvey);
+      survey.start();
+    }
+  }
+
+  public long sizeBytes() {
+    return bits.sizeBytes();
+  }
+
+  /** Call it before the keys' write is published. */
+  void addAll(TableWrites keys) {
+    for (int from = 0; from < keys.keyCount(); from += Long.SIZE) {
+      // Plain reads wait for memory side by side, which atomic writes cannot.
+      long lacking = 0;
+      for (int key = from; key < Math.min(from + Long.SIZE, keys.keyCount()); key++) {
+        lacking |= bits.mayHold(keys.hash(key)) ? 0 : 1L << (key - from);
+      }
+      for (; lacking != 0; lacking &= lacking - 1) {
+        bits.add(keys.hash(from + Long.numberOfTrailingZeros(lacking)));
+      }
+    }
+  }
+
+  boolean provesAbsent(byte[] key) {
+    return complete && !bits.mayHold(KeyHash.of(key));
+  }
+
+  @Override
+  public void close() {
+    if (survey != null) {
+      survey.close();
+    }
+    bits.close();
+  }
+
+  private void endSurvey() {
+    complete = true;
+    bits.touchPages();
+  }
+}
