@@ -31,6 +31,12 @@ public final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   /**
+   * How many times a level is as large as the one above, for short rows whose keys are scattered.
+   * RocksDB's ten would save a little disk, and compact a third more rows.
+   */
+  private static final int SCATTERED_LEVEL_RATIO = 4;
+
+  /**
    * A disk that is told of freed blocks may serve nothing else meanwhile, and the log's syncs would
    * wait for all of a compaction's inputs. So files are cut down in steps.
    */
@@ -197,7 +203,7 @@ public final class Tuning implements AutoCloseable {
               .setMaxBytesForLevelBase(4 * MIB)
               .setTargetFileSizeBase(8 * MIB)
               .setTableFormatConfig(table(4096));
-      case SMALL -> options.setTableFormatConfig(filteredTable(4096));
+      case SMALL -> options.setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO).setTableFormatConfig(filteredTable(4096));
       case REQUESTS -> tiered(options, 100).setTableFormatConfig(filteredTable(4096));
       case RECORD -> options.setNumLevels(2).setTableFormatConfig(table(16 << 10));
       // A merge rewrites the newest file below, which new IDs overlap only at its end.
@@ -205,6 +211,7 @@ public final class Tuning implements AutoCloseable {
       case UNDATED -> hashes(tiered(options, 1000));
       case REMEMBERED ->
           options
+              .setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO)
               .setMaxBytesForLevelBase(8 * MIB)
               .setTargetFileSizeBase(8 * MIB)
               .setTableFormatConfig(filteredTable(4096));
