@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.db;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Scheduler;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +36,7 @@ public final class EngineThreads {
     } catch (UncheckedExecutionException e) {
       throw switch (e.getCause()) {
         case EngineException failure -> failure;
+        case FormatException malformed -> malformed;
         case TidemarkException refusal -> refusal;
         case null, default -> e;
       };

@@ -203,7 +203,10 @@ public final class Tuning implements AutoCloseable {
               .setMaxBytesForLevelBase(4 * MIB)
               .setTargetFileSizeBase(8 * MIB)
               .setTableFormatConfig(table(4096));
-      case SMALL -> options.setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO).setTableFormatConfig(filteredTable(4096));
+      case SMALL ->
+          options
+              .setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO)
+              .setTableFormatConfig(filteredTable(4096));
       case REQUESTS -> tiered(options, 100).setTableFormatConfig(filteredTable(4096));
       case RECORD -> options.setNumLevels(2).setTableFormatConfig(table(16 << 10));
       // A merge rewrites the newest file below, which new IDs overlap only at its end.
