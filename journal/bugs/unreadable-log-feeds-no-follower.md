@@ -1,6 +1,6 @@
 # A leader that can read none of its log, and has no successor, feeds no follower
 
-Kind: crash or hang. State: open.
+Kind: crash or hang. State: fixed.
 
 **Found by** the model that made [such a leader hand over](unreadable-log-keeps-the-lead.md), by reading. Another showed it in the simulator. It has not been run on real nodes.
 
@@ -8,6 +8,6 @@ Kind: crash or hang. State: open.
 
 **Cause.** No other voter could lead. A follower is sent for a checkpoint only if its entries have been trimmed, and nothing is trimmed while no segment answers, as the disk may come back.
 
-**Weighed, and not tried.** Sending it for a checkpoint without trimming would mend it, if the entries after the checkpoint are still in memory. That is a new case in replication, and too late for this release.
+**Fix.** After eight failed reads in a row at one place, which take as many seconds, that follower's heartbeats name a base beyond it. The follower then fetches a checkpoint, as if the entries had been trimmed. No message changes, so a follower of 0.2.0 does the same.
 
-**Test.** `StalledDiskTest.orFromItsStateIfItCanReadNoneOfItsLog` is expected to fail. `aLeaderFeedsItsOnlyFollowerFromItsDisk` is the same without the fault.
+**Test.** `StalledDiskTest.aLeaderThatCanReadNoneOfItsLogFeedsItsOnlyFollowerFromItsState` was a known issue. `aLeaderFeedsItsOnlyFollowerFromItsDisk` is the same without the fault.

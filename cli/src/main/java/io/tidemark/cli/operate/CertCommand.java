@@ -111,7 +111,8 @@ public final class CertCommand {
   void rotate(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin Terms terms,
-      @Mixin ServiceNames serviceNames)
+      @Mixin ServiceNames serviceNames,
+      @Mixin AdminOption admin)
       throws IOException {
     Inventory cluster = folder.cluster();
     boolean node = cluster.names().contains(name);
@@ -134,6 +135,7 @@ public final class CertCommand {
     }
     if (node) {
       own.requireUnrevoked(name);
+      requireCurrentFolder(own, admin);
       own.addServiceNames(serviceNames.given());
       List<String> hosts =
           new ArrayList<>(
@@ -229,6 +231,19 @@ public final class CertCommand {
               entry.state().word));
     }
     System.out.println(Text.table(rows));
+  }
+
+  /** An old copy of the folder would certify a former machine, or list former members. */
+  private void requireCurrentFolder(ClusterFolder own, AdminOption admin) throws IOException {
+    if (own.pin().read().isEmpty()) {
+      System.err.println(
+          "tidemark: warning: this folder has never seen its cluster run. If it runs, first run"
+              + " 'tidemark status' here, so that an old copy of the folder is noticed");
+      return;
+    }
+    try (var nodes = admin.connect(folder.cluster())) {
+      new MemberFiles(folder.cluster(), folder.path()).requireCurrentIfAnyAnswers(nodes);
+    }
   }
 
   /** Nothing can read the archive once its key has been written over. */

@@ -23,6 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.stream.Stream;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +55,23 @@ final class MemberFiles {
    * command about one of those members may go on, since that is how the folder is mended.
    */
   void requireCurrent(Nodes nodes, String subject) {
-    NodeStatus leader = nodes.awaitStatus(nodes.awaitLeader());
+    requireCurrent(nodes.awaitStatus(nodes.awaitLeader()), subject);
+  }
+
+  /**
+   * The same by the node that has committed most, without waiting. It passes if none answers, since
+   * expired certificates must still be renewed.
+   */
+  void requireCurrentIfAnyAnswers(Nodes nodes) {
+    // A command's first handshakes can outlast a question's deadline, so it asks twice.
+    Stream.generate(() -> nodes.statuses(nodes.names()).values())
+        .limit(2)
+        .flatMap(Collection::stream)
+        .max(Comparator.comparingLong(node -> node.getCommitted().getSeqno()))
+        .ifPresent(best -> requireCurrent(best, ""));
+  }
+
+  private void requireCurrent(NodeStatus leader, String subject) {
     Map<String, String> differences = new LinkedHashMap<>();
     for (Replica replica :
         Iterables.concat(leader.getReplicasList(), leader.getUnlistedReplicasList())) {

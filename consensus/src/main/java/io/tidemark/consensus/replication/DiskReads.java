@@ -13,6 +13,9 @@ import java.util.Set;
 
 /** Reads entries that have left memory on behalf of other members, one read for each at a time. */
 public final class DiskReads {
+  /** Reads are repeated once a second, and a fault that lasts this long is worth a checkpoint. */
+  private static final int MOST_FAILURES = 8;
+
   private final ReplicatedLog log;
   private final Timing timing;
   private final int maxBytes;
@@ -21,6 +24,15 @@ public final class DiskReads {
 
   /** When each member's latest read began, unless that has succeeded. */
   private final Map<String, Long> startedAt = new HashMap<>();
+
+  /** The reads that have failed in a row for each member, all at one place. */
+  private final Map<String, Failures> failures = new HashMap<>();
+
+  private record Failures(long afterSeqno, int count) {
+    Failures then(Failures next) {
+      return next.afterSeqno == afterSeqno ? new Failures(afterSeqno, count + 1) : next;
+    }
+  }
 
   public DiskReads(ReplicatedLog log, Timing timing, int maxBytes, Host host) {
     this.log = log;
@@ -38,12 +50,25 @@ public final class DiskReads {
     }
   }
 
+  /**
+   * The member can be sent only the entries after this one, and needs a checkpoint if it lacks that.
+   * The earlier ones are trimmed, or the disk keeps failing to read them.
+   */
+  long baseFor(String member) {
+    Failures failed = failures.get(member);
+    return failed == null || failed.count < MOST_FAILURES
+        ? log.base()
+        : Math.max(log.base(), Math.min(failed.afterSeqno + 1, log.committed().seqno()));
+  }
+
   /** Ends a read, and says whether its entries are what the log holds there now. */
   public boolean finish(LogRead read, List<LogEntry> entries) {
     running.remove(read.member());
     if (entries.isEmpty()) {
+      failures.merge(read.member(), new Failures(read.afterSeqno(), 1), Failures::then);
       return false;
     }
+    failures.remove(read.member());
     startedAt.remove(read.member());
     return entries.getFirst().firstSeqno() == read.afterSeqno() + 1
         && log.contains(entries.getLast().lastId());

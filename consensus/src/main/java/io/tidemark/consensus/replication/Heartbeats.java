@@ -24,6 +24,7 @@ public final class Heartbeats {
   private final ReplicatedLog log;
   private final Roster roster;
 
+  private final DiskReads reads;
   private final Host host;
   private final Followers followers;
   private final long firstSeqno;
@@ -41,6 +42,7 @@ public final class Heartbeats {
       HardState state,
       ReplicatedLog log,
       Roster roster,
+      DiskReads reads,
       Host host,
       Followers followers,
       long now) {
@@ -49,6 +51,7 @@ public final class Heartbeats {
     this.log = log;
     this.roster = roster;
 
+    this.reads = reads;
     this.host = host;
     this.followers = followers;
     firstSeqno = log.last().seqno() + 1;
@@ -146,7 +149,7 @@ public final class Heartbeats {
               now,
               announcedSeqno,
               log.anchorFor(follower.anchorTerm()),
-              log.base(),
+              reads.baseFor(follower.name()),
               roster.rank(follower.name(), follower.contact().distance(now), now),
               follower.grant(leaseUntil()),
               sightings,

@@ -81,7 +81,7 @@ public final class Leader implements RaftRole {
     term = state.term();
     firstSeqno = log.last().seqno() + 1;
     followers = new Followers(settings, term, log, roster, now);
-    heartbeats = new Heartbeats(settings, state, log, roster, host, followers, now);
+    heartbeats = new Heartbeats(settings, state, log, roster, reads, host, followers, now);
     replicator = new Replicator(settings, state, log, reads, host, followers);
 
     transfer =

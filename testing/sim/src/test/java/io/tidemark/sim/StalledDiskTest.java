@@ -57,8 +57,7 @@ class StalledDiskTest {
   }
 
   @Test
-  @KnownIssue("a leader that can read none of its log sends no state to a follower that is behind")
-  void orFromItsStateIfItCanReadNoneOfItsLog() {
+  void aLeaderThatCanReadNoneOfItsLogFeedsItsOnlyFollowerFromItsState() {
     feedTheOnlyFollower(1);
   }
 

@@ -108,6 +108,9 @@ class MembersIT {
     assertThat(refused.output()).contains("out of date", "lacks b-1");
     assertThat(refused.exitCode()).isNotZero();
     assertThat(shell.run("tidemark status --dir c").output()).doesNotContain("b-2");
+    assertThat(shell.run("tidemark cert rotate a-1 --dir old").output()).contains("it lacks b-1");
+    assertThat(folder.resolve("old/a-1/node.pem"))
+        .hasSameBinaryContentAs(folder.resolve("c/a-1/node.pem"));
     shell.ok(addFirst + " --dir old");
     assertThat(shell.ok(addSecond + " --dir old")).contains("b-2 is a member");
   }
