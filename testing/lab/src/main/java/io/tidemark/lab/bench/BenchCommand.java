@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       Far.class,
       Contended.class,
       Surge.class,
+      LeaderChange.class,
       Bulk.class,
       Kv.class,
       SizeCommand.class,

@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One driver's part in a run: preparing the cluster, playing rounds in step, and checking. */
@@ -142,12 +143,18 @@ final class Session implements AutoCloseable {
 
   /** Plays this driver's sources, starting when the others do, and merges what all of them saw. */
   Round play(Schedule schedule, List<Source> sources) {
+    return play(schedule, sources, _ -> {});
+  }
+
+  /** The same, and first tells {@code onOrigin} when the schedule begins, by the nanosecond clock. */
+  Round play(Schedule schedule, List<Source> sources, LongConsumer onOrigin) {
     Duration notice = load.placement().count() > 1 ? NOTICE : Duration.ofMillis(100);
     long proposal = Instant.now().plus(notice).toEpochMilli();
     long start = drivers.exchange(proposal, Long.class).stream().reduce(proposal, Math::max);
     Duration delay = Duration.between(Instant.now(), Instant.ofEpochMilli(start));
     Drive drive = load.start(sources, delay, events == null ? _ -> {} : events::expect);
     long originNanos = System.nanoTime() - drive.elapsedNanos();
+    onOrigin.accept(originNanos);
     if (events != null) {
       for (Schedule.Phase phase : schedule.phases()) {
         events.beginPhaseAt(originNanos + phase.startNanos());

@@ -120,6 +120,11 @@ final class Venue {
     }
   }
 
+  /** Whether the run starts its own cluster. */
+  boolean isLocal() {
+    return clusterFile == null;
+  }
+
   Placement placement() {
     return new Placement(drivers, driver);
   }

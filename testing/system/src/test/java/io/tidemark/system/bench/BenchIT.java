@@ -109,6 +109,18 @@ class BenchIT {
   }
 
   @Test
+  void failoverFreezesTheLeaderOfItsOwnClusterAndOfNoOther() {
+    String scenario = "failover --rate 200" + SMALL.replace("--seconds 1", "--seconds 4");
+    assertThat(bench(scenario).err()).contains("needs a local cluster");
+
+    JsonNode result = tidemark("bench " + scenario + " --voters 3 --node-heap-mb 512").result();
+
+    assertThat(result.get("commit_gap_ms").asLong()).isGreaterThan(300);
+    assertThat(result.get("replicas_compared").asInt()).isEqualTo(3);
+    assertThat(result.get("violations").asLong()).isZero();
+  }
+
+  @Test
   void hotKeysAlsoContendsWithProceduresThatReadAndRewrite() {
     JsonNode result = bench("hot-keys --rate 200 --contenders 4 --calls 5" + SMALL).result();
 
