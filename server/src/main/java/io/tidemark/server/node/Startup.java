@@ -12,6 +12,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import com.google.common.reflect.ClassPath;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,9 @@ final class Startup {
   private static final double CLAIMED_SHARE = 0.85;
 
   private static final int CLAIM_NICENESS = 7;
+
+  private static final Pattern NEEDED_TO_LEAD =
+      Pattern.compile("io\\.tidemark\\.(api|consensus|replica|store\\.txn)\\.");
 
   private static @Nullable CompletableFuture<?> armeria;
 
@@ -68,9 +74,27 @@ final class Startup {
               "claim-heap",
               () -> {
                 Scheduler.yieldBy(CLAIM_NICENESS);
+                initializeClasses();
                 fillHeap();
                 System.gc();
               });
+    }
+  }
+
+  /**
+   * An election then waits for no class to load. And compiled code that meets a class which was not
+   * initialized when it was compiled is discarded, as the core's would be in a new leader.
+   */
+  private static void initializeClasses() {
+    ClassLoader loader = Startup.class.getClassLoader();
+    try {
+      for (ClassPath.ClassInfo each : ClassPath.from(loader).getAllClasses()) {
+        if (NEEDED_TO_LEAD.matcher(each.getName()).lookingAt()) {
+          Class.forName(each.getName(), true, loader);
+        }
+      }
+    } catch (IOException | ClassNotFoundException e) {
+      LoggerFactory.getLogger(Startup.class).warn("Classes will load at their first use", e);
     }
   }
 
