@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ final class Balancer {
 
   /** Longer than an election, through which a node keeps what it holds. */
   private static final long LEADERLESS_NANOS = SECONDS.toNanos(1);
+
+  /** A node that has lost its leader is expected to have another within this time. */
+  private static final long ELECTION_NANOS = MILLISECONDS.toNanos(400);
 
   /** After an election, nodes get this long to work off what they held through it. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(1);
@@ -99,12 +103,16 @@ final class Balancer {
               || (nodes.links().stream().noneMatch(Link::isUntried) && !secondOpinions.areAwaited())
               || alarm.isDue(firstGreetedAtNanos + SECOND_NODE_NANOS);
     }
+    if (home != null && isElecting(home)) {
+      narrow(best, home::equals);
+      return;
+    }
     narrow(best, inTouch);
     // A near follower that falters is likely to be overloaded, and its load would sink the leader.
     if (hasFollowerInRegion()) {
       narrow(best, follower);
     }
-    narrowByDistance(best);
+    narrowByDistance(best, link -> link.refusesWritesUntilNanos);
     narrow(best, follower);
     if (best.isEmpty()) {
       home = null;
@@ -117,13 +125,29 @@ final class Balancer {
     addLeaderToLoneFollower();
     // If all are overdue then the cluster is slow, and moving would gain nothing. After an election
     // all are, and the first to answer again would get the whole region's clients.
-    if (!nodes.hasChangedLeader() || alarm.isDue(nodes.electedAtNanos() + CATCH_UP_NANOS)) {
+    if (!isCatchingUp()) {
       narrow(best, link -> !link.isOverdue());
     }
     if (home == null || joining || !best.contains(home)) {
       home = best.get(random.nextInt(best.size()));
       home = isFollower(home) ? home : best.get(0);
     }
+  }
+
+  /**
+   * Whether the node's answers stopped, and it has just lost its leader. Any node that still names
+   * that leader is then likely to be late with the news, or to be the lost leader itself.
+   */
+  private boolean isElecting(Link link) {
+    return link.isUsable()
+        && link.isOverdue()
+        && link.leaderlessSinceNanos() != Alarm.NEVER
+        && !alarm.isDue(link.leaderlessSinceNanos() + ELECTION_NANOS);
+  }
+
+  /** Whether the leader has only just changed, so that any node has an excuse for being late. */
+  boolean isCatchingUp() {
+    return nodes.hasChangedLeader() && !alarm.isDue(nodes.electedAtNanos() + CATCH_UP_NANOS);
   }
 
   /**
@@ -141,7 +165,7 @@ final class Balancer {
             .filter(link -> link.region().equals(lone.region()) && !link.equals(lone))
             .filter(link -> link.isConnected() && isInTouch(link))
             .toList();
-    if (neighbours.equals(List.of(leader)) && leader.isUsable() && isUnshunned(leader)) {
+    if (neighbours.equals(List.of(leader)) && leader.isUsable() && alarm.isDue(leader.refusesWritesUntilNanos)) {
       best.add(leader);
     }
   }
@@ -275,19 +299,26 @@ final class Balancer {
     narrow(links, allowed);
     narrow(links, unshunned);
     narrow(links, inTouch);
-    narrowByDistance(links);
+    narrowByDistance(links, link -> link.shunnedUntilNanos);
     narrow(links, follower);
     return links.isEmpty() ? null : links.get(0);
   }
 
-  /** Prefers other nodes for a moment, because this one could not answer. */
-  void shun(Link link) {
+  /**
+   * Prefers other nodes for a moment, because this one could not answer. A refused read moves no
+   * writes: around an election every node refuses current reads, and the last to stop would lose all
+   * of its clients.
+   */
+  void shun(Link link, Operation<?> refused) {
     link.shunnedUntilNanos = alarm.now() + SHUN_NANOS;
+    if (refused.isWrite()) {
+      link.refusesWritesUntilNanos = link.shunnedUntilNanos;
+    }
   }
 
   /** Whether the node has lost the leader that others have, so that what it holds is stranded. */
   boolean isStranded(Link link) {
-    if (!link.isUsable() || isInTouch(link) || !hasWriter()) {
+    if (!link.isUsable() || isInTouch(link) || isElecting(link) || !hasWriter()) {
       return false;
     }
     return link.leadership().getTerm() < nodes.term()
@@ -310,9 +341,9 @@ final class Balancer {
   }
 
   /** Keeps the nearest of those that are not shunned, or the one that was shunned longest ago. */
-  private void narrowByDistance(List<Link> links) {
-    if (!narrow(links, unshunned) && !links.isEmpty()) {
-      links.sort(Comparator.comparingLong(link -> link.shunnedUntilNanos));
+  private void narrowByDistance(List<Link> links, ToLongFunction<Link> shunnedUntil) {
+    if (!narrow(links, link -> alarm.isDue(shunnedUntil.applyAsLong(link))) && !links.isEmpty()) {
+      links.sort(Comparator.comparingLong(shunnedUntil));
       links.subList(1, links.size()).clear();
     } else if (!narrow(links, inRegion)) {
       narrow(links, link -> link.roundTripNanos() > 0);

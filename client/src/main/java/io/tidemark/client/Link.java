@@ -81,6 +81,9 @@ final class Link implements Environment.Listener {
   /** Other nodes are preferred until then, because this one could not answer. */
   long shunnedUntilNanos;
 
+  /** The same for writes, because it could not take one. */
+  long refusesWritesUntilNanos;
+
   /** Whether all that it holds has been queued to go elsewhere too. */
   boolean left;
 

@@ -179,7 +179,10 @@ final class Scheduler implements Link.Owner {
   @Override
   public void heard(Leadership leadership) {
     if (nodes.learn(leadership, alarm.now())) {
-      nodes.links().forEach(link -> link.shunnedUntilNanos = 0);
+      for (Link link : nodes.links()) {
+ link.shunnedUntilNanos = 0;
+ link.refusesWritesUntilNanos = 0;
+ }
       retries.releaseAll(enqueue);
       lateness.forgetLeast();
       changed();
@@ -200,6 +203,9 @@ final class Scheduler implements Link.Owner {
 
   @Override
   public void punctual() {
+    if (balancer.isCatchingUp()) {
+      return;
+    }
     for (int i = 0; i < inUse.size(); i++) {
       inUse.get(i).startGraceIfOverdue();
     }
@@ -319,7 +325,7 @@ final class Scheduler implements Link.Owner {
     TidemarkException error = operation.meaning(failure);
     operation.failed(error);
     if (link != null && failure.code() == ErrorCode.UNAVAILABLE) {
-      balancer.shun(link);
+      balancer.shun(link, operation);
       changed();
     }
     // Only the node that holds a pin need keep its version, and that node may be back in a moment.

@@ -157,6 +157,7 @@ final class ModelCluster implements Environment {
     long trickleMillis;
 
     boolean balanced;
+    boolean refusesQuestions;
     int pings;
     long incarnation;
 
@@ -295,7 +296,9 @@ final class ModelCluster implements Environment {
       var write = WriteReply.newBuilder().setTxid(id).setStatus(Status.STATUS_COMMITTED);
       Reply.Builder reply = Reply.newBuilder().setTag(request.getTag());
       ServerMessage.Builder last = ServerMessage.newBuilder();
-      if (request.hasTx()) {
+      if (request.hasTx() && node.refusesQuestions) {
+        last.addReplies(reply.setFailure(Wire.failure(TidemarkException.unavailable("no lease"))));
+      } else if (request.hasTx()) {
         last.addReplies(reply.setTx(status));
       } else if (request.getWrite().getWait() == Wait.WAIT_PENDING) {
         reply.setWrite(write.setStatus(Status.STATUS_PENDING));

@@ -423,6 +423,68 @@ class SchedulingTest {
   }
 
   @Test
+  void aFrozenLeaderIsSentNothingWhenItsFollowersGiveItUp() {
+    var clients = hundredClients();
+    leader.freeze();
+    near.forEach(Node::stall);
+    writeInRounds(clients, 16, 25);
+
+    for (Node follower : List.of(near.getFirst(), near.getLast(), far)) {
+      follower.announce(1, "");
+      writeInRounds(clients, 2, 25);
+    }
+
+    assertThat(leader.requests).isEmpty();
+    assertThat(far.requests).isEmpty();
+  }
+
+  @Test
+  void theFirstFollowerToNameANewLeaderDoesNotGetItsNeighboursClients() {
+    var clients = hundredClients();
+    leader.kill();
+    near.forEach(Node::stall);
+    writeInRounds(clients, 16, 25);
+    Stream.of(near.getFirst(), near.getLast(), far).forEach(node -> node.announce(1, ""));
+
+    for (Node follower : near) {
+      writeInRounds(clients, 3, 25);
+      follower.announce(2, far.name);
+    }
+    near.forEach(Node::resume);
+    writeInRounds(clients, 30, 50);
+
+    assertThat(near.getFirst().requests.size()).isBetween(35, 65);
+  }
+
+  @Test
+  void aFollowerThatIsSlowerToWorkOffAnElectionKeepsItsWrites() {
+    warmUp(cluster.client());
+    near.forEach(Node::stall);
+    var outcomes = new ArrayList<>(offer(1, 400));
+    elect(far);
+    spare.resume();
+    outcomes.addAll(offer(1, 300));
+    home.resume();
+    cluster.run(30);
+
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+    assertThat(attempts()).isEqualTo(outcomes.size());
+  }
+
+  @Test
+  void aRefusedReadMovesNoWrites() {
+    warmUp(cluster.client());
+    home.refusesQuestions = true;
+    var status = client.statusAsync(new TxId(1, 1), false);
+    cluster.run(200);
+    assertThat(status).isCompleted();
+
+    var _ = offer(1, 10);
+    cluster.run(30);
+    assertThat(spare.requests).noneMatch(request -> request.hasWrite());
+  }
+
+  @Test
   void aLoneFollowerAndItsLeaderShareTheirRegionsClientsByLoad() {
     Node leading = near.getFirst();
     Node lone = near.getLast();
