@@ -10,6 +10,13 @@ public interface WriteFlow {
   /** Whether this node has given up on its leader, and refuses writes. */
   boolean hasLostTouch();
 
+  /**
+   * Whether clients should send their writes here. A follower invites them as soon as it knows a new
+   * leader, before it has a lease, or they would all turn to that leader meanwhile. One that is far
+   * behind could only hold their writes.
+   */
+  boolean invitesWrites();
+
   /** Whether writes wait for this node's own executors, link or state, so another could help. */
   boolean isSaturated();
 

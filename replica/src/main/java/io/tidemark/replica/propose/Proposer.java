@@ -232,6 +232,13 @@ public final class Proposer implements WriteFlow {
   }
 
   @Override
+  public boolean invitesWrites() {
+    ReplicaStatus status = replica.replicaStatus();
+    boolean hasLease = status.hasLease(clock.getAsLong());
+    return status.leading() ? hasLease : (hasLease || !outOfTouch) && !replica.farBehind();
+  }
+
+  @Override
   public boolean isSaturated() {
     return saturated && waiting > 0;
   }

@@ -113,6 +113,7 @@ class ReplicationTest {
     s.commit(leader);
     s.run(Duration.ofMillis(200));
     service.requireKeepingUp();
+    assertThat(service.writeFlow().invitesWrites()).isTrue();
 
     for (int round = 0; round < 101; round++) {
       for (int i = 0; i < 1000; i++) {
@@ -122,6 +123,7 @@ class ReplicationTest {
     }
     s.run(Duration.ofMillis(200));
     assertThatThrownBy(service::requireKeepingUp).hasMessageContaining("far behind");
+    assertThat(service.writeFlow().invitesWrites()).isFalse();
 
     s.cluster.setTap((_, _, _) -> true);
     TxId last = s.commit(leader);

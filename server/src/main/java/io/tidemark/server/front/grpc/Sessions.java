@@ -62,15 +62,11 @@ public final class Sessions {
   }
 
   /**
-   * Who leads. A node that is out of touch or stopping names nobody, so that clients turn to
-   * another. A follower names a new leader before it has a lease, or they would all turn to that
-   * leader meanwhile.
+   * Who leads. A node that is out of touch, far behind or stopping names nobody, so that clients turn to another.
    */
   public Leadership leadership() {
     ReplicaStatus replicaStatus = replica.replicaStatus();
-    boolean inTouch =
-        replica.hasLease() || !(replicaStatus.leading() || replica.writeFlow().hasLostTouch());
-    String leader = inTouch && operations.takesWrites() ? replicaStatus.leader() : null;
+    String leader = replica.writeFlow().invitesWrites() && operations.takesWrites() ? replicaStatus.leader() : null;
     return Leadership.newBuilder()
         .setTerm(replicaStatus.term())
         .setLeader(Objects.requireNonNullElse(leader, ""))
