@@ -165,7 +165,9 @@ final class Balancer {
             .filter(link -> link.region().equals(lone.region()) && !link.equals(lone))
             .filter(link -> link.isConnected() && isInTouch(link))
             .toList();
-    if (neighbours.equals(List.of(leader)) && leader.isUsable() && alarm.isDue(leader.refusesWritesUntilNanos)) {
+    if (neighbours.equals(List.of(leader))
+        && leader.isUsable()
+        && alarm.isDue(leader.refusesWritesUntilNanos)) {
       best.add(leader);
     }
   }
@@ -306,8 +308,8 @@ final class Balancer {
 
   /**
    * Prefers other nodes for a moment, because this one could not answer. A refused read moves no
-   * writes: around an election every node refuses current reads, and the last to stop would lose all
-   * of its clients.
+   * writes: around an election every node refuses current reads, and the last to stop would lose
+   * all of its clients.
    */
   void shun(Link link, Operation<?> refused) {
     link.shunnedUntilNanos = alarm.now() + SHUN_NANOS;

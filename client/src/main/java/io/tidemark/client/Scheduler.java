@@ -180,9 +180,9 @@ final class Scheduler implements Link.Owner {
   public void heard(Leadership leadership) {
     if (nodes.learn(leadership, alarm.now())) {
       for (Link link : nodes.links()) {
- link.shunnedUntilNanos = 0;
- link.refusesWritesUntilNanos = 0;
- }
+        link.shunnedUntilNanos = 0;
+        link.refusesWritesUntilNanos = 0;
+      }
       retries.releaseAll(enqueue);
       lateness.forgetLeast();
       changed();

@@ -51,8 +51,8 @@ public final class DiskReads {
   }
 
   /**
-   * The member can be sent only the entries after this one, and needs a checkpoint if it lacks that.
-   * The earlier ones are trimmed, or the disk keeps failing to read them.
+   * The member can be sent only the entries after this one, and needs a checkpoint if it lacks
+   * that. The earlier ones are trimmed, or the disk keeps failing to read them.
    */
   long baseFor(String member) {
     Failures failed = failures.get(member);

@@ -11,9 +11,9 @@ public interface WriteFlow {
   boolean hasLostTouch();
 
   /**
-   * Whether clients should send their writes here. A follower invites them as soon as it knows a new
-   * leader, before it has a lease, or they would all turn to that leader meanwhile. One that is far
-   * behind could only hold their writes.
+   * Whether clients should send their writes here. A follower invites them as soon as it knows a
+   * new leader, before it has a lease, or they would all turn to that leader meanwhile. One that is
+   * far behind could only hold their writes.
    */
   boolean invitesWrites();
 

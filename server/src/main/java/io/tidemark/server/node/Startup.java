@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import com.google.common.reflect.ClassPath;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import com.sun.management.HotSpotDiagnosticMXBean;
@@ -8,14 +9,13 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.OpenSsl;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.os.Scheduler;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
-import java.io.IOException;
-import java.util.regex.Pattern;
-import com.google.common.reflect.ClassPath;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 

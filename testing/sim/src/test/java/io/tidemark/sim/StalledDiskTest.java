@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.Overview;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import io.tidemark.replica.status.Report;
 import io.tidemark.store.window.WindowLimits;

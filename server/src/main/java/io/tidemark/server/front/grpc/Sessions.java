@@ -62,11 +62,15 @@ public final class Sessions {
   }
 
   /**
-   * Who leads. A node that is out of touch, far behind or stopping names nobody, so that clients turn to another.
+   * Who leads. A node that is out of touch, far behind or stopping names nobody, so that clients
+   * turn to another.
    */
   public Leadership leadership() {
     ReplicaStatus replicaStatus = replica.replicaStatus();
-    String leader = replica.writeFlow().invitesWrites() && operations.takesWrites() ? replicaStatus.leader() : null;
+    String leader =
+        replica.writeFlow().invitesWrites() && operations.takesWrites()
+            ? replicaStatus.leader()
+            : null;
     return Leadership.newBuilder()
         .setTerm(replicaStatus.term())
         .setLeader(Objects.requireNonNullElse(leader, ""))

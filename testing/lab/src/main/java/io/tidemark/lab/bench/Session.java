@@ -146,7 +146,9 @@ final class Session implements AutoCloseable {
     return play(schedule, sources, _ -> {});
   }
 
-  /** The same, and first tells {@code onOrigin} when the schedule begins, by the nanosecond clock. */
+  /**
+   * The same, and first tells {@code onOrigin} when the schedule begins, by the nanosecond clock.
+   */
   Round play(Schedule schedule, List<Source> sources, LongConsumer onOrigin) {
     Duration notice = load.placement().count() > 1 ? NOTICE : Duration.ofMillis(100);
     long proposal = Instant.now().plus(notice).toEpochMilli();
