@@ -1,9 +1,9 @@
 package io.tidemark.client;
 
-import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tidemark.client.grpc.DirectChannel;
 import io.tidemark.client.loop.LoopPool;
+import io.tidemark.client.loop.PooledLoop;
 import java.net.URI;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** The real thing: an event loop of a {@link Transport}, and gRPC over TLS. */
-record NetworkEnvironment(LoopPool pool, EventLoop loop, SslContext tls, RandomGenerator random)
+record NetworkEnvironment(LoopPool pool, PooledLoop loop, SslContext tls, RandomGenerator random)
     implements Environment {
 
   NetworkEnvironment(LoopPool pool, SslContext tls) {

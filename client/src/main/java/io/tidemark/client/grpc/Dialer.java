@@ -1,24 +1,26 @@
 package io.tidemark.client.grpc;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.proxy.HttpProxyHandler;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Promise;
+import io.tidemark.client.loop.PooledLoop;
+import io.tidemark.client.loop.SocketRegistration;
+import java.io.IOException;
 import java.net.Authenticator;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.PasswordAuthentication;
 import java.net.Proxy;
 import java.net.ProxySelector;
+import java.net.Socket;
+import java.net.StandardSocketOptions;
 import java.net.URI;
-import java.net.UnknownHostException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.Base64;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -28,53 +30,63 @@ import org.jspecify.annotations.Nullable;
  * Opens a TCP connection to a node. It tries each of the host's addresses in turn, and goes through
  * the JVM's HTTPS proxy if there is one for that host.
  */
-final class Dialer {
-  /** A look-up blocks, so it must stay off the loop. */
+final class Dialer implements SocketRegistration.Handler {
+  /** A look-up and a request to a proxy block, so they must stay off the loop. */
   private static final Executor LOOK_UPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("tidemark-resolver", true));
 
-  /** One way to try: the address to connect to, and the first handler of that socket. */
-  private record Way(InetSocketAddress address, ChannelHandler handler) {}
+  private static final int PROXY_MILLIS = 10_000;
+  private static final int PROXY_ANSWER_BYTES = 16 << 10;
 
-  private final EventLoop loop;
-  private final Promise<Channel> connected;
+  private final PooledLoop loop;
+  private final Promise<SocketChannel> connected;
+  private final Queue<InetSocketAddress> addresses = new ArrayDeque<>();
+  private @Nullable SocketChannel socket;
+  private @Nullable SocketRegistration registration;
 
-  private Dialer(EventLoop loop) {
+  private Dialer(PooledLoop loop) {
     this.loop = loop;
     connected = loop.newPromise();
   }
 
-  /** Cancelling the result gives up the attempt. */
-  static Promise<Channel> dial(URI url, EventLoop loop) {
+  /** Gives a socket that does not block. Cancelling the result gives up the attempt. */
+  static Promise<SocketChannel> dial(URI url, PooledLoop loop) {
     var dialer = new Dialer(loop);
+    dialer.connected.addListener(
+        done -> {
+          if (done.isCancelled()) {
+            dialer.closeAttempt();
+          }
+        });
     LOOK_UPS.execute(() -> dialer.lookUp(url));
     return dialer.connected;
   }
 
+  static void closeQuietly(SocketChannel socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      // The descriptor is released all the same.
+    }
+  }
+
   private void lookUp(URI url) {
     try {
-      Queue<Way> ways = waysTo(url);
-      loop.execute(() -> tryNext(ways));
-    } catch (UnknownHostException | RuntimeException e) {
+      InetSocketAddress proxy = proxyFor(url);
+      String host = proxy == null ? host(url) : proxy.getHostString();
+      for (InetAddress each : InetAddress.getAllByName(host)) {
+        addresses.add(new InetSocketAddress(each, proxy == null ? url.getPort() : proxy.getPort()));
+      }
+      if (proxy == null) {
+        loop.execute(this::tryNext);
+      } else {
+        tryProxies(url);
+      }
+    } catch (IOException | RuntimeException e) {
       if (!loop.isShuttingDown()) {
         connected.tryFailure(e);
       }
     }
-  }
-
-  private static Queue<Way> waysTo(URI url) throws UnknownHostException {
-    var node = InetSocketAddress.createUnresolved(host(url), url.getPort());
-    InetSocketAddress proxy = proxyFor(url);
-    InetSocketAddress first = proxy == null ? node : proxy;
-    Queue<Way> ways = new ArrayDeque<>();
-    for (InetAddress each : InetAddress.getAllByName(first.getHostString())) {
-      var address = new InetSocketAddress(each, first.getPort());
-      ways.add(
-          proxy == null
-              ? new Way(address, new ChannelInboundHandlerAdapter())
-              : new Way(node, tunnel(address)));
-    }
-    return ways;
   }
 
   /** The host without the brackets in which a URL has an IPv6 address. */
@@ -89,7 +101,46 @@ final class Dialer {
     return proxy.type() == Proxy.Type.HTTP ? (InetSocketAddress) proxy.address() : null;
   }
 
-  private static ChannelHandler tunnel(InetSocketAddress proxy) {
+  private void tryProxies(URI url) throws IOException {
+    SocketChannel tunnel = SocketChannel.open();
+    try {
+      tunnel(tunnel.socket(), addresses.remove(), url.getHost() + ":" + url.getPort());
+      if (connected.trySuccess(prepared(tunnel))) {
+        return;
+      }
+    } catch (IOException e) {
+      if (addresses.isEmpty()) {
+        connected.tryFailure(e);
+      }
+    }
+    tunnel.close();
+    if (!connected.isDone()) {
+      tryProxies(url);
+    }
+  }
+
+  private static void tunnel(Socket socket, InetSocketAddress proxy, String node)
+      throws IOException {
+    socket.connect(proxy, PROXY_MILLIS);
+    socket.setSoTimeout(PROXY_MILLIS);
+    String request =
+        "CONNECT %s HTTP/1.1\r\nHost: %s\r\n%s\r\n".formatted(node, node, login(proxy));
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    var answer = new StringBuilder();
+    while (answer.indexOf("\r\n\r\n", answer.length() - 4) < 0) {
+      int next = socket.getInputStream().read();
+      if (next < 0 || answer.length() == PROXY_ANSWER_BYTES) {
+        throw new ConnectException("the proxy at " + proxy + " gave no whole answer");
+      }
+      answer.append((char) next);
+    }
+    String status = answer.substring(0, answer.indexOf("\r\n"));
+    if (!status.matches("HTTP/1\\.[01] 2\\d\\d.*")) {
+      throw new ConnectException("the proxy at " + proxy + " answered " + status);
+    }
+  }
+
+  private static String login(InetSocketAddress proxy) {
     PasswordAuthentication login =
         Authenticator.requestPasswordAuthentication(
             proxy.getHostString(),
@@ -100,35 +151,57 @@ final class Dialer {
             null,
             null,
             Authenticator.RequestorType.PROXY);
-    return login == null
-        ? new HttpProxyHandler(proxy)
-        : new HttpProxyHandler(proxy, login.getUserName(), new String(login.getPassword()));
+    if (login == null) {
+      return "";
+    }
+    byte[] secret = (login.getUserName() + ":" + new String(login.getPassword())).getBytes(UTF_8);
+    return "Proxy-Authorization: Basic " + Base64.getEncoder().encodeToString(secret) + "\r\n";
   }
 
-  private void tryNext(Queue<Way> ways) {
+  private static SocketChannel prepared(SocketChannel socket) throws IOException {
+    socket.configureBlocking(false);
+    return socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+  }
+
+  private void tryNext() {
     if (connected.isDone()) {
       return;
     }
-    Way way = ways.remove();
-    ChannelFuture attempt =
-        new Bootstrap()
-            .group(loop)
-            .channel(NioSocketChannel.class)
-            .disableResolver()
-            .handler(way.handler())
-            .connect(way.address());
-    connected.addListener(done -> attempt.cancel(false));
-    attempt.addListener(
-        done -> {
-          if (attempt.isSuccess()) {
-            if (!connected.trySuccess(attempt.channel())) {
-              var unused = attempt.channel().close();
-            }
-          } else if (ways.isEmpty()) {
-            connected.tryFailure(attempt.cause());
-          } else {
-            tryNext(ways);
-          }
-        });
+    try {
+      socket = SocketChannel.open();
+      registration = loop.register(prepared(socket), this);
+      socket.connect(addresses.element());
+      registration.want(SelectionKey.OP_CONNECT);
+      ready(SelectionKey.OP_CONNECT);
+    } catch (IOException | RuntimeException e) {
+      failed(e);
+    }
+  }
+
+  @Override
+  public void ready(int operations) throws IOException {
+    if (!connected.isDone() && socket != null && socket.finishConnect()) {
+      connected.setSuccess(socket);
+    }
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    closeAttempt();
+    addresses.poll();
+    if (addresses.isEmpty()) {
+      connected.tryFailure(cause);
+    } else {
+      tryNext();
+    }
+  }
+
+  private void closeAttempt() {
+    if (registration != null) {
+      registration.close();
+    }
+    if (socket != null) {
+      closeQuietly(socket);
+    }
   }
 }

@@ -12,10 +12,9 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.Status;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +52,6 @@ final class DirectCall<Q, R> extends ClientCall<Q, R> {
   private Listener<R> listener = new Listener<>() {};
   private volatile @Nullable Http2Streams streams;
   private int stream;
-  private int unsentBytes;
   private volatile boolean ready;
   private long wanted;
   private int unreadBytes;
@@ -100,13 +98,13 @@ final class DirectCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public void sendMessage(Q message) {
-    ByteBuf frame = MessageFrames.frame((MessageLite) message);
-    channel.onLoop(() -> send(frame, false));
+    ByteBuffer frame = MessageFrames.frame((MessageLite) message);
+    channel.onLoop(() -> send(frame));
   }
 
   @Override
   public void halfClose() {
-    channel.onLoop(() -> send(Unpooled.EMPTY_BUFFER, true));
+    channel.onLoop(() -> send(null));
   }
 
   @Override
@@ -131,16 +129,16 @@ final class DirectCall<Q, R> extends ClientCall<Q, R> {
     if (end == null) {
       stream = connected.open(this, CallHeaders.request(channel.authority(), method));
       streams = connected;
+      unsent(0);
       early.forEach(Runnable::run);
       early.clear();
-      countUnsent(0);
     }
   }
 
   /** Takes a piece of the stream, and returns how many more bytes the node may now send. */
-  int received(ByteBuf piece) {
+  int received(ByteBuffer piece) {
     onBytes.run();
-    heldBytes += piece.readableBytes();
+    heldBytes += piece.remaining();
     try {
       byte[] message;
       while (end == null && (message = frames.next(piece)) != null) {
@@ -151,8 +149,7 @@ final class DirectCall<Q, R> extends ClientCall<Q, R> {
     } catch (IOException e) {
       abort(Status.INTERNAL.withCause(e));
     }
-    // Netty gives back all that a closed stream held.
-    return end == null ? releaseBytes() : 0;
+    return releaseBytes();
   }
 
   void received(Http2Headers headers, boolean last) {
@@ -185,28 +182,24 @@ final class DirectCall<Q, R> extends ClientCall<Q, R> {
     end(status);
   }
 
-  private void send(ByteBuf data, boolean last) {
+  private void send(@Nullable ByteBuffer message) {
     Http2Streams connected = streams;
     if (end != null) {
       return;
     }
     if (connected == null) {
-      early.add(() -> send(data, last));
+      early.add(() -> send(message));
       return;
     }
-    int bytes = data.readableBytes();
-    var sent = connected.send(stream, data, last);
-    if (!sent.isDone()) {
-      countUnsent(bytes);
-      sent.addListener(done -> countUnsent(-bytes));
-    }
+    connected.send(stream, message);
   }
 
-  private void countUnsent(int moreBytes) {
-    unsentBytes += moreBytes;
-    boolean wasReady = ready;
-    ready = end == null && unsentBytes < UNSENT_BYTES;
-    if (ready && !wasReady) {
+  /** Takes note of how much waits for the node's window or for the socket. */
+  void unsent(long unsentBytes) {
+    if (end != null || unsentBytes >= UNSENT_BYTES) {
+      ready = false;
+    } else if (!ready) {
+      ready = true;
       channel.later(() -> callbacks.execute(listener::onReady));
     }
   }

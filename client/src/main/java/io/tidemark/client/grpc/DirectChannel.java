@@ -1,25 +1,25 @@
 package io.tidemark.client.grpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
+import io.tidemark.client.loop.PooledLoop;
+import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
@@ -32,27 +32,25 @@ public final class DirectChannel extends io.grpc.Channel {
   public static final CallOptions.Key<Runnable> ON_BYTES =
       CallOptions.Key.createWithDefault("on-bytes", () -> {});
 
-  /** Signing and checking certificates takes milliseconds, for which no reply should wait. */
-  private static final Executor HANDSHAKES = Executors.newWorkStealingPool();
-
-  final EventLoop loop;
+  private final PooledLoop loop;
   private final URI url;
   private final SslContext tls;
   private final Runnable onBytes;
-  private final Future<Channel> socket;
+  private final Future<SocketChannel> dial;
 
   /** Calls that were started before the connection was ready. */
   private final List<DirectCall<?, ?>> early = new ArrayList<>();
 
+  private @Nullable TlsSocket socket;
   private @Nullable Http2Streams streams;
   private @Nullable Status failure;
 
-  private DirectChannel(URI url, SslContext tls, EventLoop loop, Runnable onBytes) {
+  private DirectChannel(URI url, SslContext tls, PooledLoop loop, Runnable onBytes) {
     this.url = url;
     this.tls = tls;
     this.loop = loop;
     this.onBytes = onBytes;
-    socket = Dialer.dial(url, loop);
+    dial = Dialer.dial(url, loop);
   }
 
   /**
@@ -60,9 +58,9 @@ public final class DirectChannel extends io.grpc.Channel {
    *
    * @param onBytes runs on the loop whenever any call receives bytes
    */
-  public static DirectChannel open(URI url, SslContext tls, EventLoop loop, Runnable onBytes) {
+  public static DirectChannel open(URI url, SslContext tls, PooledLoop loop, Runnable onBytes) {
     var channel = new DirectChannel(url, tls, loop, onBytes);
-    channel.socket.addListener(done -> channel.dialled());
+    channel.dial.addListener(done -> channel.dialled());
     return channel;
   }
 
@@ -110,18 +108,25 @@ public final class DirectChannel extends io.grpc.Channel {
   }
 
   private void dialled() {
-    if (!socket.isSuccess()) {
-      fail(socket.cause());
+    if (!dial.isSuccess()) {
+      fail(dial.cause());
       return;
     }
-    Channel connected = socket.getNow();
-    SslHandler handler =
-        tls.newHandler(connected.alloc(), Dialer.host(url), url.getPort(), HANDSHAKES);
-    SSLParameters parameters = handler.engine().getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    handler.engine().setSSLParameters(parameters);
-    connected.pipeline().addLast(new Handshake(handler));
-    connected.pipeline().addBefore(connected.pipeline().lastContext().name(), null, handler);
+    try {
+      if (failure == null) {
+        SSLEngine engine = tls.newEngine(ByteBufAllocator.DEFAULT, Dialer.host(url), url.getPort());
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        socket = new TlsSocket(dial.getNow(), engine, loop, new SocketEvents(engine));
+        socket.beginHandshake();
+      }
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+    if (socket == null) {
+      Dialer.closeQuietly(dial.getNow());
+    }
   }
 
   private void fail(Throwable cause) {
@@ -138,8 +143,9 @@ public final class DirectChannel extends io.grpc.Channel {
     if (streams != null) {
       streams.endAll(why);
     }
-    if (!socket.cancel(false) && socket.isSuccess()) {
-      var unused = socket.getNow().close();
+    dial.cancel(false);
+    if (socket != null) {
+      socket.close();
     }
   }
 
@@ -149,33 +155,37 @@ public final class DirectChannel extends io.grpc.Channel {
     calls.forEach(this::start);
   }
 
-  /** Waits for TLS, and then gives its place in the pipeline to HTTP/2. */
-  private final class Handshake extends ChannelInboundHandlerAdapter {
-    private final SslHandler handler;
+  /** Waits for TLS, and then passes the socket's events to HTTP/2. */
+  private final class SocketEvents implements TlsSocket.Listener {
+    private final SSLEngine engine;
 
-    Handshake(SslHandler handler) {
-      this.handler = handler;
+    SocketEvents(SSLEngine engine) {
+      this.engine = engine;
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (!(event instanceof SslHandshakeCompletionEvent done) || failure != null) {
-        return;
+    public void secured() throws ProtocolException {
+      if (!ApplicationProtocolNames.HTTP_2.equals(engine.getApplicationProtocol())) {
+        throw new ProtocolException("the server at " + authority() + " does not speak HTTP/2");
       }
-      if (!done.isSuccess()) {
-        fail(done.cause());
-      } else if (!ApplicationProtocolNames.HTTP_2.equals(handler.applicationProtocol())) {
-        fail(new ProtocolException("the server at " + authority() + " does not speak HTTP/2"));
-      } else {
-        streams =
-            Http2Streams.create(handler.engine().getSession(), onBytes, DirectChannel.this::fail);
-        context.pipeline().replace(this, null, streams);
-        startEarly();
+      streams = new Http2Streams(requireNonNull(socket), engine.getSession(), onBytes);
+      startEarly();
+    }
+
+    @Override
+    public void received(ByteBuffer bytes) throws IOException {
+      requireNonNull(streams).received(bytes);
+    }
+
+    @Override
+    public void writable() {
+      if (streams != null) {
+        streams.sendWaiting();
       }
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    public void failed(Throwable cause) {
       fail(cause);
     }
   }

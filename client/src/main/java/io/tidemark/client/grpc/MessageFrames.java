@@ -2,11 +2,10 @@ package io.tidemark.client.grpc;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ final class MessageFrames {
   private byte @Nullable [] message;
   private int filled;
 
-  static ByteBuf frame(MessageLite message) {
+  static ByteBuffer frame(MessageLite message) {
     int size = message.getSerializedSize();
     byte[] frame = new byte[PREFIX_BYTES + size];
     try {
@@ -31,17 +30,17 @@ final class MessageFrames {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Unpooled.wrappedBuffer(frame).setInt(1, size);
+    return ByteBuffer.wrap(frame).putInt(1, size);
   }
 
   /** Reads up to the end of the next message and returns it, or null if the piece ends first. */
-  byte @Nullable [] next(ByteBuf piece) throws ProtocolException {
+  byte @Nullable [] next(ByteBuffer piece) throws ProtocolException {
     if (message == null) {
       for (; prefixFilled < PREFIX_BYTES; prefixFilled++) {
-        if (!piece.isReadable()) {
+        if (!piece.hasRemaining()) {
           return null;
         }
-        prefix = prefix << Byte.SIZE | piece.readUnsignedByte();
+        prefix = prefix << Byte.SIZE | Byte.toUnsignedInt(piece.get());
       }
       if (prefix > MAX_MESSAGE_BYTES) {
         throw new ProtocolException(
@@ -52,8 +51,8 @@ final class MessageFrames {
       prefixFilled = 0;
       filled = 0;
     }
-    int taken = Math.min(piece.readableBytes(), message.length - filled);
-    piece.readBytes(message, filled, taken);
+    int taken = Math.min(piece.remaining(), message.length - filled);
+    piece.get(message, filled, taken);
     filled += taken;
     if (filled < message.length) {
       return null;

@@ -3,15 +3,13 @@ package io.tidemark.client.loop;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.IoRegistration;
-import io.netty.channel.nio.NioIoHandle;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Ticker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.SynchronousQueue;
@@ -76,8 +74,8 @@ public final class LoopPool implements AutoCloseable {
     threads.execute(work);
   }
 
-  /** A loop for Netty's NIO channels. One that is no longer used needs no closing. */
-  public EventLoop newLoop() {
+  /** A loop that is no longer used needs no closing. */
+  public PooledLoop newLoop() {
     return new PooledLoop(this);
   }
 
@@ -95,7 +93,7 @@ public final class LoopPool implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (!isClosing()) {
-      selector.keys().forEach(key -> ((SocketRegistration) key.attachment()).closeSocket());
+      selector.keys().forEach(key -> ((SocketRegistration) key.attachment()).fail(closed()));
       stopAtNanos = now() + CLOSING_NANOS;
       wake();
     }
@@ -113,11 +111,13 @@ public final class LoopPool implements AutoCloseable {
     return stopped;
   }
 
-  synchronized IoRegistration register(NioIoHandle socket, PooledLoop loop) throws IOException {
+  synchronized SocketRegistration register(
+      SocketChannel socket, SocketRegistration.Handler handler, PooledLoop loop)
+      throws IOException {
     if (isClosing()) {
-      throw new IOException("the transport is closed");
+      throw closed();
     }
-    return new SocketRegistration(socket, loop, selector, this::wake);
+    return new SocketRegistration(socket, handler, loop, selector, this::wake);
   }
 
   /** Takes a loop that has work, and is neither queued nor having its turn. */
@@ -133,6 +133,10 @@ public final class LoopPool implements AutoCloseable {
     if (timers.watch(loop)) {
       wake();
     }
+  }
+
+  private static IOException closed() {
+    return new IOException("the transport is closed");
   }
 
   private void wake() {
@@ -217,6 +221,6 @@ public final class LoopPool implements AutoCloseable {
 
   private void selected(SelectionKey key) {
     asleep.set(false);
-    metUnread |= !((SocketRegistration) key.attachment()).selected();
+    metUnread |= !((SocketRegistration) key.attachment()).selected(key);
   }
 }

@@ -1,18 +1,9 @@
 package io.tidemark.client.loop;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.DefaultChannelPromise;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandle;
-import io.netty.channel.IoHandler;
-import io.netty.channel.IoRegistration;
-import io.netty.channel.nio.NioIoHandle;
 import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -25,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One client's event loop. Its tasks, timers and socket events run in order and one at a time, but
  * each turn may be on another of the pool's threads. It ends with its pool.
  */
-final class PooledLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
+public final class PooledLoop extends AbstractScheduledEventExecutor {
   /** When its first timer is due, as of its last turn. */
   volatile long timerNanos = LoopTimers.NEVER;
 
@@ -92,52 +83,10 @@ final class PooledLoop extends AbstractScheduledEventExecutor implements IoEvent
     return thread == runner;
   }
 
-  @Override
-  public Future<IoRegistration> register(IoHandle handle) {
-    try {
-      return newSucceededFuture(pool.register((NioIoHandle) handle, this));
-    } catch (IOException | RuntimeException e) {
-      return newFailedFuture(e);
-    }
-  }
-
-  @Override
-  @SuppressWarnings("deprecation") // Netty's Bootstrap still calls it.
-  public ChannelFuture register(Channel channel) {
-    return register(new DefaultChannelPromise(channel, this));
-  }
-
-  @Override
-  @SuppressWarnings("deprecation")
-  public ChannelFuture register(ChannelPromise promise) {
-    return register(promise.channel(), promise);
-  }
-
-  @Override
-  @SuppressWarnings("deprecation")
-  public ChannelFuture register(Channel channel, ChannelPromise promise) {
-    channel.unsafe().register(this, promise);
-    return promise;
-  }
-
-  @Override
-  public boolean isCompatible(Class<? extends IoHandle> handleType) {
-    return NioIoHandle.class.isAssignableFrom(handleType);
-  }
-
-  @Override
-  public boolean isIoType(Class<? extends IoHandler> handlerType) {
-    return false;
-  }
-
-  @Override
-  public IoEventLoop next() {
-    return this;
-  }
-
-  @Override
-  public EventLoopGroup parent() {
-    return this;
+  /** Adds a socket that does not block. It reports nothing until events are wanted. */
+  public SocketRegistration register(SocketChannel socket, SocketRegistration.Handler handler)
+      throws IOException {
+    return pool.register(socket, handler, this);
   }
 
   @Override

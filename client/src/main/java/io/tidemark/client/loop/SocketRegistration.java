@@ -1,108 +1,90 @@
 package io.tidemark.client.loop;
 
-import io.netty.channel.IoOps;
-import io.netty.channel.IoRegistration;
-import io.netty.channel.nio.NioIoEvent;
-import io.netty.channel.nio.NioIoHandle;
-import io.netty.channel.nio.NioIoOps;
 import java.io.IOException;
 import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 
 /** One socket in a pool's selector. It passes the socket's events to the loop that owns it. */
-final class SocketRegistration implements IoRegistration, NioIoEvent, Runnable {
-  private final NioIoHandle socket;
+public final class SocketRegistration {
+  /** What uses a socket. It is called on the loop. */
+  public interface Handler {
+    /** Takes {@link SelectionKey}'s bits for what is wanted and has become possible. */
+    void ready(int operations) throws IOException;
+
+    /** {@link #ready} has thrown, or the pool is closing. The handler must close the socket. */
+    void failed(Throwable cause);
+  }
+
+  private final Handler handler;
   private final PooledLoop loop;
   private final Runnable wakeSelector;
+  private final Runnable handle = this::handle;
   private final SelectionKey key;
 
   /** The event that the loop has yet to finish with, or zero. */
   private volatile int readyOps;
 
-  private boolean cancelled;
-
-  SocketRegistration(NioIoHandle socket, PooledLoop loop, Selector selector, Runnable wakeSelector)
+  SocketRegistration(
+      SocketChannel socket,
+      Handler handler,
+      PooledLoop loop,
+      Selector selector,
+      Runnable wakeSelector)
       throws IOException {
-    this.socket = socket;
+    this.handler = handler;
     this.loop = loop;
     this.wakeSelector = wakeSelector;
-    key = socket.selectableChannel().register(selector, 0, this);
-    socket.registered();
+    key = socket.register(selector, 0, this);
+  }
+
+  /** Asks for these of {@link SelectionKey}'s events from now on. */
+  public void want(int operations) {
+    if (key.isValid() && key.interestOps() != operations) {
+      key.interestOps(operations);
+      wakeSelector.run();
+    }
+  }
+
+  /** Closes the socket. */
+  public void close() {
+    try {
+      key.channel().close();
+    } catch (IOException e) {
+      // The descriptor is released all the same.
+    }
+    wakeSelector.run(); // Java closes a socket only once its selector has let go of it.
   }
 
   /** Queues the selector's event on the loop. False if the loop still has the one before. */
-  boolean selected() {
+  boolean selected(SelectionKey event) {
     if (readyOps != 0) {
       return false;
     }
     try {
-      readyOps = key.readyOps();
-      loop.execute(this);
+      readyOps = event.readyOps();
+      loop.execute(handle);
     } catch (CancelledKeyException e) {
       // The loop has just closed the socket, on another thread.
     }
     return true;
   }
 
-  @Override
-  public void run() {
+  /** Any thread may call this. */
+  void fail(Throwable cause) {
+    loop.execute(() -> handler.failed(cause));
+  }
+
+  private void handle() {
     try {
-      if (isValid()) {
-        socket.handle(this, this);
+      if (key.isValid()) {
+        handler.ready(readyOps & key.interestOps());
       }
+    } catch (IOException | RuntimeException | Error e) {
+      handler.failed(e);
     } finally {
       readyOps = 0;
     }
-  }
-
-  /** The selector may have seen an event, such as the connecting, just before it was handled. */
-  @Override
-  public NioIoOps ops() {
-    return NioIoOps.valueOf(readyOps & key.interestOps());
-  }
-
-  /** Any thread may call this. */
-  void closeSocket() {
-    var unused =
-        loop.submit(
-            () -> {
-              socket.close();
-              return null;
-            });
-  }
-
-  @Override
-  public long submit(IoOps ops) {
-    if (!isValid()) {
-      return -1;
-    }
-    int wanted = ((NioIoOps) ops).value();
-    key.interestOps(wanted);
-    wakeSelector.run();
-    return wanted;
-  }
-
-  @Override
-  public boolean cancel() {
-    if (cancelled) {
-      return false;
-    }
-    cancelled = true;
-    key.cancel();
-    wakeSelector.run(); // Java closes a socket only once its selector has let go of it.
-    socket.unregistered();
-    return true;
-  }
-
-  @Override
-  public boolean isValid() {
-    return key.isValid();
-  }
-
-  @Override
-  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-  public <T> T attachment() {
-    return (T) key;
   }
 }

@@ -17,9 +17,8 @@ import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tidemark.client.loop.LoopPool;
@@ -33,14 +32,17 @@ import io.tidemark.wire.v1.TidemarkGrpc;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.Authenticator;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.PasswordAuthentication;
 import java.net.ProtocolException;
 import java.net.ProxySelector;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The channel against gRPC's own server, whose sessions echo each message's cluster ID. */
 @Timeout(60)
@@ -151,6 +155,20 @@ class DirectChannelTest extends TidemarkGrpc.TidemarkImplBase {
     }
     session.halfClose();
     assertThat(session.read()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"JDK, TLSv1.3", "JDK, TLSv1.2", "OPENSSL, TLSv1.2"})
+  void anyEngineAndVersionOfTlsCarriesACall(SslProvider engine, String version) throws Exception {
+    var tls =
+        GrpcSslContexts.configure(SslContextBuilder.forClient(), engine)
+            .protocols(version)
+            .trustManager(identity.getCertificate())
+            .build();
+    var url = URI.create("https://127.0.0.1:" + server.getPort());
+    var session = openSession(DirectChannel.open(url, tls, loops.newLoop(), () -> {}));
+
+    assertThat(echo(session, "x".repeat(1 << 20)).length()).isEqualTo(1 << 20);
   }
 
   @Test
@@ -293,15 +311,46 @@ class DirectChannelTest extends TidemarkGrpc.TidemarkImplBase {
   }
 
   @Test
+  void aProxyIsGivenTheJvmsLoginAndItsRefusalFailsTheCall() throws Exception {
+    ProxySelector usual = ProxySelector.getDefault();
+    try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      ProxySelector.setDefault(ProxySelector.of((InetSocketAddress) proxy.getLocalSocketAddress()));
+      Authenticator.setDefault(
+          new Authenticator() {
+            @Override
+            protected PasswordAuthentication getPasswordAuthentication() {
+              return new PasswordAuthentication("bank", "pw".toCharArray());
+            }
+          });
+      var session = openSession(connect("127.0.0.1"));
+      try (Socket near = proxy.accept()) {
+        var request = new BufferedReader(new InputStreamReader(near.getInputStream(), US_ASCII));
+        assertThat(request.lines().takeWhile(line -> !line.isEmpty()).toList())
+            .contains("Proxy-Authorization: Basic YmFuazpwdw==");
+        near.getOutputStream().write("HTTP/1.1 407 No\r\n\r\n".getBytes(US_ASCII));
+
+        assertThatThrownBy(session::read).cause().hasMessageEndingWith("HTTP/1.1 407 No");
+      }
+    } finally {
+      Authenticator.setDefault(null);
+      ProxySelector.setDefault(usual);
+    }
+  }
+
+  @Test
   void messagesAreFoundWhereverTheStreamIsCut() throws Exception {
     var first = ClientMessage.newBuilder().setClusterId("first").build();
     var empty = ClientMessage.getDefaultInstance();
-    ByteBuf stream = Unpooled.wrappedBuffer(MessageFrames.frame(first), MessageFrames.frame(empty));
+    ByteBuffer stream =
+        ByteBuffer.allocate(100)
+            .put(MessageFrames.frame(first))
+            .put(MessageFrames.frame(empty))
+            .flip();
     var frames = new MessageFrames();
     List<ClientMessage> found = new ArrayList<>();
 
-    while (stream.isReadable()) {
-      byte[] message = frames.next(stream.readSlice(1));
+    while (stream.hasRemaining()) {
+      byte[] message = frames.next(Http2Frames.take(stream, 1));
       if (message != null) {
         found.add(ClientMessage.parseFrom(message));
       }
@@ -314,7 +363,7 @@ class DirectChannelTest extends TidemarkGrpc.TidemarkImplBase {
   void aCompressedOrHugeMessageIsRefusedBeforeRoomIsMadeForIt() {
     for (byte[] prefix : List.of(new byte[] {1, 0, 0, 0, 1}, new byte[] {0, -1, -1, -1, -1})) {
       assertThrows(
-          ProtocolException.class, () -> new MessageFrames().next(Unpooled.wrappedBuffer(prefix)));
+          ProtocolException.class, () -> new MessageFrames().next(ByteBuffer.wrap(prefix)));
     }
   }
 }

@@ -6,13 +6,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.GrpcSslContexts;
+import io.tidemark.client.grpc.DirectChannel;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +29,13 @@ class LoopPoolTest {
 
   @Test
   void eachLoopRunsItsTasksInOrderThoughSlowOnesSpreadTheLoopsOverThreads() throws Exception {
-    List<EventLoop> loops = IntStream.range(0, 8).mapToObj(_ -> pool.newLoop()).toList();
+    List<PooledLoop> loops = IntStream.range(0, 8).mapToObj(_ -> pool.newLoop()).toList();
     List<List<Integer>> ran = loops.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
     List<Integer> numbers = IntStream.range(0, 20_000).boxed().toList();
 
     for (int number : numbers) {
       for (int i = 0; i < loops.size(); i++) {
-        EventLoop loop = loops.get(i);
+        PooledLoop loop = loops.get(i);
         List<Integer> own = ran.get(i);
         loop.execute(() -> own.add(loop.inEventLoop() ? number : -1));
         if (number % 1000 == 0) {
@@ -45,7 +44,7 @@ class LoopPoolTest {
       }
     }
 
-    for (EventLoop loop : loops) {
+    for (PooledLoop loop : loops) {
       loop.submit(() -> {}).get();
       assertThat(loop.inEventLoop()).isFalse();
     }
@@ -87,26 +86,23 @@ class LoopPoolTest {
     assertThat(late.isDone()).isFalse();
   }
 
-  private static void ringAgain(EventLoop loop, int times, CountDownLatch done) {
+  private static void ringAgain(PooledLoop loop, int times, CountDownLatch done) {
     Runnable next = times == 1 ? done::countDown : () -> ringAgain(loop, times - 1, done);
     var _ = loop.schedule(() -> loop.execute(next), 500, MICROSECONDS);
   }
 
   @Test
   void closingThePoolClosesItsSocketsAndThenRefusesTasks() throws Exception {
-    EventLoop loop = pool.newLoop();
+    PooledLoop loop = pool.newLoop();
     try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      new Bootstrap()
-          .group(loop)
-          .channel(NioSocketChannel.class)
-          .disableResolver()
-          .handler(new ChannelInboundHandlerAdapter())
-          .connect(server.getLocalSocketAddress())
-          .get();
+      var url = URI.create("https://127.0.0.1:" + server.getLocalPort());
+      var _ = DirectChannel.open(url, GrpcSslContexts.forClient().build(), loop, () -> {});
       try (Socket accepted = server.accept()) {
+        assertThat(accepted.getInputStream().read()).isNotNegative();
+
         pool.close();
 
-        assertThat(accepted.getInputStream().read()).isEqualTo(-1);
+        assertThat(accepted.getInputStream().readAllBytes()).isNotEmpty();
       }
     }
     assertThatThrownBy(
