@@ -32,6 +32,9 @@ trusts them only for new segments. A group with far more than 32,000 owners fill
 
 So `worst_cost_ratio` fell from 128 to 24, and the aim of 2 is missed. On the first day the filter in memory answers for every new ID, and on the last it is full.
 
+A later run had a ratio of 22, from the same two look-ups: 0.31 to 6.8 µs for a new ID, and 11 to 159 µs for an old one. A start went from 119 to 233 ms, and no other cost grew by more than half.
+A write with its look-up went from 9.5 to 18.2 µs. An exact set that has outgrown its memory must read the disk, so the look-ups alone could only meet the aim if the first day were made slower, or the benchmark were given more memory. Neither was done.
+
 ## Undated request IDs
 
 Once the free disk was under 1.5 times their size, no merge of over 8 GiB was made, so runs piled up without end, and each new ID was looked for in all of them.

@@ -33,6 +33,19 @@ A statement is the same with any part of the index, or none. `IndexedStatementsT
 
 This replaced the command line's own pass over the archive, with `Statements.Archived` and the query `ledger.edges`.
 
+## Measured
+
+One real node took 8,000 payments a second for three minutes, with a retention of one minute, 64 MiB of log, and its archive in a folder in the page cache. So the early entries were only in the archive, with at least 17 files of the index.
+Each figure is the range of 13 to 30 statements over HTTPS in one pass, after two passes of warming up, on a heavily loaded 32-core virtual machine.
+
+| Statement | Listing the chunks for each entry | Remembering the last chunk's outline |
+| --- | --- | --- |
+| An account's 100 to 150 entries, with balances | 47 to 119 ms | 26 to 39 ms |
+| A bank's first page of 100 | 30 to 83 ms | 24 to 72 ms |
+| A small bank's 80 to 120 entries, with balances | 69 to 131 ms | 55 to 111 ms |
+
+The first statement after a start took 618 ms. A bank's costs more than an account's, as the index only names the stretches in which it has a row. **No archive of a month, and no bucket, has been timed.**
+
 ## What is left
 
 The closing balance is still counted back from the present, so a statement looks into every later file of the index, one after another. By reasoning that is about 130 files for a month at 40,000 a second, and ten small reads in each. A bucket's round trips would make that half a minute, in pages of a second. Balances that are stored with each file would end that.

@@ -150,30 +150,67 @@ final class ArchivedLog {
     return chunk == null ? List.of() : unpack(chunk.entries(), terms, seqno, maxBytes);
   }
 
-  /**
-   * Like {@link #read}, but it fetches little more than the entries through a sequence number. None
-   * if that cannot be done, though the whole chunk may yet be read.
-   */
-  List<LogEntry> slice(TermHistory terms, long seqno, long through) throws IOException {
-    long term = terms.termAt(seqno + 1);
-    Archive part = of(term);
-    for (Archive.Span span : part.chunksFrom(seqno + 1)) {
-      ChunkOutline outline =
-          span.first() > seqno + 1 ? null : ChunkOutline.of(part, span).orElse(null);
-      if (outline != null && outline.end().terms().termAt(seqno + 1) == term) {
-        try {
-          List<LogChunk.Packed> near = outline.entries(ranges, part.nameOf(span), seqno, through);
-          return unpack(
-              near.stream().filter(entry -> entry.firstSeqno() <= through).toList(),
-              terms,
-              seqno,
-              Integer.MAX_VALUE);
-        } catch (IOException _) {
-          // Reading the whole chunk tries again, finds any spare, and reports the damage.
+  /** For one query, whose slices mostly follow one another in a chunk. */
+  Slices slices(TermHistory terms) {
+    return new Slices(terms);
+  }
+
+  /** It remembers the last chunk's outline, which saves two of a slice's three requests. */
+  final class Slices {
+    private record Outlined(Archive part, Archive.Span span, ChunkOutline outline) {}
+
+    private final TermHistory terms;
+    private volatile @Nullable Outlined last;
+
+    private Slices(TermHistory terms) {
+      this.terms = terms;
+    }
+
+    /**
+     * Like {@link ArchivedLog#read}, but it fetches little more than the entries through a sequence
+     * number. None if that cannot be done, though the whole chunk may yet be read.
+     */
+    List<LogEntry> between(long seqno, long through) throws IOException {
+      Outlined known = last;
+      List<LogEntry> entries = known == null ? List.of() : from(known, seqno, through);
+      if (!entries.isEmpty()) {
+        return entries;
+      }
+      Archive part = of(terms.termAt(seqno + 1));
+      for (Archive.Span span : part.chunksFrom(seqno + 1)) {
+        ChunkOutline outline =
+            span.first() > seqno + 1 ? null : ChunkOutline.of(part, span).orElse(null);
+        if (outline != null) {
+          var chunk = new Outlined(part, span, outline);
+          entries = from(chunk, seqno, through);
+          if (!entries.isEmpty()) {
+            last = chunk;
+            return entries;
+          }
         }
       }
+      return List.of();
     }
-    return List.of();
+
+    private List<LogEntry> from(Outlined chunk, long seqno, long through) {
+      if (seqno + 1 < chunk.span.first()
+          || seqno >= chunk.span.last()
+          || chunk.outline.end().terms().termAt(seqno + 1) != terms.termAt(seqno + 1)) {
+        return List.of();
+      }
+      try {
+        List<LogChunk.Packed> near =
+            chunk.outline.entries(ranges, chunk.part.nameOf(chunk.span), seqno, through);
+        return unpack(
+            near.stream().filter(entry -> entry.firstSeqno() <= through).toList(),
+            terms,
+            seqno,
+            Integer.MAX_VALUE);
+      } catch (IOException _) {
+        // Reading the whole chunk tries again, finds any spare, and reports the damage.
+        return List.of();
+      }
+    }
   }
 
   private static List<LogEntry> unpack(

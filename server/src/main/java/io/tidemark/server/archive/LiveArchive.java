@@ -406,7 +406,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     TermHistory terms = replicaStatus().terms();
     var reader = new ArchiveReader(archived, retention, Reading.APPENDS);
     var whole = new WholeLog(log, () -> terms, reader, health::isSilent);
-    var origin = new RetiredOrigin(terms, whole, archived, index, retention);
+    var origin = new RetiredOrigin(terms, whole, archived.slices(terms), index, retention);
     return new RetiredReader(application, snapshot, retiredRuns, origin, clock);
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record RetiredOrigin(
     TermHistory terms,
     WholeLog whole,
-    ArchivedLog archived,
+    ArchivedLog.Slices slices,
     ArchivedIndex index,
     ArchiveRetention retention)
     implements RetiredReader.Origin {
@@ -35,7 +35,7 @@ record RetiredOrigin(
     boolean isShort = through - after <= MOST_IN_A_SLICE;
     List<LogEntry> entries =
         isShort && after < whole.base().seqno()
-            ? whole.ask(() -> archived.slice(terms, after, through))
+            ? whole.ask(() -> slices.between(after, through))
             : List.of();
     try {
       if (entries.isEmpty()) {

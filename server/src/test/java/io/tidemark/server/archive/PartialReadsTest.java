@@ -66,13 +66,14 @@ class PartialReadsTest {
       cluster.settle();
     }
     var log = new ArchivedLog(archive, _ -> {});
+    var slices = log.slices(cluster.terms());
 
     for (long seqno = 0; seqno < cluster.committed.position().seqno(); seqno++) {
-      assertThat(log.slice(cluster.terms(), seqno, seqno + 1))
+      assertThat(slices.between(seqno, seqno + 1))
           .hasSize(1)
           .isEqualTo(log.read(cluster.terms(), seqno, 0));
     }
     store.names("/announced/").forEach(store::damage);
-    assertThat(log.slice(cluster.terms(), 0, 1)).isEmpty();
+    assertThat(slices.between(0, 1)).isEmpty();
   }
 }
