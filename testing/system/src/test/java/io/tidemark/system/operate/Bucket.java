@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -24,11 +25,16 @@ final class Bucket implements AutoCloseable {
   private static final String SECRET_KEY = "test-secret";
 
   /** With these, a JVM's SDK looks nowhere else for credentials. */
+  static final Map<String, String> PROPERTIES =
+      Map.of(
+          "aws.accessKeyId", ACCESS_KEY,
+          "aws.secretAccessKey", SECRET_KEY,
+          "aws.disableEc2Metadata", "true");
+
   static final List<String> JVM_OPTIONS =
-      List.of(
-          "-Daws.accessKeyId=" + ACCESS_KEY,
-          "-Daws.secretAccessKey=" + SECRET_KEY,
-          "-Daws.disableEc2Metadata=true");
+      PROPERTIES.entrySet().stream()
+          .map(each -> "-D" + each.getKey() + "=" + each.getValue())
+          .toList();
 
   /** The same for a command. */
   static final String ENV =
