@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.OpenSsl;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.os.HugePages;
 import io.tidemark.store.os.Scheduler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -77,6 +78,7 @@ final class Startup {
                 initializeClasses();
                 fillHeap();
                 System.gc();
+                settleHeap(jvm);
               });
     }
   }
@@ -98,10 +100,26 @@ final class Startup {
     }
   }
 
+  /** The collector keeps to the claimed part from now on, and the rest is for surges. */
+  private static void settleHeap(HotSpotDiagnosticMXBean jvm) {
+    long claimedBytes = Math.max(wantedBytes(), Runtime.getRuntime().totalMemory());
+    jvm.setVMOption("SoftMaxHeapSize", Long.toString(claimedBytes));
+    long hugeBytes = HugePages.moveHeap();
+    LoggerFactory.getLogger(Startup.class)
+        .info(
+            "Claimed {} MiB of heap, and moved {} onto huge pages",
+            claimedBytes >> 20,
+            hugeBytes >> 20);
+  }
+
+  private static long wantedBytes() {
+    return (long) (Runtime.getRuntime().maxMemory() * CLAIMED_SHARE);
+  }
+
   /** The references are soft, so that the ballast can never cost the node an allocation. */
   private static void fillHeap() {
     Runtime runtime = Runtime.getRuntime();
-    long wantedBytes = (long) (runtime.maxMemory() * CLAIMED_SHARE);
+    long wantedBytes = wantedBytes();
     List<SoftReference<byte[]>> ballast = new ArrayList<>();
     while (runtime.totalMemory() < wantedBytes && ballast.size() < wantedBytes / BALLAST_BYTES) {
       ballast.add(new SoftReference<>(new byte[BALLAST_BYTES]));
