@@ -3,7 +3,6 @@ package io.tidemark.store.txn;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.txn.time.RunClock;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Predicate;

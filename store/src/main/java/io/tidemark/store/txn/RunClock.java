@@ -1,4 +1,4 @@
-package io.tidemark.store.txn.time;
+package io.tidemark.store.txn;
 
 import java.util.function.LongSupplier;
 
