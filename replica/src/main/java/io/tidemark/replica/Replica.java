@@ -232,11 +232,6 @@ public final class Replica {
     applier.restart();
   }
 
-  /** Whether the next entry is not due yet, so that input need not wake the owner one by one. */
-  public boolean isGathering() {
-    return writes.isGathering(clock.getAsLong());
-  }
-
   /** Members that are catching up need the log after this sequence number. */
   public long logNeededAfter() {
     return consensus.neededAfter();

@@ -185,11 +185,6 @@ public final class WritePath {
     return term.waiting.isEmpty() || store.isFull() ? TICK_NANOS : 0;
   }
 
-  /** Whether an entry has only just been made, so that the next one's writes are gathering. */
-  public boolean isGathering(long nowNanos) {
-    return able && term != null && nowNanos < term.lastEntryNanos + spacingNanos();
-  }
-
   /** Each commit is told to every proposer, and those messages are most of a busy core's work. */
   private long spacingNanos() {
     long least = consensus.entrySpacingNanos();

@@ -4,7 +4,6 @@ import io.tidemark.replica.Replica;
 import io.tidemark.replica.service.Core;
 import io.tidemark.server.peer.PeerLoop;
 import io.tidemark.server.peer.PeerLoop.Duty;
-import io.tidemark.server.peer.PeerLoop.Pause;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +20,6 @@ final class CoreThread implements Core, AutoCloseable {
   /** A sleep longer than this is cut short by {@link #wakeIfIdle}. */
   private static final long IDLE_NANOS = 2_000_000;
 
-  /** Between entries, a leader reads its sockets this often, and no message wakes it. */
-  private static final long GATHERING_NANOS = 400_000;
-
   /** So that a flood of tasks cannot keep the replica from being stepped. */
   private static final int TASKS_PER_STEP = 512;
 
@@ -37,6 +33,8 @@ final class CoreThread implements Core, AutoCloseable {
   private volatile boolean takesClients;
   private volatile boolean nudged;
   private volatile boolean idle;
+  private volatile boolean stepWanted;
+  private long dueNanos = System.nanoTime();
 
   /** {@code onFailure} gets whatever a task or a step throws, after which there are no more. */
   CoreThread(PeerLoop loop, Consumer<Throwable> onFailure) {
@@ -84,20 +82,21 @@ final class CoreThread implements Core, AutoCloseable {
   }
 
   void wake() {
+    stepWanted = true;
     loop.wake();
   }
 
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-    loop.wake();
+    wake();
   }
 
   @Override
   public void wakeIfIdle() {
     nudged = true;
     if (idle) {
-      loop.wake();
+      wake();
     }
   }
 
@@ -116,9 +115,16 @@ final class CoreThread implements Core, AutoCloseable {
     loop.assign(Duty.NONE);
   }
 
-  private Pause turn() {
+  /** A turn that has only sent something, or read proposals for a later entry, needs no step. */
+  private long turn() {
+    long leftNanos = dueNanos - System.nanoTime();
+    if (!stepWanted && leftNanos > 0) {
+      return leftNanos;
+    }
     try {
-      return step();
+      long sleepNanos = step();
+      dueNanos = System.nanoTime() + sleepNanos;
+      return sleepNanos;
     } catch (RuntimeException | Error failure) {
       close();
       onFailure.accept(failure);
@@ -126,7 +132,8 @@ final class CoreThread implements Core, AutoCloseable {
     }
   }
 
-  private Pause step() {
+  private long step() {
+    stepWanted = false;
     idle = false;
     nudged = false;
     Runnable task;
@@ -138,12 +145,6 @@ final class CoreThread implements Core, AutoCloseable {
     long sleepNanos = replica.join().step();
     listeners.forEach(Runnable::run);
     idle = sleepNanos > IDLE_NANOS;
-    if (tasksAreLeft || (idle && nudged)) {
-      return Pause.untilInput(0);
-    }
-    if (sleepNanos > 0 && replica.join().isGathering()) {
-      return Pause.gathering(sleepNanos / Math.ceilDiv(sleepNanos, GATHERING_NANOS));
-    }
-    return Pause.untilInput(sleepNanos);
+    return tasksAreLeft || (idle && nudged) ? 0 : sleepNanos;
   }
 }

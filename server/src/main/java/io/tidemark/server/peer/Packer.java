@@ -50,11 +50,7 @@ final class Packer {
     if (core.eventLoop().inEventLoop() && staysOnCore(bytes)) {
       work.run();
     } else {
-      helper.execute(
-          () -> {
-            work.run();
-            core.wake(); // It may be letting input gather, and must send the result now.
-          });
+      helper.execute(work);
     }
   }
 

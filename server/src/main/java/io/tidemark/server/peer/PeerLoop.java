@@ -9,7 +9,6 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.store.os.Scheduler;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * The {@code core} thread. Each turn reads the sockets of the write path and then does the {@link
@@ -21,24 +20,10 @@ public final class PeerLoop {
   /** The work of each turn, once the sockets have been read. It must neither block nor throw. */
   public interface Duty {
     /** The duty of a loop that only serves its sockets. */
-    Duty NONE = () -> Pause.untilInput(Duration.ofSeconds(1).toNanos());
+    Duty NONE = () -> Duration.ofSeconds(1).toNanos();
 
-    Pause turn();
-  }
-
-  /**
-   * The longest time before the next turn. {@link #wake} always cuts it short.
-   *
-   * @param endsAtInput if not, messages gather in the sockets, and one wake-up serves them all
-   */
-  public record Pause(long nanos, boolean endsAtInput) {
-    public static Pause untilInput(long nanos) {
-      return new Pause(nanos, true);
-    }
-
-    public static Pause gathering(long nanos) {
-      return new Pause(nanos, false);
-    }
+    /** Returns the most nanoseconds until the next turn. Input or {@link #wake} cuts them short. */
+    long turn();
   }
 
   /** Tells Netty not to wait for input. */
@@ -52,7 +37,6 @@ public final class PeerLoop {
   private final Object turnLock = new Object();
   private volatile Duty duty = Duty.NONE;
   private volatile boolean woken;
-  private volatile boolean gathering;
 
   PeerLoop(IoHandlerFactory transport) {
     thread = new DefaultThreadFactory("core", true).newThread(this::run);
@@ -78,9 +62,7 @@ public final class PeerLoop {
   /** Has another turn begin at once. It makes a system call only if the thread sleeps. */
   public void wake() {
     woken = true;
-    if (gathering) {
-      LockSupport.unpark(thread);
-    } else if (!sockets.inEventLoop()) {
+    if (!sockets.inEventLoop()) {
       sockets.wakeup();
     }
   }
@@ -97,25 +79,14 @@ public final class PeerLoop {
 
   private void run() {
     Scheduler.takeShortTurns();
+    Scheduler.wakeOnTime();
     while (!sockets.isTerminated()) {
       woken = false;
-      Pause pause;
+      long pauseNanos;
       synchronized (turnLock) {
-        pause = duty.turn();
+        pauseNanos = duty.turn();
       }
-      if (!pause.endsAtInput()) {
-        gather(pause.nanos());
-      }
-      boolean waits = pause.endsAtInput() && pause.nanos() > 0;
-      sockets.run(waits ? pause.nanos() : NO_WAIT, SENDING_NANOS);
+      sockets.run(pauseNanos > 0 ? pauseNanos : NO_WAIT, SENDING_NANOS);
     }
-  }
-
-  private void gather(long nanos) {
-    gathering = true;
-    if (!woken) {
-      LockSupport.parkNanos(nanos);
-    }
-    gathering = false;
   }
 }
