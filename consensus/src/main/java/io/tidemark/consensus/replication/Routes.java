@@ -20,6 +20,11 @@ import java.util.Map;
  * @param hubs false makes the leader serve the other regions itself, as it does when it has no hub
  */
 record Routes(String leader, String region, long slackNanos, boolean hubs) {
+  private static final Comparator<List<Recipient>> NEAREST_FIRST =
+      (one, other) -> Long.compare(quickest(one), quickest(other));
+  private static final Comparator<Recipient> RELAYS_FIRST =
+      (one, other) -> Boolean.compare(other.relays(), one.relays());
+
   /** What a follower may be trusted with. */
   enum Part {
     RELAY,
@@ -56,7 +61,7 @@ record Routes(String leader, String region, long slackNanos, boolean hubs) {
     }
     reached += votes(neighbours);
     List<List<Recipient>> others = new ArrayList<>(regions.values());
-    others.sort(Comparator.comparingLong(Routes::quickest));
+    others.sort(NEAREST_FIRST);
     List<Recipient> outposts = List.of();
     for (List<Recipient> members : others) {
       if (!outposts.isEmpty()) {
@@ -64,7 +69,7 @@ record Routes(String leader, String region, long slackNanos, boolean hubs) {
         continue;
       }
       boolean decides = reached < quorum && reached + votes(members) >= quorum;
-      members.sort(Comparator.comparing(member -> !member.relays()));
+      members.sort(RELAYS_FIRST);
       List<Recipient> heads = members.subList(0, Math.min(members.size(), decides ? 2 : 1));
       serve(source, heads, members, hops);
       if (heads.size() == 2 && heads.getLast().relays()) {
@@ -76,7 +81,7 @@ record Routes(String leader, String region, long slackNanos, boolean hubs) {
     if (source.equals(leader)) {
       serve(leader, hub, neighbours, hops);
     } else {
-      passOn(hub, neighbours.stream().filter(other -> !hub.contains(other)).toList(), hops);
+      passOn(hub, without(neighbours, hub.getFirst()), hops);
     }
     return new Route(hops);
   }
@@ -88,22 +93,22 @@ record Routes(String leader, String region, long slackNanos, boolean hubs) {
 
   /** The neighbour whose turn it is, if any may relay. */
   private List<Recipient> hub(List<Recipient> neighbours, long turn) {
-    List<Recipient> relays = neighbours.stream().filter(Recipient::relays).toList();
-    long limit = quickest(relays) + slackNanos;
-    List<Recipient> quick = relays.stream().filter(r -> r.roundTripNanos() <= limit).toList();
-    return quick.isEmpty() ? quick : List.of(quick.get(Math.floorMod(turn, quick.size())));
+    List<Recipient> quick = relaysAmong(neighbours);
+    long limit = quickest(quick) + slackNanos;
+    quick.removeIf(relay -> relay.roundTripNanos() > limit);
+    return quick.isEmpty() ? List.of() : List.of(quick.get(Math.floorMod(turn, quick.size())));
   }
 
   /** The source sends to a region's heads, and they to the rest, if any of them may relay. */
   private static void serve(
       String source, List<Recipient> heads, List<Recipient> members, List<Hop> hops) {
-    List<Recipient> relays = heads.stream().filter(Recipient::relays).toList();
+    List<Recipient> relays = relaysAmong(heads);
+    List<Recipient> rest = members;
     for (Recipient member : relays.isEmpty() ? members : heads) {
       hops.add(new Hop(source, member.name()));
+      rest = without(rest, member);
     }
-    if (!relays.isEmpty()) {
-      passOn(relays, members.stream().filter(m -> !heads.contains(m)).toList(), hops);
-    }
+    passOn(relays, rest, hops);
   }
 
   private static void passOn(List<Recipient> relays, List<Recipient> targets, List<Hop> hops) {
@@ -112,11 +117,41 @@ record Routes(String leader, String region, long slackNanos, boolean hubs) {
     }
   }
 
+  // Loops, since every message has a route planned, and streams made that take 25 µs.
+
+  private static List<Recipient> relaysAmong(List<Recipient> members) {
+    var relays = new ArrayList<Recipient>(members.size());
+    for (Recipient member : members) {
+      if (member.relays()) {
+        relays.add(member);
+      }
+    }
+    return relays;
+  }
+
+  private static List<Recipient> without(List<Recipient> members, Recipient left) {
+    var rest = new ArrayList<Recipient>(members.size());
+    for (Recipient member : members) {
+      if (!member.name().equals(left.name())) {
+        rest.add(member);
+      }
+    }
+    return rest;
+  }
+
   private static long quickest(List<Recipient> members) {
-    return members.stream().mapToLong(Recipient::roundTripNanos).min().orElse(0);
+    long least = members.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Recipient member : members) {
+      least = Math.min(least, member.roundTripNanos());
+    }
+    return least;
   }
 
   private static int votes(List<Recipient> members) {
-    return (int) members.stream().filter(Recipient::votes).count();
+    int votes = 0;
+    for (Recipient member : members) {
+      votes += member.votes() ? 1 : 0;
+    }
+    return votes;
   }
 }
