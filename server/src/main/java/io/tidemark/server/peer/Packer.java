@@ -15,8 +15,9 @@ final class Packer {
   /** Compressing this much takes about half a millisecond. */
   private static final int LARGE_BYTES = 256 << 10;
 
-  /** Handing over less than this would cost the core as much as the work itself. */
-  private static final int SMALL_BYTES = 8 << 10;
+  // Handing over less than these would cost the core as much as the work itself.
+  private static final int SMALL_PLAIN_BYTES = 32 << 10;
+  private static final int SMALL_PACKED_BYTES = 12 << 10;
 
   /** With more than this waiting to be expanded, a connection that adds to it is not read. */
   private static final int MAX_BACKLOG_BYTES = 8 << 20;
@@ -47,7 +48,7 @@ final class Packer {
 
   /** Runs work that compresses so many bytes and sends them, now or on the other thread. */
   void pack(long bytes, Runnable work) {
-    if (core.eventLoop().inEventLoop() && staysOnCore(bytes)) {
+    if (core.eventLoop().inEventLoop() && staysOnCore(bytes, SMALL_PLAIN_BYTES)) {
       work.run();
     } else {
       helper.execute(work);
@@ -56,7 +57,8 @@ final class Packer {
 
   /** Runs work that expands so many bytes from a connection, now or on the other thread. */
   void unpack(Connection from, int bytes, Unpacking work) throws IOException {
-    if (staysOnCore(bytes)) {
+    // A commit waits for entries, and expanding them is a tenth of a follower's work on them.
+    if (staysOnCore(bytes, from.lane() == Lane.BULK ? LARGE_BYTES : SMALL_PACKED_BYTES)) {
       work.run();
       return;
     }
@@ -79,8 +81,8 @@ final class Packer {
         });
   }
 
-  private boolean staysOnCore(long bytes) {
-    return bytes < SMALL_BYTES || (bytes < LARGE_BYTES && !coreIsBusy());
+  private boolean staysOnCore(long bytes, int smallBytes) {
+    return bytes < smallBytes || (bytes < LARGE_BYTES && !coreIsBusy());
   }
 
   private boolean coreIsBusy() {
