@@ -48,7 +48,7 @@ class RelayTest {
 
   /** Entries are then so close together that the leader splits its replication. */
   private static Figures measureDense(String name, Consumer<Scenario> fault) {
-    return measure("dense, " + name, SEVEN, Long.getLong("seed", 1), DENSE, fault);
+    return measure("dense, " + name, SEVEN, 1, DENSE, fault);
   }
 
   private static Figures measure(
