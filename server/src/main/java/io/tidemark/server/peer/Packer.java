@@ -1,8 +1,7 @@
 package io.tidemark.server.peer;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -19,13 +18,10 @@ final class Packer {
   private static final int SMALL_PLAIN_BYTES = 32 << 10;
   private static final int SMALL_PACKED_BYTES = 12 << 10;
 
+  private static final int BUSY_PERCENT = 50;
+
   /** With more than this waiting to be expanded, a connection that adds to it is not read. */
   private static final int MAX_BACKLOG_BYTES = 8 << 20;
-
-  private static final long SAMPLE_NANOS = Duration.ofMillis(50).toNanos();
-
-  /** Being relieved makes the core less busy, which must not bring the work straight back. */
-  private static final long RELIEF_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Work on a message that has arrived. If it throws, the message's connection is closed. */
   interface Unpacking {
@@ -34,21 +30,18 @@ final class Packer {
 
   private final PeerLoop core;
   private final Executor helper;
+  private final ThreadLoad coreLoad;
   private final AtomicLong backlogBytes = new AtomicLong();
-
-  // The core thread's.
-  private long sampledNanos = System.nanoTime();
-  private long sampledProcessorNanos;
-  private long relievedUntilNanos = sampledNanos;
 
   Packer(PeerLoop core, Executor helper) {
     this.core = core;
     this.helper = helper;
+    coreLoad = new ThreadLoad(List.of(core.socketThread()));
   }
 
   /** Runs work that compresses so many bytes and sends them, now or on the other thread. */
   void pack(long bytes, Runnable work) {
-    if (core.eventLoop().inEventLoop() && staysOnCore(bytes, SMALL_PLAIN_BYTES)) {
+    if (bytes < SMALL_PLAIN_BYTES || (core.eventLoop().inEventLoop() && hasTimeFor(bytes))) {
       work.run();
     } else {
       helper.execute(work);
@@ -58,7 +51,8 @@ final class Packer {
   /** Runs work that expands so many bytes from a connection, now or on the other thread. */
   void unpack(Connection from, int bytes, Unpacking work) throws IOException {
     // A commit waits for entries, and expanding them is a tenth of a follower's work on them.
-    if (staysOnCore(bytes, from.lane() == Lane.BULK ? LARGE_BYTES : SMALL_PACKED_BYTES)) {
+    int smallBytes = from.lane() == Lane.BULK ? LARGE_BYTES : SMALL_PACKED_BYTES;
+    if (bytes < smallBytes || hasTimeFor(bytes)) {
       work.run();
       return;
     }
@@ -81,20 +75,7 @@ final class Packer {
         });
   }
 
-  private boolean staysOnCore(long bytes, int smallBytes) {
-    return bytes < smallBytes || (bytes < LARGE_BYTES && !coreIsBusy());
-  }
-
-  private boolean coreIsBusy() {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - sampledNanos >= SAMPLE_NANOS) {
-      long processorNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      if (2 * (processorNanos - sampledProcessorNanos) > nowNanos - sampledNanos) {
-        relievedUntilNanos = nowNanos + RELIEF_NANOS;
-      }
-      sampledNanos = nowNanos;
-      sampledProcessorNanos = processorNanos;
-    }
-    return relievedUntilNanos - nowNanos > 0;
+  private boolean hasTimeFor(long bytes) {
+    return bytes < LARGE_BYTES && !coreLoad.exceeds(BUSY_PERCENT);
   }
 }

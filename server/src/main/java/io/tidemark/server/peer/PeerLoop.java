@@ -9,10 +9,17 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.store.os.Scheduler;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * The {@code core} thread. Each turn reads the sockets of the write path and then does the {@link
  * Duty}, which steps the replica. A message is so read, acted on and answered with one wake-up.
+ *
+ * <p>When that nearly fills the thread, the duty moves to {@code core-relief}, which costs wake-ups
+ * and raises the highest rate. So nothing that a socket's handler calls may touch the duty's state.
  *
  * <p>It serves the sockets from the start, since nodes compare clocks before consensus begins.
  */
@@ -32,22 +39,39 @@ public final class PeerLoop {
   /** The most of a turn that goes to sending what other threads have queued. */
   private static final long SENDING_NANOS = 2_000_000;
 
+  /** Above this part of one processor, the sockets and the duty have a thread each. */
+  private static final int BUSY_PERCENT = 85;
+
+  /** They stay apart while together they use more than this. The hand-offs add about a fifth. */
+  private static final int STILL_BUSY_PERCENT = 98;
+
   private final Thread thread;
+  private final Thread relief;
+  private final IntPredicate loadExceeds;
   private final ManualIoEventLoop sockets;
   private final Object turnLock = new Object();
   private volatile Duty duty = Duty.NONE;
   private volatile boolean woken;
+  private volatile boolean relieved;
 
   PeerLoop(IoHandlerFactory transport) {
+    this(transport, threads -> new ThreadLoad(threads)::exceeds);
+  }
+
+  PeerLoop(IoHandlerFactory transport, Function<List<Thread>, IntPredicate> loadOf) {
     thread = new DefaultThreadFactory("core", true).newThread(this::run);
     thread.setName("core");
+    relief = new DefaultThreadFactory("core", true).newThread(this::relieve);
+    relief.setName("core-relief");
+    loadExceeds = loadOf.apply(List.of(thread, relief));
     sockets =
         new ManualIoEventLoop(thread, transport) {
           @Override
           protected boolean canBlock() {
-            return !woken;
+            return relieved || !woken;
           }
         };
+    relief.start();
     thread.start();
   }
 
@@ -62,7 +86,9 @@ public final class PeerLoop {
   /** Has another turn begin at once. It makes a system call only if the thread sleeps. */
   public void wake() {
     woken = true;
-    if (!sockets.inEventLoop()) {
+    if (relieved) {
+      LockSupport.unpark(relief);
+    } else if (!sockets.inEventLoop()) {
       sockets.wakeup();
     }
   }
@@ -71,7 +97,11 @@ public final class PeerLoop {
     return sockets;
   }
 
-  /** Closes the connections and ends the thread. */
+  Thread socketThread() {
+    return thread;
+  }
+
+  /** Closes the connections and ends the threads. */
   void close() {
     var _ = sockets.shutdownGracefully(0, 1, SECONDS);
     Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(5));
@@ -81,12 +111,41 @@ public final class PeerLoop {
     Scheduler.takeShortTurns();
     Scheduler.wakeOnTime();
     while (!sockets.isTerminated()) {
-      woken = false;
+      if (loadExceeds.test(relieved ? STILL_BUSY_PERCENT : BUSY_PERCENT) != relieved) {
+        setRelieved(!relieved);
+      }
+      long pauseNanos = relieved ? Duty.NONE.turn() : takeTurn();
+      sockets.run(pauseNanos > 0 ? pauseNanos : NO_WAIT, SENDING_NANOS);
+    }
+    LockSupport.unpark(relief);
+  }
+
+  /** Whoever gets the duty begins with a turn, which serves any wake-up that went to the other. */
+  private void setRelieved(boolean isRelieved) {
+    synchronized (turnLock) {
+      relieved = isRelieved;
+    }
+    LockSupport.unpark(relief);
+  }
+
+  private void relieve() {
+    Scheduler.takeShortTurns();
+    Scheduler.wakeOnTime();
+    while (!sockets.isTerminated()) {
       long pauseNanos;
       synchronized (turnLock) {
-        pauseNanos = duty.turn();
+        pauseNanos = relieved ? takeTurn() : Long.MAX_VALUE;
       }
-      sockets.run(pauseNanos > 0 ? pauseNanos : NO_WAIT, SENDING_NANOS);
+      if (!relieved || !woken) {
+        LockSupport.parkNanos(pauseNanos);
+      }
+    }
+  }
+
+  private long takeTurn() {
+    synchronized (turnLock) {
+      woken = false;
+      return duty.turn();
     }
   }
 }
