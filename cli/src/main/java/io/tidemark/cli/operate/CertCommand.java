@@ -135,7 +135,7 @@ public final class CertCommand {
     }
     if (node) {
       own.requireUnrevoked(name);
-      requireCurrentFolder(own, admin);
+      requireCurrentFolder(admin);
       own.addServiceNames(serviceNames.given());
       List<String> hosts =
           new ArrayList<>(
@@ -234,13 +234,7 @@ public final class CertCommand {
   }
 
   /** An old copy of the folder would certify a former machine, or list former members. */
-  private void requireCurrentFolder(ClusterFolder own, AdminOption admin) throws IOException {
-    if (own.pin().read().isEmpty()) {
-      System.err.println(
-          "tidemark: warning: this folder has never seen its cluster run. If it runs, first run"
-              + " 'tidemark status' here, so that an old copy of the folder is noticed");
-      return;
-    }
+  private void requireCurrentFolder(AdminOption admin) throws IOException {
     try (var nodes = admin.connect(folder.cluster())) {
       new MemberFiles(folder.cluster(), folder.path()).requireCurrentIfAnyAnswers(nodes);
     }

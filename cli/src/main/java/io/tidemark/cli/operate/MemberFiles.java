@@ -63,8 +63,13 @@ final class MemberFiles {
    * expired certificates must still be renewed.
    */
   void requireCurrentIfAnyAnswers(Nodes nodes) {
+    // RFC 6761 reserves these names for hosts that do not exist, so they need no look-up.
+    List<String> real =
+        nodes.names().stream()
+            .filter(name -> !inventory.node(name).url().getHost().matches(".*\\.invalid\\.?"))
+            .toList();
     // A command's first handshakes can outlast a question's deadline, so it asks twice.
-    Stream.generate(() -> nodes.statuses(nodes.names()).values())
+    Stream.generate(() -> nodes.statuses(real).values())
         .limit(2)
         .flatMap(Collection::stream)
         .max(Comparator.comparingLong(node -> node.getCommitted().getSeqno()))
