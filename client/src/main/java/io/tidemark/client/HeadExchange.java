@@ -1,13 +1,11 @@
 package io.tidemark.client;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.CarriedHead;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
-import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
@@ -99,17 +97,11 @@ final class HeadExchange {
       keepCommitted(newestCommitted(message), nodesHead);
     }
     if (!message.getSignedHead().isEmpty()) {
-      takeSigned(message.getSignedHead(), message.getHeadKey());
+      keyLine = message.getHeadKey().isEmpty() ? keyLine : message.getHeadKey();
+      CarriedHead signed = SignedHeadCache.read(message.getSignedHead(), keyLine);
+      noticeEpoch(signed.head().epoch());
+      keeper.addSigned(signed, confirmed);
     }
-  }
-
-  /** The key's line is most of a note, so it is read only when it is new. */
-  private void takeSigned(ByteString start, ByteString newKeyLine) {
-    keyLine = newKeyLine.isEmpty() ? keyLine : newKeyLine;
-    Bytes note = Wire.bytes(start.concat(keyLine));
-    Head head = HeadNote.parse(newKeyLine.isEmpty() ? Wire.bytes(start) : note).head();
-    noticeEpoch(head.epoch());
-    keeper.addSigned(new CarriedHead(head, note), confirmed);
   }
 
   /** Nearly every reply brings a head, and all but never a new epoch. */
