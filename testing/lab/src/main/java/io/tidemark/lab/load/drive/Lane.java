@@ -47,6 +47,7 @@ final class Lane {
 
   Tally run() {
     Scheduler.takeShortTurns();
+    Scheduler.wakeOnTime();
     List<Phase> phases = source.schedule().phases();
     for (int i = 0; i < phases.size(); i++) {
       if (source.batch() > 0) {
