@@ -1,6 +1,7 @@
 package io.tidemark.store.engine;
 
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Versioned;
 import java.util.List;
@@ -45,6 +46,18 @@ public interface View extends AutoCloseable {
    */
   default Cursor scanAppended(ScanRange range, long after, long through) {
     return FilteredRows.appended(scan(range), after, through);
+  }
+
+  /** All rows of a section, for a caller that reads them to the end and will not be back. */
+  default Cursor scanOnce(Section section) {
+    return section.family() == Family.RECORD
+        ? scanAppended(section.range(), section.after(), section.through())
+        : scan(section.range());
+  }
+
+  /** About how much of the engine's table files a section takes. It reads only their indexes. */
+  default long storedBytes(Section section) {
+    return 0;
   }
 
   /** The key's puts and deletes up to this version, newest first, as far as history reaches. */

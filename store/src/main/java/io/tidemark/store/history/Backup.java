@@ -41,7 +41,7 @@ public final class Backup implements AutoCloseable {
   private boolean ended;
 
   private Backup(View view, Bytes after, @Nullable Bytes header) {
-    this.rows = new Rows(view, after, true);
+    this.rows = new Rows(view, after, /* withFrozen= */ true, Long.MAX_VALUE);
     this.header = header;
     this.whole = header != null;
   }

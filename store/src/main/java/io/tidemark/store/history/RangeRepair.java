@@ -59,7 +59,7 @@ public final class RangeRepair {
     var rangeRepair = new RangeRepair(sources, base, engine);
     for (Family family : Family.values()) {
       Bytes start = Bytes.wrap(new byte[] {family.code()});
-      long step = family == Family.RECORD ? RecordInStretches.STRETCH : Long.MAX_VALUE;
+      long step = family == Family.RECORD ? StateOrder.STRETCH : Long.MAX_VALUE;
       for (long after = 0; after < base.seqno(); after += step) {
         rangeRepair.copy(new Wanted(start, after, Math.min(after + step, base.seqno())));
       }

@@ -73,8 +73,11 @@ public final class Restore {
 
   /** Reads the rest, only to check it. */
   public StateDigest verify() throws IOException {
-    while (nextRows() != null) {
-      // Reading checks them.
+    for (ByteReader frame = nextFrame(); frame != null; frame = nextFrame()) {
+      do {
+        EncodedRows.skip(frame);
+        count++;
+      } while (frame.remaining() > 0);
     }
     return new StateDigest(version, count, hash);
   }
@@ -99,6 +102,20 @@ public final class Restore {
 
   /** The next frame's rows, which have stored keys; or null, once the end has been checked. */
   @Nullable List<Row> nextRows() throws IOException {
+    ByteReader frame = nextFrame();
+    if (frame == null) {
+      return null;
+    }
+    List<Row> rows = new ArrayList<>();
+    do {
+      rows.add(EncodedRows.read(frame));
+    } while (frame.remaining() > 0);
+    count += rows.size();
+    return rows;
+  }
+
+  /** The same rows, still encoded. The caller must count them. */
+  private @Nullable ByteReader nextFrame() throws IOException {
     ByteReader frame = readFrame(in);
     if (frame.getByte() != Backup.ROWS) {
       HashCode expected = hasher.hash();
@@ -111,12 +128,7 @@ public final class Restore {
       return null;
     }
     hasher.putBytes(frame.array(), frame.position(), frame.remaining());
-    List<Row> rows = new ArrayList<>();
-    do {
-      rows.add(Rows.read(frame));
-    } while (frame.remaining() > 0);
-    count += rows.size();
-    return rows;
+    return frame;
   }
 
   /** The frame that would end the backup after the rows read so far. */

@@ -1,88 +1,168 @@
 package io.tidemark.store.history;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Row;
-import io.tidemark.api.TidemarkException;
-import io.tidemark.api.TxId;
-import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Family;
-import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.Section;
 import io.tidemark.store.engine.View;
-import java.util.Iterator;
-import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
 
 /**
- * Every row of a view, and its encoding. They are in key order, but see {@link RecordInStretches}.
+ * Every row of a view, encoded and in {@link StateOrder}. It cuts the state into pieces by key,
+ * which the {@link Scanners} read ahead of the caller. One thread at a time may use it.
  */
 final class Rows implements AutoCloseable {
+  private static final int PIECE_BYTES = 3 << 19;
+
+  /** A piece that was underestimated ends after the row that passes this size. */
+  private static final int MOST_PIECE_BYTES = 4_000_000;
+
+  /** The engine's estimates go by blocks of a few kilobytes. */
+  private static final long LEAST_STORED_BYTES = 16 << 10;
+
   private final View view;
-  private final Iterator<Family> families;
-  private Family family;
-  private Cursor cursor;
+  private final Deque<Section> uncut;
+  private final Deque<Piece> ahead = new ArrayDeque<>();
+
+  /** How much of the engine's files makes a piece, as learned from the last one. */
+  private final Map<Family, Long> storedBytesInPiece = new EnumMap<>(Family.class);
+
+  private long wantedBytes;
+  private EncodedRows current = new EncodedRows();
+  private int next;
+  private volatile boolean closed;
 
   /**
    * Starts after a stored key, or at the first row if that is empty.
    *
    * @param withFrozen whether to give the request IDs of release 0.1.0 too
+   * @param wantedBytes it reads little more than this ahead
    */
-  Rows(View view, Bytes after, boolean withFrozen) {
-    byte[] from = after.isEmpty() ? new byte[1] : after.successor().array();
+  Rows(View view, Bytes after, boolean withFrozen, long wantedBytes) {
     this.view = view;
-    this.families =
-        Stream.of(Family.values())
-            .filter(one -> one.code() >= (from[0] & 0xFF))
-            .filter(one -> withFrozen || one != Family.REQUESTS)
-            .iterator();
-    if (!families.hasNext() || (from.length > 1 && from[1] == (byte) 0xFF)) {
-      throw TidemarkException.badRequest("that is not a key from which to go on");
-    }
-    this.family = families.next();
-    this.cursor = scan(family.code() == from[0] ? after : Bytes.EMPTY);
+    this.wantedBytes = wantedBytes;
+    uncut = StateOrder.sectionsAfter(view, after);
+    uncut.removeIf(section -> !withFrozen && section.family() == Family.REQUESTS);
   }
 
-  /** Appends the next row, if any: sized key, term, sequence number and sized value. */
+  /** Appends the next row, if any. */
   boolean appendNext(ByteWriter out) {
-    while (true) {
-      if (cursor.next()) {
-        Versioned value = cursor.value();
-        out.putSized(cursor.key(), 0, cursor.key().length);
-        out.putNumber(value.term()).putNumber(value.seqno());
-        out.putSized(value.value(), 0, value.value().length);
-        return true;
-      }
-      if (!families.hasNext()) {
+    while (next == current.count()) {
+      readAhead();
+      if (ahead.isEmpty()) {
         return false;
       }
-      cursor.close();
-      family = families.next();
-      cursor = scan(Bytes.EMPTY);
+      takeFirstPiece();
     }
+    current.copyTo(out, next++);
+    return true;
   }
 
   /** The stored key of the row just appended. */
   Bytes key() {
-    return Bytes.wrap(cursor.key());
+    return current.key(next - 1);
   }
 
-  /** Reads back one row that {@link #appendNext} wrote. */
-  static Row read(ByteReader in) {
-    Bytes key = Bytes.wrap(in.getBytes(in.getLength()));
-    TxId written = new TxId(in.getNumber(), in.getNumber());
-    return new Row(key, Bytes.wrap(in.getBytes(in.getLength())), written);
-  }
-
+  /** Once it returns, no thread reads the view. */
   @Override
   public void close() {
-    cursor.close();
+    closed = true;
+    while (!ahead.isEmpty()) {
+      try {
+        var _ = ahead.remove().await();
+      } catch (RuntimeException _) {
+        // Nobody wants those rows.
+      }
+    }
   }
 
-  private Cursor scan(Bytes after) {
-    if (family == Family.RECORD) {
-      return new RecordInStretches(view, after);
+  /** The first piece needs no place, so a scan goes on however many others there are. */
+  private void readAhead() {
+    if (ahead.isEmpty() && !uncut.isEmpty()) {
+      ahead.add(cut());
     }
-    byte[] from = after.isEmpty() ? new byte[] {family.code()} : after.successor().array();
-    return view.scan(from, new byte[] {family.code(), (byte) 0xFF});
+    while (!uncut.isEmpty()
+        && (long) ahead.size() * PIECE_BYTES < wantedBytes
+        && Scanners.hasPlace()) {
+      ahead.add(cut());
+      ahead.getLast().offer();
+    }
+  }
+
+  private Piece cut() {
+    Section rest = uncut.getFirst();
+    long storedBytes = storedBytesInPiece.getOrDefault(rest.family(), LEAST_STORED_BYTES);
+    byte[] key = SplitKeys.find(rest, storedBytes, view::storedBytes);
+    uncut.removeFirst();
+    if (!rest.startingAt(key).range().isEmpty()) {
+      uncut.addFirst(rest.startingAt(key));
+    }
+    return new Piece(rest.endingBefore(key));
+  }
+
+  /** A piece that fails stays first, so that no later call can skip its rows. */
+  private void takeFirstPiece() {
+    current = ahead.getFirst().await();
+    next = 0;
+    wantedBytes -= current.sizeBytes();
+    Section read = ahead.removeFirst().section;
+    if (current.sizeBytes() >= MOST_PIECE_BYTES) {
+      byte[] unread = current.key(current.count() - 1).successor().array();
+      ahead.addFirst(new Piece(read.startingAt(unread)));
+      read = read.endingBefore(unread);
+    }
+    long fitting = view.storedBytes(read) * PIECE_BYTES / Math.max(1, current.sizeBytes());
+    storedBytesInPiece.put(
+        read.family(), Math.clamp(fitting, LEAST_STORED_BYTES, (long) MOST_PIECE_BYTES));
+    readAhead();
+  }
+
+  private final class Piece {
+    private final Section section;
+    private final FutureTask<EncodedRows> rows = new FutureTask<>(this::read);
+    private boolean hasPlace;
+
+    Piece(Section section) {
+      this.section = section;
+    }
+
+    void offer() {
+      hasPlace = Scanners.offer(rows);
+    }
+
+    /** Reads the piece on this thread, unless a scanner has begun to. */
+    EncodedRows await() {
+      try {
+        rows.run();
+        return Futures.getUnchecked(rows);
+      } catch (UncheckedExecutionException e) {
+        Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+        throw e;
+      } finally {
+        if (hasPlace) {
+          hasPlace = false;
+          Scanners.freePlace(rows);
+        }
+      }
+    }
+
+    private EncodedRows read() {
+      var read = new EncodedRows();
+      try (Cursor cursor = view.scanOnce(section)) {
+        while (!closed && read.sizeBytes() < MOST_PIECE_BYTES && cursor.next()) {
+          read.add(cursor.key(), cursor.value());
+        }
+      }
+      return read;
+    }
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StateDigest(TxId version, long keys, String hash) {
   private static final int ROWS_BETWEEN_PULSES = 1024;
+  private static final int HASHED_AT_ONCE = 16 << 10;
 
   /**
    * The digest of a run of rows.
@@ -40,21 +41,24 @@ public record StateDigest(TxId version, long keys, String hash) {
   private static Part hash(
       View view, Bytes after, long mostBytes, Runnable pulse, boolean withFrozen) {
     Hasher hasher = Hashing.sha256().newHasher();
-    ByteWriter row = new ByteWriter(4096);
+    ByteWriter unhashed = new ByteWriter(2 * HASHED_AT_ONCE);
     long keys = 0;
     long bytes = 0;
     Bytes last = null;
-    try (Rows rows = new Rows(view, after, withFrozen)) {
-      while (last == null && rows.appendNext(row)) {
-        hasher.putBytes(row.array(), 0, row.size());
-        bytes += row.size();
-        row.truncate(0);
-        last = bytes >= mostBytes ? rows.key() : null;
+    try (Rows rows = new Rows(view, after, withFrozen, mostBytes)) {
+      while (last == null && rows.appendNext(unhashed)) {
+        last = bytes + unhashed.size() >= mostBytes ? rows.key() : null;
+        if (unhashed.size() >= HASHED_AT_ONCE) {
+          hasher.putBytes(unhashed.array(), 0, unhashed.size());
+          bytes += unhashed.size();
+          unhashed.truncate(0);
+        }
         if (++keys % ROWS_BETWEEN_PULSES == 0) {
           pulse.run();
         }
       }
     }
+    hasher.putBytes(unhashed.array(), 0, unhashed.size());
     return new Part(new StateDigest(view.position(), keys, hasher.hash().toString()), last);
   }
 }

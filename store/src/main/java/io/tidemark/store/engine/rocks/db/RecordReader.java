@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.PerfContext;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 
 /** Gets and scans of raw records, with fixed read options. {@link Database} makes and frees it. */
@@ -55,6 +57,23 @@ public final class RecordReader implements RecordSource {
             records.status();
           }
         });
+  }
+
+  /** About how much the ranges take in today's table files, by their indexes alone. */
+  public long tableBytes(Column column, List<ScanRange> ranges) {
+    long bytes = 0;
+    for (ScanRange range : ranges) {
+      try (Slice from = new Slice(range.from());
+          Slice to = new Slice(range.isEmpty() ? range.from() : range.to())) {
+        List<Range> one = List.of(new Range(from, to));
+        bytes +=
+            database.call(
+                db ->
+                    db.getApproximateSizes(
+                            database.handle(column), one, SizeApproximationFlag.INCLUDE_FILES)[0]);
+      }
+    }
+    return bytes;
   }
 
   /** The counters are this thread's own, and are what tells of the deletes that RocksDB skips. */

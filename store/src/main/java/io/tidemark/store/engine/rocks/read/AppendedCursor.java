@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.read;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
@@ -34,6 +35,13 @@ final class AppendedCursor implements Cursor {
     this.after = after;
     this.through = through;
     this.afterSlice = afterSlice;
+  }
+
+  /** For a caller that wants every row: each slice costs a seek in every segment. */
+  @CanIgnoreReturnValue
+  AppendedCursor inLargestSlices() {
+    sliceBytes = MOST_BYTES;
+    return this;
   }
 
   @Override

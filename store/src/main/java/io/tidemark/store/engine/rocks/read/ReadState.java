@@ -8,6 +8,7 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.Section;
 import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.buffer.Layers;
@@ -221,6 +222,14 @@ public final class ReadState implements RecordSource {
     } finally {
       release();
     }
+  }
+
+  /** See {@link io.tidemark.store.engine.View#storedBytes}. */
+  long storedBytes(Section section) {
+    Column column = Column.ofKey(section.from());
+    return column == Column.RECORD
+        ? segments.storedBytes(snapshot, section)
+        : snapshot.tableBytes(column, List.of(section.range()));
   }
 
   /** Shows the layer that holds a young run, whose rows may be read only during the call. */

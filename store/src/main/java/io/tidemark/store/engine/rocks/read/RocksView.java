@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.read;
 
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
@@ -9,6 +10,7 @@ import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.Section;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.undo.Retention;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One holder's use of a read state, at the read state's own position or an earlier one. */
 public final class RocksView implements View {
+  private static final int ROWS_AT_ONCE = 16_384;
+  private static final int LARGE_ROWS_AT_ONCE = 1024;
+
   private final ReadState state;
   private final TxId position;
   private final Retention retention;
@@ -77,6 +82,26 @@ public final class RocksView implements View {
 
   @Override
   public Cursor scanAppended(ScanRange range, long after, long through) {
+    return appended(range, after, through);
+  }
+
+  @Override
+  public Cursor scanOnce(Section section) {
+    if (section.family() == Family.RECORD) {
+      return appended(section.range(), section.after(), section.through()).inLargestSlices();
+    }
+    int rows = section.family() == Family.LARGE ? LARGE_ROWS_AT_ONCE : ROWS_AT_ONCE;
+    SliceCursor.Source source = isPast ? this::readPast : this::readPresent;
+    return FilteredRows.kept(
+        this, section.from(), new SliceCursor(source, section.range(), rows, rows));
+  }
+
+  @Override
+  public long storedBytes(Section section) {
+    return state.storedBytes(section);
+  }
+
+  private AppendedCursor appended(ScanRange range, long after, long through) {
     long retired = Horizon.read(this::get).retiredThrough().seqno();
     return new AppendedCursor(
         state,

@@ -17,11 +17,18 @@ final class SliceCursor implements Cursor {
 
   private final Source source;
   private final ScanRange range;
-  private int nextRows = FIRST_ROWS;
+  private final int mostRows;
+  private int nextRows;
   private ScanSlice slice;
   private int index = -1;
 
   SliceCursor(Source source, ScanRange range) {
+    this(source, range, FIRST_ROWS, MOST_ROWS);
+  }
+
+  SliceCursor(Source source, ScanRange range, int firstRows, int mostRows) {
+    this.nextRows = firstRows;
+    this.mostRows = mostRows;
     this.source = source;
     this.range = range;
     this.slice = new ScanSlice(range.between(range.start(), range.start()));
@@ -36,7 +43,7 @@ final class SliceCursor implements Cursor {
         return false;
       }
       slice = source.read(rest, nextRows);
-      nextRows = Math.min(nextRows * 4, MOST_ROWS);
+      nextRows = Math.min(nextRows * 4, mostRows);
       index = 0;
     }
     return true;

@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.Section;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
@@ -132,6 +133,15 @@ public final class RecordSegments {
         new SegmentMerge(snapshot, rest, cache, visitor).run(touching(after + 1, through));
       }
     };
+  }
+
+  /** About how much the section's keys take in the segments that it touches. */
+  public long storedBytes(RecordReader stored, Section section) {
+    return stored.tableBytes(
+        Column.RECORD,
+        touching(section.after() + 1, section.through()).stream()
+            .map(one -> ScanRange.forward(one.place(section.from()), one.place(section.to())))
+            .toList());
   }
 
   /** The segments whose spans meet a span of sequence numbers, ends included. */

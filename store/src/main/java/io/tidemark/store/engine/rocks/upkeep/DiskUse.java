@@ -5,6 +5,7 @@ import com.google.common.primitives.Bytes;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.DiskUsage;
+import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -26,9 +27,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Range;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 
 /** Estimates the disk that each table takes, from RocksDB's indexes, and follows the total. */
 public final class DiskUse {
@@ -205,14 +203,7 @@ public final class DiskUse {
   }
 
   private long approximateBytes(Column column, byte[] from, byte[] to) {
-    try (Slice start = new Slice(from);
-        Slice end = new Slice(to)) {
-      List<Range> range = List.of(new Range(start, end));
-      return database.call(
-          db ->
-              db.getApproximateSizes(
-                      database.handle(column), range, SizeApproximationFlag.INCLUDE_FILES)[0]);
-    }
+    return database.live().tableBytes(column, List.of(ScanRange.forward(from, to)));
   }
 
   private long bytesOf(Column column) {

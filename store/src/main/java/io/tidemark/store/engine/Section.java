@@ -1,0 +1,27 @@
+package io.tidemark.store.engine;
+
+import io.tidemark.store.data.Family;
+
+/**
+ * A part of the whole state: the stored keys of one family from {@code from} up to but not
+ * including {@code to}. Of {@link Family#RECORD}, it has only the rows that were appended after the
+ * sequence number {@code after}, up to and with {@code through}.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record Section(byte[] from, byte[] to, long after, long through) {
+  public Family family() {
+    return Family.ofKey(from);
+  }
+
+  public ScanRange range() {
+    return ScanRange.forward(from, to);
+  }
+
+  public Section endingBefore(byte[] key) {
+    return new Section(from, key, after, through);
+  }
+
+  public Section startingAt(byte[] key) {
+    return new Section(key, to, after, through);
+  }
+}
