@@ -13,6 +13,7 @@ import io.tidemark.cli.export.Manifest.TableFile;
 import io.tidemark.cli.user.Text;
 import io.tidemark.ledger.Tables;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -21,11 +22,23 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one table's file, and hashes it on the way. */
+/**
+ * Writes one table's file, and hashes it on the way. Making JSON is most of an export's work, so
+ * all cores do that, each for a batch of consecutive rows.
+ */
 final class TableWriter implements AutoCloseable {
+  private static final int BATCH_ROWS = 2048;
+  private static final int BATCH_BYTES = 512 << 10;
+  private static final int BATCHES_AT_ONCE = 24;
+
   /**
    * One row.
    *
@@ -45,6 +58,9 @@ final class TableWriter implements AutoCloseable {
   private final FileChannel file;
   private final MessageDigest hash = sha256();
   private final OutputStream out;
+  private final Queue<CompletableFuture<byte[]>> encoding = new ArrayDeque<>();
+  private List<Row> batch = new ArrayList<>();
+  private long batchBytes;
   private long rows;
 
   /** Starts at the beginning of the table's file. */
@@ -71,17 +87,19 @@ final class TableWriter implements AutoCloseable {
   }
 
   void add(Row row) throws IOException {
-    Object decoded = Tables.decode(table, row.key(), row.value());
-    String text = decoded == null ? textOf(row.value()) : null;
-    out.write(
-        Json.write(new Line(table, Text.show(row.key()), row.version(), row.value(), text, decoded))
-            .array());
-    out.write('\n');
+    batch.add(row);
+    batchBytes += row.value().length();
     rows++;
+    if (batch.size() == BATCH_ROWS || batchBytes >= BATCH_BYTES) {
+      encodeBatch();
+      writeAllBut(BATCHES_AT_ONCE);
+    }
   }
 
   /** Makes the rows so far durable, and cuts off whatever an earlier run left after them. */
   TableFile save() throws IOException {
+    encodeBatch();
+    writeAllBut(0);
     out.flush();
     file.truncate(file.position()).force(true);
     return new TableFile(table, rows, file.position(), hashSoFar());
@@ -90,6 +108,31 @@ final class TableWriter implements AutoCloseable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private void encodeBatch() {
+    List<Row> full = batch;
+    encoding.add(CompletableFuture.supplyAsync(() -> linesOf(full)));
+    batch = new ArrayList<>();
+    batchBytes = 0;
+  }
+
+  private void writeAllBut(int batches) throws IOException {
+    while (encoding.size() > batches) {
+      out.write(encoding.remove().join());
+    }
+  }
+
+  private byte[] linesOf(List<Row> some) {
+    var lines = new ByteArrayOutputStream();
+    for (Row row : some) {
+      Object decoded = Tables.decode(table, row.key(), row.value());
+      String text = decoded == null ? textOf(row.value()) : null;
+      var line = new Line(table, Text.show(row.key()), row.version(), row.value(), text, decoded);
+      lines.writeBytes(Json.write(line).array());
+      lines.write('\n');
+    }
+    return lines.toByteArray();
   }
 
   private static @Nullable String textOf(Bytes value) {

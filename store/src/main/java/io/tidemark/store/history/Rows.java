@@ -29,6 +29,9 @@ final class Rows implements AutoCloseable {
   /** The engine's estimates go by blocks of a few kilobytes. */
   private static final long LEAST_STORED_BYTES = 16 << 10;
 
+  /** Rows take about four times as much as their compressed files. */
+  private static final long FIRST_STORED_BYTES = PIECE_BYTES / 4;
+
   private final View view;
   private final Deque<Section> uncut;
   private final Deque<Piece> ahead = new ArrayDeque<>();
@@ -50,6 +53,7 @@ final class Rows implements AutoCloseable {
   Rows(View view, Bytes after, boolean withFrozen, long wantedBytes) {
     this.view = view;
     this.wantedBytes = wantedBytes;
+    storedBytesInPiece.put(Family.LARGE, LEAST_STORED_BYTES); // Its table files hold only keys.
     uncut = StateOrder.sectionsAfter(view, after);
     uncut.removeIf(section -> !withFrozen && section.family() == Family.REQUESTS);
   }
@@ -100,7 +104,7 @@ final class Rows implements AutoCloseable {
 
   private Piece cut() {
     Section rest = uncut.getFirst();
-    long storedBytes = storedBytesInPiece.getOrDefault(rest.family(), LEAST_STORED_BYTES);
+    long storedBytes = storedBytesInPiece.getOrDefault(rest.family(), FIRST_STORED_BYTES);
     byte[] key = SplitKeys.find(rest, storedBytes, view::storedBytes);
     uncut.removeFirst();
     if (!rest.startingAt(key).range().isEmpty()) {

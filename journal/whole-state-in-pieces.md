@@ -1,0 +1,41 @@
+# Reading the whole state in pieces
+
+**Decided:** digests and backups cut the state by key into pieces, which several threads read ahead of the one that hashes. An export makes its JSON on all cores. No format or hash changes.
+**Still holds:** yes. Each is about twice as fast, where the aim was three times. Restores and index builds still use one thread.
+
+## The problem
+
+One thread read the whole state, at about 1.5 million rows a second. On 300 million keys `compare` took minutes, and a backup of the design's 400 GB would take over an hour.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A hash that does not depend on order, such as a sum of the rows' hashes | It would scale without limit. But nodes of 0.2.0 must agree with new ones during an upgrade, and a backup's end has the old hash |
+| Eight large ranges, one for each thread | The output is one ordered stream, so seven of the eight would have to be held in memory |
+| Cut at the ends of the engine's files | A file of 64 MB can hold 500 MB of rows, which is too much to hold |
+| **Small pieces, cut by the engine's estimates of size** | Chosen. A search by halves over the keys reads only the files' indexes |
+
+An estimate knows nothing of rows in memory, or of values in files of their own. So each piece teaches the next how many bytes to expect, and one that passes 4 MB stops.
+The caller reads a piece itself if no thread has begun it, so a busy pool cannot stop a backup.
+
+## Figures
+
+One node and the command shared 8 cores of an AMD EPYC virtual machine. The state had 400,000 accounts and 3 million payments: 7.6 million keys, and 1.04 GB as a backup.
+Times are those of the whole command, its start included. The old build ran after the new, on the same folder, and not alternately.
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| `compare`, with the same digest | 5.7, 5.6, 5.3 | 3.1, 2.7, 2.7 |
+| `backup` | 9.5, 8.1, 8.7 | 4.8, 4.4, 4.6 |
+| `export`, 2.7 GB, one run | 16.6 | 8.8 |
+
+We guessed that `compare` lost its time in tiny first pieces, and made those 24 times larger. It then took 3.1, 2.9 and 2.7 s under a profiler, so that was wrong.
+
+## What limits it now
+
+- `compare` asks for 32 MiB at a time, so the pipeline fills and empties for every twenty pieces. The hash alone takes 0.55 s, and the reading 6 s of processor time.
+- `backup` downloads, syncs and checks the file one after another.
+- `export` reads its pages one after another, which takes the node 4.6 s.
+
+What eight reading threads of low priority do to the waits of writes has not been measured.
