@@ -49,14 +49,14 @@ public interface View extends AutoCloseable {
   }
 
   /** All rows of a section, for a caller that reads them to the end and will not be back. */
-  default Cursor scanOnce(Section section) {
+  default Cursor scanOnce(StateSection section) {
     return section.family() == Family.RECORD
         ? scanAppended(section.range(), section.after(), section.through())
         : scan(section.range());
   }
 
   /** About how much of the engine's table files a section takes. It reads only their indexes. */
-  default long storedBytes(Section section) {
+  default long storedBytes(StateSection section) {
     return 0;
   }
 

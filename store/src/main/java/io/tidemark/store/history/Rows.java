@@ -7,7 +7,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.engine.Cursor;
-import io.tidemark.store.engine.Section;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.View;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -33,7 +33,7 @@ final class Rows implements AutoCloseable {
   private static final long FIRST_STORED_BYTES = PIECE_BYTES / 4;
 
   private final View view;
-  private final Deque<Section> uncut;
+  private final Deque<StateSection> uncut;
   private final Deque<Piece> ahead = new ArrayDeque<>();
 
   /** How much of the engine's files makes a piece, as learned from the last one. */
@@ -103,7 +103,7 @@ final class Rows implements AutoCloseable {
   }
 
   private Piece cut() {
-    Section rest = uncut.getFirst();
+    StateSection rest = uncut.getFirst();
     long storedBytes = storedBytesInPiece.getOrDefault(rest.family(), FIRST_STORED_BYTES);
     byte[] key = SplitKeys.find(rest, storedBytes, view::storedBytes);
     uncut.removeFirst();
@@ -118,7 +118,7 @@ final class Rows implements AutoCloseable {
     current = ahead.getFirst().await();
     next = 0;
     wantedBytes -= current.sizeBytes();
-    Section read = ahead.removeFirst().section;
+    StateSection read = ahead.removeFirst().section;
     if (current.sizeBytes() >= MOST_PIECE_BYTES) {
       byte[] unread = current.key(current.count() - 1).successor().array();
       ahead.addFirst(new Piece(read.startingAt(unread)));
@@ -131,11 +131,11 @@ final class Rows implements AutoCloseable {
   }
 
   private final class Piece {
-    private final Section section;
+    private final StateSection section;
     private final FutureTask<EncodedRows> rows = new FutureTask<>(this::read);
     private boolean hasPlace;
 
-    Piece(Section section) {
+    Piece(StateSection section) {
       this.section = section;
     }
 

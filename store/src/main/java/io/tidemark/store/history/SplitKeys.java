@@ -1,6 +1,6 @@
 package io.tidemark.store.history;
 
-import io.tidemark.store.engine.Section;
+import io.tidemark.store.engine.StateSection;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
@@ -16,7 +16,7 @@ final class SplitKeys {
    * A key after the section's start, below which the estimate is about {@code wanted}; or the
    * section's end, if all of it has little more than that.
    */
-  static byte[] find(Section section, long wanted, ToLongFunction<Section> estimate) {
+  static byte[] find(StateSection section, long wanted, ToLongFunction<StateSection> estimate) {
     ToLongFunction<byte[]> below = key -> estimate.applyAsLong(section.endingBefore(key));
     if (below.applyAsLong(section.to()) <= wanted * 3 / 2) {
       return section.to();
@@ -45,7 +45,7 @@ final class SplitKeys {
    * a long prefix with the start, such as a table's name, which halving would find bit by bit.
    */
   private static byte[] nearestPrefixEnd(
-      Section section, long wanted, ToLongFunction<byte[]> below) {
+      StateSection section, long wanted, ToLongFunction<byte[]> below) {
     byte[] nearest = section.to();
     for (int shortest = 1, longest = section.from().length; shortest <= longest; ) {
       int length = (shortest + longest) >>> 1;

@@ -6,7 +6,7 @@ import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Stamp;
-import io.tidemark.store.engine.Section;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.View;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -25,9 +25,9 @@ final class StateOrder {
   private StateOrder() {}
 
   /** The sections with the rows after a stored key, or with all rows if that is empty. */
-  static Deque<Section> sectionsAfter(View view, Bytes last) {
+  static Deque<StateSection> sectionsAfter(View view, Bytes last) {
     byte[] next = last.isEmpty() ? new byte[1] : last.successor().array();
-    Deque<Section> sections = new ArrayDeque<>();
+    Deque<StateSection> sections = new ArrayDeque<>();
     for (Family family : Family.values()) {
       boolean isBegun = family.code() == next[0];
       if (family.code() < (next[0] & 0xFF)) {
@@ -37,7 +37,7 @@ final class StateOrder {
         addStretches(view, isBegun ? last : Bytes.EMPTY, sections);
       } else {
         byte[] from = isBegun ? next : new byte[] {family.code()};
-        sections.add(new Section(from, new byte[] {family.code(), (byte) 0xFF}, 0, 0));
+        sections.add(new StateSection(from, new byte[] {family.code(), (byte) 0xFF}, 0, 0));
       }
     }
     if (sections.isEmpty() || (next.length > 1 && next[1] == (byte) 0xFF)) {
@@ -46,7 +46,7 @@ final class StateOrder {
     return sections;
   }
 
-  private static void addStretches(View view, Bytes last, Deque<Section> sections) {
+  private static void addStretches(View view, Bytes last, Deque<StateSection> sections) {
     if (!last.isEmpty() && !RecordKey.isStamped(last)) {
       throw notAPlace();
     }
@@ -59,7 +59,7 @@ final class StateOrder {
     byte[] from = last.isEmpty() ? start : last.successor().array();
     long after = Math.max(0, (seqno - 1) / STRETCH * STRETCH);
     for (; after < view.position().seqno(); after += STRETCH, from = start) {
-      sections.add(new Section(from, end, after, after + STRETCH));
+      sections.add(new StateSection(from, end, after, after + STRETCH));
     }
   }
 

@@ -15,7 +15,7 @@ import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
-import io.tidemark.store.engine.Section;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import java.nio.file.Path;
@@ -78,7 +78,7 @@ class RowsTest {
 
   @Test
   void piecesHoldEveryRowOnceAndInOrder() {
-    List<Section> pieces = new CopyOnWriteArrayList<>();
+    List<StateSection> pieces = new CopyOnWriteArrayList<>();
     try (View view = watched(engine.view(), pieces::add)) {
       StateDigest digest = StateDigest.of(view);
 
@@ -97,7 +97,7 @@ class RowsTest {
 
   @Test
   void aPieceThatCannotBeReadIsNeverSkipped() {
-    Consumer<Section> failOnce =
+    Consumer<StateSection> failOnce =
         piece -> {
           if (Arrays.equals(piece.from(), new byte[] {Family.LARGE.code()})) {
             throw new IllegalStateException("a bad sector");
@@ -125,7 +125,7 @@ class RowsTest {
     }
     List<Integer> sizes = new ArrayList<>();
 
-    var rest = new Section(new byte[1], new byte[] {0, (byte) 0xFF}, 0, 0);
+    var rest = new StateSection(new byte[1], new byte[] {0, (byte) 0xFF}, 0, 0);
     while (!rest.range().isEmpty()) {
       byte[] cut = SplitKeys.find(rest, 90, part -> keys.subSet(part.from(), part.to()).size());
       sizes.add(keys.subSet(rest.from(), cut).size());
@@ -154,12 +154,12 @@ class RowsTest {
   }
 
   /** The same view, which shows each piece to a watcher before it is read. */
-  private static View watched(View view, Consumer<Section> watcher) {
+  private static View watched(View view, Consumer<StateSection> watcher) {
     return Reflection.newProxy(
         View.class,
         (_, method, arguments) -> {
           if (method.getName().equals("scanOnce")) {
-            watcher.accept((Section) arguments[0]);
+            watcher.accept((StateSection) arguments[0]);
           }
           return method.invoke(view, arguments);
         });

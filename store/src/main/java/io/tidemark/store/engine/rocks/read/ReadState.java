@@ -8,7 +8,7 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.ScanRange;
-import io.tidemark.store.engine.Section;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.buffer.Layers;
@@ -225,7 +225,7 @@ public final class ReadState implements RecordSource {
   }
 
   /** See {@link io.tidemark.store.engine.View#storedBytes}. */
-  long storedBytes(Section section) {
+  long storedBytes(StateSection section) {
     Column column = Column.ofKey(section.from());
     return column == Column.RECORD
         ? segments.storedBytes(snapshot, section)

@@ -10,7 +10,7 @@ import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
-import io.tidemark.store.engine.Section;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.undo.Retention;
@@ -86,7 +86,7 @@ public final class RocksView implements View {
   }
 
   @Override
-  public Cursor scanOnce(Section section) {
+  public Cursor scanOnce(StateSection section) {
     if (section.family() == Family.RECORD) {
       return appended(section.range(), section.after(), section.through()).inLargestSlices();
     }
@@ -97,7 +97,7 @@ public final class RocksView implements View {
   }
 
   @Override
-  public long storedBytes(Section section) {
+  public long storedBytes(StateSection section) {
     return state.storedBytes(section);
   }
 

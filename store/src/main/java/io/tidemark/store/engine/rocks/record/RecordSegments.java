@@ -5,7 +5,7 @@ import com.google.common.primitives.Longs;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.ScanRange;
-import io.tidemark.store.engine.Section;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
@@ -136,7 +136,7 @@ public final class RecordSegments {
   }
 
   /** About how much the section's keys take in the segments that it touches. */
-  public long storedBytes(RecordReader stored, Section section) {
+  public long storedBytes(RecordReader stored, StateSection section) {
     return stored.tableBytes(
         Column.RECORD,
         touching(section.after() + 1, section.through()).stream()

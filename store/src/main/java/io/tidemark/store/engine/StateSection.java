@@ -8,7 +8,7 @@ import io.tidemark.store.data.Family;
  * sequence number {@code after}, up to and with {@code through}.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Section(byte[] from, byte[] to, long after, long through) {
+public record StateSection(byte[] from, byte[] to, long after, long through) {
   public Family family() {
     return Family.ofKey(from);
   }
@@ -17,11 +17,11 @@ public record Section(byte[] from, byte[] to, long after, long through) {
     return ScanRange.forward(from, to);
   }
 
-  public Section endingBefore(byte[] key) {
-    return new Section(from, key, after, through);
+  public StateSection endingBefore(byte[] key) {
+    return new StateSection(from, key, after, through);
   }
 
-  public Section startingAt(byte[] key) {
-    return new Section(key, to, after, through);
+  public StateSection startingAt(byte[] key) {
+    return new StateSection(key, to, after, through);
   }
 }
