@@ -9,7 +9,9 @@ import io.tidemark.replica.start.Readiness;
 import io.tidemark.replica.start.ReadyCheck;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Report;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.store.Store;
+import io.tidemark.store.txn.execute.RerunLimits;
 import java.time.Duration;
 
 /** Puts a replica's health into words and figures. Nothing is decided from them. */
@@ -108,6 +110,10 @@ final class Reporter {
     }
     if (overview.stalled()) {
       return "its disk has stopped taking writes";
+    }
+    if (writes.waitingForKeys() > RerunLimits.MAX_CALLS) {
+      return "%s: %d writes wait for contended keys, which 'tidemark top' names"
+          .formatted(Gate.RERUNS.label(), writes.waitingForKeys());
     }
     Duration doubt = environment.clockDoubt();
     return doubt.isZero()

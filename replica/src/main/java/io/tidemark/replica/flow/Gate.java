@@ -7,6 +7,10 @@ import java.util.Locale;
  * them. Metrics carry the {@link #label}, and {@code status} prints the {@link #cause}.
  */
 public enum Gate {
+  /** This one only refuses, and what it counts are connections. */
+  CONNECTIONS("their identity holds its share of the connections"),
+  /** The time counted is that for which connections were not read. */
+  PACING("their identity is being slowed, for its refusals or its polls"),
   /** The writes wait in their client, so the time counted is that of sessions without credit. */
   SESSION_CREDIT("their identity already has a queue on this node"),
   /** This one only refuses. */
@@ -22,8 +26,10 @@ public enum Gate {
   FLOOD("their identity sends more than commits without delaying others"),
   /** No rule holds the write. It lacks only a thread. */
   EXECUTION("the executors are busy"),
-  /** The leader has the write, and has given it no ID yet. */
-  LEADER("the leader holds them, for room in its window or log, or for contended keys"),
+  /** The leader has the write, has given it no ID, and grants no credit. */
+  LEADER("the leader has no room in its window or log"),
+  /** The leader has the write and has room, so it is running it or waiting to. */
+  RERUNS("the leader must run them itself, as when their keys are contended"),
   /** This one holds replies, and so the retries that would follow them. */
   CONFLICTS("their identity's transactions keep losing conflicts");
 

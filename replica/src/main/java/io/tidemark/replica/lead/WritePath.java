@@ -111,6 +111,11 @@ public final class WritePath {
     return proposedBytes;
   }
 
+  /** How many writes wait on this leader for contended keys. */
+  public int waitingForKeys() {
+    return term == null ? 0 : term.sequencer.waitingForKeys();
+  }
+
   /** A proposal for another term is dropped: only that term's leader knows if it is a repeat. */
   public void receive(String from, Proposal proposal) {
     followRole();

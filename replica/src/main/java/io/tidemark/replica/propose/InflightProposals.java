@@ -1,5 +1,6 @@
 package io.tidemark.replica.propose;
 
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
@@ -373,6 +374,9 @@ final class InflightProposals {
     if (write.awaitedBytes > 0) {
       share.results.received(
           outcome instanceof Outcome.Applied applied ? applied.result().body().length() : 0);
+    }
+    if (outcome instanceof Outcome.Refused(var error) && error.code() == ErrorCode.OVERLOADED) {
+      writeQueue.gates().addRefusal(Gate.RERUNS);
     }
     boolean ranAtLeader = ranAtLeader(write, outcome);
     if (write.procedure != null && write.proposed != null) {

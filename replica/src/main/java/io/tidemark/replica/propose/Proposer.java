@@ -97,7 +97,7 @@ public final class Proposer implements WriteFlow {
   private final LongSupplier clock;
   private final long boot;
   private final Map<Principal, Share> shares = new ConcurrentHashMap<>();
-  private final GateCounts gates = new GateCounts();
+  private final GateCounts gates;
   private final LeaderContact contact;
   private final WriteQueue writeQueue;
   private final InflightProposals inflight;
@@ -155,6 +155,7 @@ public final class Proposer implements WriteFlow {
     outOfTouch = true;
     contact = new LeaderContact(noticed);
     writeQueue = new WriteQueue(host.executors());
+    gates = writeQueue.gates();
     replies = new Replies(contact, writeQueue);
     inflight = new InflightProposals(boot, contact, writeQueue, replies, this::sendLater);
     watchdog =
@@ -395,7 +396,7 @@ public final class Proposer implements WriteFlow {
         nowNanos - sampledNanos,
         held -> {
           writeQueue.forEachLine((oldest, length) -> held.accept(gateBefore(oldest), length));
-          held.accept(Gate.LEADER, inflight.heldByLeader());
+          held.accept(writeQueue.isGrantedCredit() ? Gate.RERUNS : Gate.LEADER, inflight.heldByLeader());
         });
     sampledNanos = nowNanos;
   }

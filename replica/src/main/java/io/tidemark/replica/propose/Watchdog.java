@@ -1,5 +1,6 @@
 package io.tidemark.replica.propose;
 
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.api.TidemarkException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ final class Watchdog {
     blocked = String.join(", ", stuck.stream().distinct().sorted().toList());
     for (Submission call : writeQueue.removeSetAside(each -> stuck.contains(describe(each)))) {
       String message = describe(call) + " is blocked here: its earlier calls have not returned";
+      writeQueue.gates().addRefusal(Gate.EXECUTOR_SHARE);
       replies.fail(call, TidemarkException.unavailable(message));
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.replica.propose;
 
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.LeastDelay;
@@ -45,6 +46,7 @@ final class WriteQueue {
   private static final long ALONE_NANOS = 1_000_000_000;
 
   private final int executors;
+  private final GateCounts gates = new GateCounts();
   private final FairQueue<Share, Submission> queue = new FairQueue<>();
 
   /** For each executor at work, the write that it is running, oldest first. */
@@ -71,6 +73,10 @@ final class WriteQueue {
     this.executors = executors;
   }
 
+  GateCounts gates() {
+    return gates;
+  }
+
   int waiting() {
     return queue.size() + setAside.size();
   }
@@ -81,6 +87,10 @@ final class WriteQueue {
 
   boolean lacksCredit() {
     return chargedBytes >= credit;
+  }
+
+  boolean isGrantedCredit() {
+    return credit > 0;
   }
 
   void setCredit(long bytes) {

@@ -278,6 +278,22 @@ class WritePathTest {
   }
 
   @Test
+  void contendedKeysAreNamedAsTheLimitOnTheLeaderAndOnTheWritersNode() {
+    var s = new Scenario(3);
+    Machine leader = s.leader();
+    Machine follower = follower(s);
+    GateCounts gates = follower.running().service().writeFlow().gates();
+    List<Bank.Move> moves = Stream.generate(s.clients::newMove).limit(2000).toList();
+
+    List<Attempt> crowd = s.clients.write(follower.running(), moves, Write.Wait.FINAL);
+
+    s.await("the leader names them", () -> s.limitedBy(leader).contains("contended keys"));
+    s.await("the follower counts them", () -> gates.held(Gate.RERUNS) > 100);
+    commit(s, crowd);
+    assertThat(s.limitedBy(leader)).isEmpty();
+  }
+
+  @Test
   void theGateThatHoldsABacklogIsNamedAndItsWaitIsCounted() {
     var s = new Scenario(Profile.reference(3).withWindow(new WindowLimits(500, 1 << 30, 1024)), 1);
     Machine follower = follower(s);

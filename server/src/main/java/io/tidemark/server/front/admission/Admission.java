@@ -75,6 +75,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
 
   private IdentityBudget newAccount(Principal principal) {
     return new IdentityBudget(
+        writes.gates(),
         writes.queueOf(principal),
         readers.newLane(),
         auditors.newLane(),

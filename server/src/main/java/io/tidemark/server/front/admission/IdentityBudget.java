@@ -1,11 +1,13 @@
 package io.tidemark.server.front.admission;
 
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.replica.flow.QueuedWrites;
 
 /**
  * One identity's lanes, shares and paces, over all its connections to this node.
  *
+ * @param gates the node's counts of what these shares and paces hold back
  * @param proposed its writes in the proposer
  * @param writeBytes writes from admission until they are final
  * @param readBytes every other request until it is answered
@@ -19,6 +21,7 @@ import io.tidemark.replica.flow.QueuedWrites;
  * @param signatures limits how many of its signed heads are verified
  */
 public record IdentityBudget(
+    GateCounts gates,
     QueuedWrites proposed,
     FairPool.Lane readers,
     FairPool.Lane auditors,

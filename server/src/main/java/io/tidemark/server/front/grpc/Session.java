@@ -1,5 +1,6 @@
 package io.tidemark.server.front.grpc;
 
+import io.tidemark.replica.flow.Gate;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
@@ -54,6 +55,8 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   private long pong;
   private int toldLoad;
 
+  private boolean paused;
+  private long pausedNanos;
   private boolean resting;
   private long restNanos;
   private long unanswered;
@@ -110,6 +113,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     }
     if (restNanos > 0) {
       resting = true;
+      sessions.gates().addWait(Gate.PACING, restNanos);
       var _ = mailbox().postLater(this::endRest, restNanos);
     }
   }
@@ -321,9 +325,19 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     if (backedUp != (closed || unsent > REFUSE_BYTES)) {
       backedUp = !backedUp;
     }
+    if (paused || outbox.bytes() >= PAUSE_BYTES) {
+      countPause();
+    }
     if (!watchingForStall) {
       watchForStall();
     }
+  }
+
+  private void countPause() {
+    long nowNanos = System.nanoTime();
+    sessions.gates().addWait(Gate.UNTAKEN_REPLIES, paused ? nowNanos - pausedNanos : 0);
+    pausedNanos = nowNanos;
+    paused = outbox.bytes() >= PAUSE_BYTES;
   }
 
   private void close() {

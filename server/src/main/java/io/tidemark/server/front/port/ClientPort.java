@@ -1,5 +1,6 @@
 package io.tidemark.server.front.port;
 
+import io.tidemark.replica.flow.GateCounts;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.TlsProvider;
 import com.linecorp.armeria.server.Server;
@@ -34,9 +35,9 @@ public final class ClientPort {
 
   private ClientPort() {}
 
-  public static ServerBuilder builder(Address address, NodeTls tls, EventLoopGroup loops) {
+  public static ServerBuilder builder(Address address, NodeTls tls, EventLoopGroup loops, GateCounts gates) {
     int connections = connections(fileLimit());
-    var handshakes = new Handshakes(tls, new ConnectionShares(connections));
+    var handshakes = new Handshakes(tls, new ConnectionShares(connections), gates);
     return Server.builder()
         .https(address.resolve())
         .tlsProvider(

@@ -1,5 +1,7 @@
 package io.tidemark.server.front.port;
 
+import io.tidemark.replica.flow.GateCounts;
+import io.tidemark.replica.flow.Gate;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -17,8 +19,10 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class Handshakes extends ChannelInboundHandlerAdapter {
   private final NodeTls tls;
   private final ConnectionShares shares;
+  private final GateCounts gates;
 
-  Handshakes(NodeTls tls, ConnectionShares shares) {
+  Handshakes(NodeTls tls, ConnectionShares shares, GateCounts gates) {
+    this.gates = gates;
     this.tls = tls;
     this.shares = shares;
   }
@@ -52,6 +56,7 @@ final class Handshakes extends ChannelInboundHandlerAdapter {
       return true; // Each of its requests is told why it is refused.
     }
     if (!shares.tryTake(identity)) {
+      gates.addRefusal(Gate.CONNECTIONS);
       return false;
     }
     context.channel().closeFuture().addListener(_ -> shares.release(identity));

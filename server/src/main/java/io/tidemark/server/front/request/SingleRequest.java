@@ -1,5 +1,6 @@
 package io.tidemark.server.front.request;
 
+import io.tidemark.replica.flow.Gate;
 import com.google.common.base.Preconditions;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -121,6 +122,9 @@ public final class SingleRequest extends ReplyChannel {
   @Override
   public void slowDown(long nanos) {
     delayNanos = nanos;
+    if (nanos > 0) {
+      caller().account().gates().addWait(Gate.PACING, nanos);
+    }
   }
 
   @Override

@@ -58,6 +58,7 @@ public final class Reservations<T> {
   private final List<Rerun<T>> returned = new ArrayList<>();
 
   private long nowNanos;
+  private int waiting;
   private long waitingBytes;
   private long nextNumber;
 
@@ -70,6 +71,11 @@ public final class Reservations<T> {
 
   public boolean isEmpty() {
     return out.isEmpty() && woken.isEmpty() && lines.isEmpty();
+  }
+
+  /** How many transactions are deferred or parked. */
+  public int waiting() {
+    return waiting;
   }
 
   /** Whether the run would write a key that is reserved under an older ticket than this. */
@@ -156,7 +162,7 @@ public final class Reservations<T> {
   /** The next parked transaction whose wait is over. */
   public Prepared<T> nextWoken() {
     Prepared<T> next = woken.remove();
-    waitingBytes -= next.attempt.chargedBytes;
+    discharge(next.attempt);
     return next;
   }
 
@@ -172,7 +178,7 @@ public final class Reservations<T> {
     }
     List<Rerun<T>> reruns = new ArrayList<>();
     for (Reservation<T> reservation : lines.nextRound(out, pace.turnNanos())) {
-      reservation.calls.forEach(call -> waitingBytes -= call.chargedBytes);
+      reservation.calls.forEach(this::discharge);
       reservation.sentSeqno = store.head().seqno();
       reservation.sentNanos = nowNanos;
       lengthenIfSlow(reservation);
@@ -188,11 +194,12 @@ public final class Reservations<T> {
     while (!out.isEmpty()) {
       wakeAfter(out.removeFirst());
     }
-    List<Attempt<T>> waiting = lines.clear();
+    List<Attempt<T>> attempts = lines.clear();
+    attempts.forEach(this::discharge);
     while (hasWoken()) {
-      waiting.add(nextWoken().attempt);
+      attempts.add(nextWoken().attempt);
     }
-    return waiting;
+    return attempts;
   }
 
   /** A client's call that only reads gets none: as a query it would need no reservation. */
@@ -238,6 +245,12 @@ public final class Reservations<T> {
   private void charge(Attempt<T> attempt, long bytes) {
     attempt.chargedBytes = BYTES_PER_WAITER + bytes;
     waitingBytes += attempt.chargedBytes;
+    waiting++;
+  }
+
+  private void discharge(Attempt<T> attempt) {
+    waitingBytes -= attempt.chargedBytes;
+    waiting--;
   }
 
   private static Set<Span> tablesRead(Prepared<?> prepared, FlatRun run) {

@@ -291,6 +291,11 @@ public final class Sequencer<T> {
     return lostRaces;
   }
 
+  /** How many transactions wait for keys that others have changed or reserved. */
+  public int waitingForKeys() {
+    return reservations.waiting();
+  }
+
   /** Ends the term: drops the open batch, and refuses all that waits or is submitted later. */
   public void close() {
     if (closed) {

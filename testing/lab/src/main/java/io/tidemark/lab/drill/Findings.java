@@ -26,14 +26,14 @@ final class Findings {
   /** The rate, and each gap in commits with the time until its backlog was gone. */
   static void describeLoad(Tally tally, long fromNanos, long toNanos, ObjectNode figures) {
     Timeline timeline = tally.timeline();
-    double inTimePercent = tally.phases().getLast().waits().percentAtMost(Duration.ofSeconds(5));
+    double inTime = Figures.doneInFiveSeconds(tally.phases().getLast());
     figures
         .put("seconds", Figures.rounded((toNanos - fromNanos) / 1e9))
         .put("committed_per_s", Math.round(timeline.commitsPerSecond(fromNanos, toNanos)))
         .put("commit_gap_ms", timeline.longestGap(fromNanos, toNanos).millis())
         .put("wait_max_ms", timeline.longestWaitMillis(fromNanos, toNanos))
-        .put("done_within_5s_percent", Figures.rounded(inTimePercent))
-        .put("done_in_5s_share", Math.floor(inTimePercent * 100) / 10_000)
+        .put("done_within_5s_percent", Figures.rounded(100 * inTime))
+        .put("done_in_5s_share", inTime)
         .put("recovery_s", 0.0);
     ArrayNode gaps = figures.putArray("gaps");
     Optional<Double> slowest = Optional.of(0.0);

@@ -11,6 +11,7 @@ import io.tidemark.lab.load.measure.Tally.Count;
 import io.tidemark.lab.load.measure.Timeline;
 import io.tidemark.lab.load.measure.Waits;
 import io.tidemark.lab.load.traffic.Population;
+import java.time.Duration;
 import java.util.Locale;
 
 /** Takes the figures that all scenarios have in common from a tally, as JSON fields. */
@@ -39,6 +40,7 @@ public final class Figures {
         .put("wait_p50_ms", phase.waits().millisAt(50))
         .put("wait_p99_ms", phase.waits().millisAt(99))
         .put("wait_max_ms", phase.waits().millisAt(100))
+        .put("done_in_5s_share", doneInFiveSeconds(phase))
         .put("excess_p50_ms", phase.excess().millisAt(50))
         .put("excess_p99_ms", phase.excess().millisAt(99))
         .put("excess_p999_ms", phase.excess().millisAt(99.9))
@@ -56,6 +58,11 @@ public final class Figures {
           tally.timeline().secondsUntilCalm(gap.startNanos()).map(Figures::rounded).orElse(null));
     }
     return figures;
+  }
+
+  /** The share of the phase's writes that waited for at most 5 s, rounded down. */
+  public static double doneInFiveSeconds(PhaseTally phase) {
+    return Math.floor(phase.waits().percentAtMost(Duration.ofSeconds(5)) * 100) / 10_000;
   }
 
   /** Whether the rate of these figures was held. A backlog shows as excess. */
