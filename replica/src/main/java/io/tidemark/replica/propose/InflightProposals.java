@@ -7,7 +7,6 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.pace.RoundTrip;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.LeastDelay;
-import io.tidemark.replica.flow.LossRates;
 import io.tidemark.replica.lead.LargeAnswers;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.lead.Slot;
@@ -67,14 +66,6 @@ final class InflightProposals {
   private static final TidemarkException UNANSWERED =
       TidemarkException.unavailable("the leader did not answer");
 
-  /**
-   * Sends the calls of a procedure that mostly loses straight to the leader. That spares a follower
-   * half of its runs' time, but is off because it costs the leader 1.6 runs a call in place of 1.1.
-   * Turn it on if followers are the limit (journal/far-contention.md).
-   */
-  private static final boolean STRAIGHT = Boolean.getBoolean("tidemark.straight");
-
-  private final LossRates lossRates = new LossRates();
   private final long boot;
   private final LeaderContact contact;
   private final WriteQueue writeQueue;
@@ -203,7 +194,6 @@ final class InflightProposals {
       return Execution.Mode.LEADING;
     }
     boolean inVain = write.staleRuns >= MOST_STALE_RUNS || contact.nowNanos() < unrunUntilNanos;
-    inVain |= STRAIGHT && write.procedure != null && lossRates.skipsRun(write.procedure);
     return inVain ? Execution.Mode.UNRUN : Execution.Mode.EARLY;
   }
 
@@ -378,11 +368,7 @@ final class InflightProposals {
     if (outcome instanceof Outcome.Refused(var error) && error.code() == ErrorCode.OVERLOADED) {
       writeQueue.gates().addRefusal(Gate.RERUNS);
     }
-    boolean ranAtLeader = ranAtLeader(write, outcome);
-    if (write.procedure != null && write.proposed != null) {
-      lossRates.note(write.procedure, ranAtLeader);
-    }
-    if (ranAtLeader) {
+    if (ranAtLeader(write, outcome)) {
       long heldNanos = contact.nowNanos() - offer.receivedNanos;
       share.raceWindow.onRunByLeader(
           write.unansweredAmong,
