@@ -53,6 +53,12 @@ final class Banks implements Target, AutoCloseable {
   private final List<List<TidemarkClient>> byBank = new ArrayList<>();
   private final Map<String, List<TidemarkClient>> operators = new HashMap<>();
   private final List<TidemarkClient> all = new ArrayList<>();
+
+  /** If files are short, only each bank's first client does. The others keep to their region. */
+  private final boolean allReachEveryNode;
+
+  private int regionalClients;
+  private int regionalConnections;
   private volatile boolean closed;
 
   /** Starts connecting. {@code clientsInAll} is for all drivers together. */
@@ -71,6 +77,7 @@ final class Banks implements Target, AutoCloseable {
     transport =
         new Transport(Math.clamp(Runtime.getRuntime().availableProcessors() * 5L / 8, 1, 6));
     int[] counts = population.apportion(clientsInAll, 1);
+    allReachEveryNode = clients.haveFilesForAllNodes(mine.stream().mapToInt(bank -> counts[bank]).sum());
     for (int bank : population.allBanks()) {
       var member = new Principal(Population.name(bank), Role.MEMBER);
       byBank.add(
@@ -86,8 +93,15 @@ final class Banks implements Target, AutoCloseable {
     if (count == 0) {
       return List.of();
     }
-    var builder = clients.in(region, who).transport(transport);
-    List<TidemarkClient> opened = Stream.generate(builder::build).limit(count).toList();
+    var first = clients.in(region, who).transport(transport);
+    var further = allReachEveryNode ? first : clients.within(region, who).transport(transport);
+    List<TidemarkClient> opened =
+        Stream.concat(Stream.of(first.build()), Stream.generate(further::build).limit(count - 1))
+            .toList();
+    if (!allReachEveryNode) {
+      regionalClients += count - 1;
+      regionalConnections += (count - 1) * clients.nodesFor(region).size();
+    }
     all.addAll(opened);
     return opened;
   }
@@ -98,6 +112,11 @@ final class Banks implements Target, AutoCloseable {
 
   int clients() {
     return all.size();
+  }
+
+  /** How many connections the banks will hold, if so many nodes are up. */
+  int connectionsWanted(int nodes) {
+    return (all.size() - regionalClients) * nodes + regionalConnections;
   }
 
   int connections() {

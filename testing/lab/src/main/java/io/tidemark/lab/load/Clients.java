@@ -1,5 +1,7 @@
 package io.tidemark.lab.load;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Principal;
 import io.tidemark.client.ClientBuilder;
@@ -36,12 +38,39 @@ public final class Clients {
    * real, it follows changes of the members as a bank's client does.
    */
   public ClientBuilder in(String region, Principal principal) {
-    if (cluster.nodes().stream().anyMatch(node -> !node.urls().isEmpty())) {
+    if (hasEmulatedLinks()) {
       return of(credential(principal), region, cluster.nodes());
     }
     ClientBuilder builder = of(credential(principal), region, List.of());
     cluster.nodes().forEach(node -> builder.seed(node.url().toString()));
     return builder;
+  }
+
+  /** A client that reaches only the nodes of its own region, or all if that has none. */
+  ClientBuilder within(String region, Principal principal) {
+    return of(credential(principal), region, nodesFor(region));
+  }
+
+  /** The nodes that a client from {@link #within} reaches. */
+  List<Inventory.Node> nodesFor(String region) {
+    List<Inventory.Node> own = cluster.namesIn(region).stream().map(cluster::node).toList();
+    return own.isEmpty() ? cluster.nodes() : own;
+  }
+
+  /**
+   * Whether this process may open enough files for so many clients to reach every node. A
+   * connection across an emulated link takes three here, and once they have run out, not even the
+   * nodes can connect to each other.
+   */
+  boolean haveFilesForAllNodes(int clients) {
+    long perClient = (hasEmulatedLinks() ? 3L : 1L) * cluster.nodes().size();
+    return !(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix)
+        || clients * perClient
+            < unix.getMaxFileDescriptorCount() - unix.getOpenFileDescriptorCount();
+  }
+
+  private boolean hasEmulatedLinks() {
+    return cluster.nodes().stream().anyMatch(node -> !node.urls().isEmpty());
   }
 
   /** A client in a region, which talks to one node only. */

@@ -144,7 +144,7 @@ public final class Load implements AutoCloseable {
   public Held connectBanks() {
     if (banks == null) {
       banks = new Banks(clients, shared, myBanks, clientsInAll, watch, callerTime);
-      int wanted = banks.clients() * statuses().size();
+      int wanted = banks.connectionsWanted(statuses().size());
       int stalls = 0;
       for (int held = 0; held < wanted && stalls < 100; ) {
         Await.sleep(Duration.ofMillis(100));
