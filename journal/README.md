@@ -42,6 +42,7 @@ independent testers are given.
 | [The retry storm](retry-storm.md) | Losers wait in a line for each key, and a round looks only at the fronts of the lines |
 | [A storm and its neighbours](crowded-leader.md) | The leader says how busy it is, and identities whose writes it must run wait at their own nodes |
 | [Contention over long links](far-contention.md) | A race window is corrected once in a round trip, and a long rerun has its keys read ahead |
+| [Contention on real nodes](contention-on-real-nodes.md) | Rows of reruns stay long on a full machine, and a pulse may pass the race window |
 | [Rewrites and varied traffic](rewrites.md) | A rewritten value is shipped once; spare executors start only while runs sleep |
 | [Calls that kill](calls-that-kill.md) | A node names a greedy call to its peers before it can die of it, and an application cannot exit |
 | [Ordered access](ordered-access.md) | Index entries sort by index key, tuples are printable, and the window sorts again after a drain |

@@ -1,6 +1,90 @@
 # Contention on real nodes
 
-## The question for separate machines
+**Decided:** rows of reruns are sized by what reruns take, and grow when threads wake late. A pulse may pass the race window, which now goes by the leader's load over time. A contended call always runs on its follower first.
+**Still holds:** yes.
+**Superseded by:** nothing.
 
-Seven nodes and their driver fill 32 cores at under 30,000 contended writes a second, and the link emulator never shrinks a TCP window.
-Does the rate of 40,000 hold under real loss, and does a backlog drain after each grey fault, when every node has cores of its own?
+## The problem
+
+[The collapse over long links](far-contention.md) had been cured only in a model. On real nodes, `bench contended --seed 12` at 16,000 a second still had an excess p99 of 1,085 ms.
+That seed has pulses of twice the rate, in which seven nodes and their driver fill 20 cores. All runs on this page are single runs, and none found a violation.
+
+## Three causes
+
+**1. A full machine made the rows short.** A rerun took 62 µs of processor time a call, and 302 µs by the clock. Every rule went by the clock:
+
+- A row took only as many calls as their *first* runs, on busy followers, added up to 4 ms.
+- A call whose first run had lost its processor for 5 ms counted as slow. It ran alone, with the busy keys reserved, and so cost a whole round.
+- A row ended after 2 ms, and then paid a few milliseconds for the way to the sequencer and back.
+
+So the one thread that limits contended calls did least when it was needed most. `RerunPace` now expects a quick procedure's call to take what its reruns take on average,
+and makes a turn eight times as long as the hand-off, from 2 to 12 ms. The helpers that read ahead also fetch the request's row and the rows in the window.
+
+**2. The race window fought pulses.** It keeps the line at the leader at 30 ms. In a pulse the rest then waited in their banks' queues, with the transfers behind them, and unevenly:
+the worst bank's p99 was 1,974 ms. At the leader, waiting costs nothing and transfers pass. So a write that met no queue now earns one start beyond the window. The savings fade in 2 s, and a storm, whose queue stands, earns none.
+
+**3. The window had a second stable state,** which the model found by accident. Each answer set the window, so the last answer of a clump decided, and that one always finds the leader crowded.
+At a round trip of 130 ms, and with starts paced, the window shrank in each round trip while the leader was 75% idle. The load and the line are now averaged over time, across half a round trip.
+
+| Seven nodes on 20 cores, seed 12, 16,000 a second, 700 connections | Excess p50; p99, ms | Worst bank's p99 | Writes held by the race window; at the leader | A rerun by the clock, µs |
+| --- | --- | --- | --- | --- |
+| Before | 73; 1,085 | 1,974 | 570; 494 | 302 |
+| With 1 and 2 | 23; 190 | 354 | 4; 63 | 52 |
+
+Those two were not timed apart on real nodes, and the first run's disk was slower. The model separates the rules of the window. Its leader falls 100 ms behind in each pulse, and would need 2.7 s to drain a stall of 5 s if it never paused.
+
+| Each row adds one rule | Longest excess in a pulse, ms, at round trips of 2, 80 and 130 ms | Drain, s |
+| --- | --- | --- |
+| Before | 239; 193; 626 | 3.5; 3.9; 5.0 |
+| Saved starts | 129; 113; 664 | 3.5; 3.9; 5.5 |
+| The limits on floods and on the link double while nothing queues | 131; 113; 244 | 3.5; 3.8; 6.4 |
+| Averages over time | 138; 113; 113 | 3.5; 4.0; 4.3 |
+
+A window also grows by at most 1,500 in a round trip, which took a tenth off the longest line. Behind a line, its floor now gives a far bank no higher rate than a near one. That last rule is from reasoning.
+
+**Failed tries.** Pacing a far bank's starts across the round trip halved the longest line, but drained more slowly, and at worst in 9 s. Averaging over an eighth of a round trip drained in up to 6.3 s, and over a whole one in 4.5.
+Beginning the cuts at 50% busy in place of 65% gained nothing.
+
+## Where a contended call runs
+
+Sending a mostly losing procedure's calls straight to the leader cost it 1.6 runs a call in every run, against 1.0 to 1.1. A follower's stale run tells the leader which keys to reserve.
+The switch is removed, and commit `a1552af7` has it.
+
+## On separate machines
+
+Seven nodes and their driver fill one machine, and the link emulator never shrinks a TCP window. The question was whether 40,000 a second hold under real loss, and whether a backlog drains after each grey fault.
+Seven nodes and three drivers each had a virtual machine of 8 cores, with round trips of 80, 90 and 130 ms, 0.02% loss, an MTU of 8,500, 200,000 accounts and 2,000 connections.
+
+| Seed | Shape | Measured, s | Excess p50; p99, ms | Done within 5 s |
+| --- | --- | --- | --- | --- |
+| 13 | Zipf 0.8, pulses of 1.7 | 20 | 18; 165 | All |
+| 7 | Zipf 1.09, pulses of 1.55 | 15 | 18; 97 | All |
+| 9 | With a slow, a full and an emptied follower, a follower on a narrow link, a stepped clock, 2% loss, a deaf follower and a half-broken mesh | 195 | 18; 1,398 | 99.95% |
+| 6 | With a leader on 115 Mbit/s, and a leader's disk at 10 operations a second | 56 | 36; 7,705 | 95.0% |
+
+Each fault lasted 5.4 s. Over the two runs with faults, 98.8% were done within 5 s. The narrow link is the worst by far: the leader noticed after 2 s, and then needed 3 s to drain its backlog before it could hand over.
+The cluster then committed about 63,000 a second. Eastern banks were back to normal about 8 s after the fault, and western ones, with the largest bank, within 13 s.
+In a drain most windows are at their floor, which gives every bank the same rate, so the largest is the last to finish.
+
+**The roofline.** At 40,000 a second, 13,000 calls a second lost a race. The rows took a quarter of one core, or 20 µs a call, and the sequencer's part another 11 µs. The two take turns, so they allow about 32,000 such calls a second.
+The leader's core thread was 60% busy, and is the nearer limit.
+
+## The benchmark ran out of files
+
+Half of all seeds draw over 1,000 clients. Each holds seven connections, and one across an emulated link takes three files in the driver, so a limit of 20,000 was too low. Such runs hung before their load began. One with 1,034 clients fell to 8 commits a second, probably for the same reason.
+They had been taken for connections that were slow to open. Where files are short, a bank's further clients now connect only within their region. The number that write is unchanged.
+
+## Storms and floods
+
+Three nodes on 10 cores, beside 8,000 ordinary writes a second, for 10 s each. The differences in the waits are within the noise of single runs.
+
+| | Release 0.2.0 | Now |
+| --- | --- | --- |
+| `hot-keys`, 45,000 calls in flight: their commits a second; other keys' wait p99, ms | 22,800; 143 | 26,100; 169 |
+| `overload`, offered 150,000: commits a second; others' wait p99, ms | 61,000; 155 | 71,700; 159 |
+
+## Not built
+
+- **A filter for absent large keys.** RocksDB's look-ups are about a fifth of a row. But filling such a filter after a start would read every large value, since the Java binding cannot scan keys alone.
+- **A row that starts before the last has been sequenced.** A parked writer that got its turn in between would spoil the whole row.
+- **Windows in proportion to each bank's usual rate during a drain.** The largest bank would finish sooner, and the others later.

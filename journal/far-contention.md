@@ -1,8 +1,8 @@
 # Contention over long links
 
 **Decided:** a race window is corrected once in a round trip, from what the identity had unanswered. A contended call still runs on its follower first. A long rerun has its quiet keys read ahead.
-**Still holds:** yes. The collapse is cured in the model, but 30,000 a second at an excess p99 of 300 ms on one machine has not been shown.
-**Superseded by:** nothing.
+**Still holds:** yes.
+**Superseded by:** [contention on real nodes](contention-on-real-nodes.md), for the length of rows, for pulses, and for the switch that sent calls straight to the leader.
 
 ## The problem
 

@@ -24,7 +24,20 @@ Three pairs became one gate each, and their bugs' tests kept their assertions.
 of it, and three tests failed. Taking them from the common room was no better: 180 banks would have shared 512 calls.
 
 **Not done.** That leaves 31 rules, where 20 were wanted. Most of the rest guard different resources on different machines, and one name for several would only hide them again.
-The leader's seven show as one gate, `leader`. The shares of connections and buffers, the pacing of refusals and the client's own four rules have no gate.
+A second attempt found no further pair that one rule could replace. The race window seemed able to stand in for the bound on awaited results, but
+[that bug's test](bugs/large-results-drop-forwarded-writes.md) has a bank whose writes are mostly payments, which the window exempts.
+
+So the 31 rules are reported as 17 gates, one for each thing that an operator would look at. Most gates have one rule. These have several:
+
+| Gate | Its rules |
+| --- | --- |
+| `behind` | Runs wait at 40,000 versions, and new writes are refused at 100,000 |
+| `untaken_replies` | A session's pause; an identity's share of the buffers, and the hold on its writes past that share |
+| `executor_share` | The share; the refusal of calls behind a blocked procedure |
+| `leader` | Its disk is behind, its commits are, or its window is full. Replication's bounds show through the last two |
+| `reruns` | Reservations, the ration of long holds, and the bound on a procedure's lapsed reruns. Large answers that wait for the link count here too |
+
+A write that has queued for 8 s is refused by the gate that holds it. The quarantine of calls that kill a node has no gate, and nor have the client's limit on calls in flight, its detours and its retries.
 
 ## Answers
 

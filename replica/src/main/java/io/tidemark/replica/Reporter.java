@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.Overview;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.host.Environment;
 import io.tidemark.replica.host.RepairObstacle;
 import io.tidemark.replica.lead.WritePath;
@@ -9,7 +10,6 @@ import io.tidemark.replica.start.Readiness;
 import io.tidemark.replica.start.ReadyCheck;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Report;
-import io.tidemark.replica.flow.Gate;
 import io.tidemark.store.Store;
 import io.tidemark.store.txn.execute.RerunLimits;
 import java.time.Duration;

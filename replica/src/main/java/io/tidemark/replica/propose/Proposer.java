@@ -396,7 +396,8 @@ public final class Proposer implements WriteFlow {
         nowNanos - sampledNanos,
         held -> {
           writeQueue.forEachLine((oldest, length) -> held.accept(gateBefore(oldest), length));
-          held.accept(writeQueue.isGrantedCredit() ? Gate.RERUNS : Gate.LEADER, inflight.heldByLeader());
+          held.accept(
+              writeQueue.isGrantedCredit() ? Gate.RERUNS : Gate.LEADER, inflight.heldByLeader());
         });
     sampledNanos = nowNanos;
   }

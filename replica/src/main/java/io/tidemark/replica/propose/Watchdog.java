@@ -1,7 +1,7 @@
 package io.tidemark.replica.propose;
 
-import io.tidemark.replica.flow.Gate;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.flow.Gate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

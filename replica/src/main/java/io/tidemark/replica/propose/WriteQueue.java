@@ -1,8 +1,8 @@
 package io.tidemark.replica.propose;
 
-import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.replica.flow.Gate;
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.LeastDelay;
 import java.util.ArrayList;
 import java.util.List;

@@ -120,7 +120,8 @@ public final class Front implements AutoCloseable {
     var pooled =
         new PooledWrites(replica::replicaStatus, new FileDisk(parts.config().get().data()), saver);
     var interceptor = new CallInterceptor(parts.tls(), admission, operations::check, pooled);
-    ServerBuilder server = ClientPort.builder(listen.client(), parts.tls(), loops, replica.writeFlow().gates());
+    ServerBuilder server =
+        ClientPort.builder(listen.client(), parts.tls(), loops, replica.writeFlow().gates());
     new GrpcApi(operations, sessions).addTo(server, interceptor);
     new HttpApi(operations, replica).addTo(server, interceptor);
     clientPort = server.build();

@@ -1,7 +1,7 @@
 package io.tidemark.server.front.admission;
 
-import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.consensus.pace.Pacer;
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.QueuedWrites;
 
 /**

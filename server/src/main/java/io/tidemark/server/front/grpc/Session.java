@@ -1,6 +1,5 @@
 package io.tidemark.server.front.grpc;
 
-import io.tidemark.replica.flow.Gate;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
@@ -9,6 +8,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.server.front.heads.SessionHeads;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.CallContext;

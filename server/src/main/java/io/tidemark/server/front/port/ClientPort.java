@@ -1,6 +1,5 @@
 package io.tidemark.server.front.port;
 
-import io.tidemark.replica.flow.GateCounts;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.TlsProvider;
 import com.linecorp.armeria.server.Server;
@@ -10,6 +9,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.ClientAuth;
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.NodeTls;
@@ -35,7 +35,8 @@ public final class ClientPort {
 
   private ClientPort() {}
 
-  public static ServerBuilder builder(Address address, NodeTls tls, EventLoopGroup loops, GateCounts gates) {
+  public static ServerBuilder builder(
+      Address address, NodeTls tls, EventLoopGroup loops, GateCounts gates) {
     int connections = connections(fileLimit());
     var handshakes = new Handshakes(tls, new ConnectionShares(connections), gates);
     return Server.builder()

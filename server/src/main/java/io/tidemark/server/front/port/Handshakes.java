@@ -1,7 +1,5 @@
 package io.tidemark.server.front.port;
 
-import io.tidemark.replica.flow.GateCounts;
-import io.tidemark.replica.flow.Gate;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,6 +9,8 @@ import io.netty.handler.logging.LoggingHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tidemark.api.Principal;
+import io.tidemark.replica.flow.Gate;
+import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.server.identity.NodeTls;
 import javax.net.ssl.SSLPeerUnverifiedException;
 

@@ -1,11 +1,11 @@
 package io.tidemark.server.front.request;
 
-import io.tidemark.replica.flow.Gate;
 import com.google.common.base.Preconditions;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.answer.PendingWrites;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;

@@ -9,7 +9,6 @@ import io.tidemark.lab.history.check.Violation;
 import io.tidemark.lab.load.measure.Tally;
 import io.tidemark.lab.load.measure.Timeline;
 import io.tidemark.lab.load.report.Figures;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -77,7 +77,8 @@ final class Banks implements Target, AutoCloseable {
     transport =
         new Transport(Math.clamp(Runtime.getRuntime().availableProcessors() * 5L / 8, 1, 6));
     int[] counts = population.apportion(clientsInAll, 1);
-    allReachEveryNode = clients.haveFilesForAllNodes(mine.stream().mapToInt(bank -> counts[bank]).sum());
+    allReachEveryNode =
+        clients.haveFilesForAllNodes(mine.stream().mapToInt(bank -> counts[bank]).sum());
     for (int bank : population.allBanks()) {
       var member = new Principal(Population.name(bank), Role.MEMBER);
       byBank.add(

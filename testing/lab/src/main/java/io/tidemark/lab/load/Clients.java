@@ -1,7 +1,6 @@
 package io.tidemark.lab.load;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Principal;
 import io.tidemark.client.ClientBuilder;
@@ -10,6 +9,7 @@ import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
