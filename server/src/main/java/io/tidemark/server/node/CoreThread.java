@@ -144,6 +144,7 @@ final class CoreThread implements Core, AutoCloseable {
     preludes.forEach(Runnable::run);
     long sleepNanos = replica.join().step();
     listeners.forEach(Runnable::run);
+    loop.setLeading(replica.join().replicaStatus().leading());
     idle = sleepNanos > IDLE_NANOS;
     return tasksAreLeft || (idle && nudged) ? 0 : sleepNanos;
   }

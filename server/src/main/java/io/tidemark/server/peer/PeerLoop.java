@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
  * The {@code core} thread. Each turn reads the sockets of the write path and then does the {@link
  * Duty}, which steps the replica. A message is so read, acted on and answered with one wake-up.
  *
- * <p>When that nearly fills the thread, the duty moves to {@code core-relief}, which costs wake-ups
+ * <p>When that takes most of the thread, the duty moves to {@code core-relief}, which costs wake-ups
  * and raises the highest rate. So nothing that a socket's handler calls may touch the duty's state.
  *
  * <p>It serves the sockets from the start, since nodes compare clocks before consensus begins.
@@ -40,10 +40,10 @@ public final class PeerLoop {
   private static final long SENDING_NANOS = 2_000_000;
 
   /** Above this part of one processor, the sockets and the duty have a thread each. */
-  private static final int BUSY_PERCENT = 85;
+  private static final int BUSY_PERCENT = 50;
 
-  /** They stay apart while together they use more than this. The hand-offs add about a fifth. */
-  private static final int STILL_BUSY_PERCENT = 98;
+  /** A leader has four times the messages to hand across, and so waits for longer. */
+  private static final int BUSY_LEADER_PERCENT = 85;
 
   private final Thread thread;
   private final Thread relief;
@@ -53,6 +53,7 @@ public final class PeerLoop {
   private volatile Duty duty = Duty.NONE;
   private volatile boolean woken;
   private volatile boolean relieved;
+  private volatile boolean leading;
 
   PeerLoop(IoHandlerFactory transport) {
     this(transport, threads -> new ThreadLoad(threads)::exceeds);
@@ -83,6 +84,10 @@ public final class PeerLoop {
     }
   }
 
+  public void setLeading(boolean leads) {
+    leading = leads;
+  }
+
   /** Has another turn begin at once. It makes a system call only if the thread sleeps. */
   public void wake() {
     woken = true;
@@ -111,13 +116,19 @@ public final class PeerLoop {
     Scheduler.takeShortTurns();
     Scheduler.wakeOnTime();
     while (!sockets.isTerminated()) {
-      if (loadExceeds.test(relieved ? STILL_BUSY_PERCENT : BUSY_PERCENT) != relieved) {
+      if (loadExceeds.test(busyPercent()) != relieved) {
         setRelieved(!relieved);
       }
       long pauseNanos = relieved ? Duty.NONE.turn() : takeTurn();
       sockets.run(pauseNanos > 0 ? pauseNanos : NO_WAIT, SENDING_NANOS);
     }
     LockSupport.unpark(relief);
+  }
+
+  /** Two threads take about a sixth more than one, which must not keep them apart. */
+  private int busyPercent() {
+    int alone = leading ? BUSY_LEADER_PERCENT : BUSY_PERCENT;
+    return relieved ? alone + alone / 6 : alone;
   }
 
   /** Whoever gets the duty begins with a turn, which serves any wake-up that went to the other. */
