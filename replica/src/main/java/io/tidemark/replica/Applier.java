@@ -21,7 +21,9 @@ final class Applier {
   /** Stands in a log read where a follower's name would. No member can have this name. */
   static final String READER = "(window)";
 
-  /** A fraction of a millisecond's work, as acknowledgements and relayed entries wait for a step. */
+  /**
+   * A fraction of a millisecond's work, as acknowledgements and relayed entries wait for a step.
+   */
   private static final int STEP_BYTES = 64 << 10;
 
   private static final int READ_BYTES = 8 << 20;

@@ -25,7 +25,16 @@ final class Cadence {
   private static final long SPLIT_UNTIL_NANOS = 1_900_000;
 
   /** A split sends every byte three times, which above this rate the leader cannot spare. */
-  private static final long SPLIT_BELOW_BYTES_PER_MICROSECOND = 64;
+  private static final long SPLIT_BELOW_BYTES_PER_MICROSECOND = 128;
+
+  /** Entries of this size are further apart only because the leader is busy. */
+  private static final long LARGE_ENTRY_BYTES = 64 << 10;
+
+  /**
+   * Busy machines make commits late now and then, and hubs would make that worse. A full link makes
+   * all of them late, so the split ends after this many in a row.
+   */
+  private static final int LATE_IN_A_ROW = 4;
 
   /** Inside one region a commit is so quick that even the least spacing would be noticed. */
   private static final int ENTRIES_PER_COMMIT = 8;
@@ -43,6 +52,7 @@ final class Cadence {
   private long timedAt;
   private long commitNanos;
   private long meanQueueingNanos;
+  private int lateInARow;
 
   private long lastSeqno;
   private long lastEntryAt = NEVER;
@@ -66,6 +76,7 @@ final class Cadence {
     meanGapNanos = smoothed(meanGapNanos, Math.min(now - lastEntryAt, 2 * LONGEST_SPACING_NANOS));
     meanEntryBytes = smoothed(meanEntryBytes, writtenBytes - lastWrittenBytes);
     dense = meanGapNanos < (dense ? SPLIT_UNTIL_NANOS : SPLIT_BELOW_NANOS);
+    dense |= meanEntryBytes >= LARGE_ENTRY_BYTES && meanGapNanos < 2 * SPLIT_BELOW_NANOS;
     lastSeqno = seqno;
     lastEntryAt = now;
     lastWrittenBytes = writtenBytes;
@@ -87,7 +98,8 @@ final class Cadence {
     commitNanos = now - timedAt;
     meanQueueingNanos =
         smoothed(meanQueueingNanos, Math.clamp(commitNanos - majorityTrip, 0, mostNanos));
-    if (spacingNanos() >= SPLIT_BELOW_NANOS) {
+    lateInARow = commitNanos - majorityTrip >= mostNanos ? lateInARow + 1 : 0;
+    if (lateInARow >= LATE_IN_A_ROW) {
       sparePackets(now);
     }
   }

@@ -18,8 +18,9 @@ import java.util.function.IntPredicate;
  * The {@code core} thread. Each turn reads the sockets of the write path and then does the {@link
  * Duty}, which steps the replica. A message is so read, acted on and answered with one wake-up.
  *
- * <p>When that takes most of the thread, the duty moves to {@code core-relief}, which costs wake-ups
- * and raises the highest rate. So nothing that a socket's handler calls may touch the duty's state.
+ * <p>When that takes most of the thread, the duty moves to {@code core-relief}, which costs
+ * wake-ups and raises the highest rate. So nothing that a socket's handler calls may touch the
+ * duty's state.
  *
  * <p>It serves the sockets from the start, since nodes compare clocks before consensus begins.
  */
