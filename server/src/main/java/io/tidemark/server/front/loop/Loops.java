@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The event loops of the client port. While there is a {@link Beat}, the first loop's thread
- * borrows the others. It then reads their sockets once in each period, and is woken in between only
- * for tasks, such as replies. So a request waits for the beat, and its reply does not.
+ * borrows the others. It then reads their sockets at least once in each period, and is woken in
+ * between only for tasks, such as replies. So a request waits for the beat, and its reply does not.
  */
 public final class Loops extends MultiThreadIoEventLoopGroup {
   /** Enough for a node whose clients send every request in a call of its own. */
@@ -40,6 +40,7 @@ public final class Loops extends MultiThreadIoEventLoopGroup {
   // The first loop's thread owns these.
   private boolean borrowing;
   private long polledNanos;
+  private long earliestPollNanos = System.nanoTime();
 
   /** {@code onBeat} is told whenever the beat begins or ends. */
   public Loops(int count, Beat beat, Consumer<Boolean> onBeat) {
@@ -98,12 +99,16 @@ public final class Loops extends MultiThreadIoEventLoopGroup {
     }
   }
 
-  /** A wake-up for replies that comes late in the period serves for reading too. */
+  /**
+   * A wake-up for replies serves for reading too. Each reading makes a proposal, so over time there
+   * are no more than three in two periods.
+   */
   private void turn(long periodNanos) {
     restUntil(polledNanos + periodNanos);
     forEachHeld(LendableLoop::runTasks);
     long nowNanos = System.nanoTime();
-    if (nowNanos - polledNanos >= periodNanos * 2 / 3) {
+    if (nowNanos - earliestPollNanos >= 0) {
+      earliestPollNanos += Math.max(periodNanos * 2 / 3, nowNanos - earliestPollNanos);
       polledNanos = nowNanos;
       forEachHeld(LendableLoop::pollSockets);
       forEachHeld(LendableLoop::runTasks);
