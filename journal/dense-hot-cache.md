@@ -50,6 +50,19 @@ The cache alone was then filled once at the 8,362 MiB that a 32 GiB machine give
 The benchmark's account names have nine characters after the bank. Each further character costs a byte. **No node or cluster was run at that size,** and the
 time that its survey takes was not measured; filling the cache alone took 162 s.
 
+### Against 0.2.0, at a thirtieth of the design size
+
+`bench size --skew 0 --rate 20000 --seconds 15 --executors 2` ran once for each row, on busy cores, at `cf629bf7`. Three million accounts stand for 100 million, and each engine had a thirtieth of its default on a 32 GiB machine. All files were in the page cache.
+
+| Build | Accounts | Engine, MiB | Executors, µs for a transfer |
+| --- | --- | --- | --- |
+| 0.2.0 | 3 million | 123 | 42.7 |
+| New | 3 million | 768 | **11.9** |
+| New, three times as crowded | 3 million | 256 | 15.5 |
+| New, on small data | 100,000 | 768 | 15.0 |
+
+The last row shows the noise. So the 25 to 45 µs are gone at that ratio. A read that waits for a real disk was not timed.
+
 ### What it costs on small data
 
 On 4 million keys the old cache was nearly empty, so its entry lay in the bucket's first cache lines. The new one missed twice in a row.

@@ -54,7 +54,7 @@ between the first two changes, came from binding JSON without Jackson.
   it replaced. In `RunSizeBench` a rewrite of 1,300 B went from 1.7 and 2.0 µs to 3.3 and 3.2, and one of 1 MB from
   294 and 413 to 573 and 670. Since `aea53129` long values are attached by reference: 2.5 and 2.2 against 1.9 and 2.0, and 395 and
   366 against 330 and 399. The smallest transaction still pays for being encoded. A put of eight bytes takes
-  1.69 and 1.86 µs of processor time, against 1.63 and 1.69 in 0.2.0. These were two runs each, on busy cores.
+  1.69 and 1.86 µs of processor time, against 1.63 and 1.69 in 0.2.0. These were two runs each, on busy cores. It has since been [brought level](after-the-log.md#the-embedded-store).
 - **A hot counter's history was the largest cost of a run in `bench bulk`.** A look-up passes every version that is newer
   than its snapshot, and four banks' positions gain thousands of those while one batch runs. That was 31% of an executor's
   samples. `ExecutorBench` cannot show it, as its stages take turns. Since `f8967466` a snapshot remembers the counters that it has found.

@@ -44,7 +44,7 @@ A posting has a 16-bit tag of its row's owner, in place of 18 bytes of bank name
 
 So the index takes 20 bytes for each payment among 90,000 accounts. More accounts take more, as each file names each of its keys.
 
-**It costs every replica more than was guessed.** The estimate was 1 µs for each transaction. On three nodes at 12,000 a second the `indexer` thread took 2.6 µs, of a node's 110 to 142. Half its samples were in looking up keys and walking their chains, which suggests cache misses.
+**It costs every replica more than was guessed.** The estimate was 1 µs for each transaction. On three nodes at 12,000 a second the `indexer` thread took 2.6 µs, of a node's 110 to 142. Half its samples were in looking up keys and walking their chains, which suggests cache misses. It has since been [cut to 1.2](after-the-log.md#the-indexer).
 
 ## Not done
 

@@ -46,3 +46,8 @@ It stops, as it did before, when every waiting client's answer is in the hands o
 is new is that the loop, not the core thread, looks up each status. Building the replies was never in
 it: on a busy machine one loop took 204 ms for 37,604 of them. The Java client does not wait for those,
 since it resends as soon as any node names a new leader.
+
+## After the write path's rewrite
+
+`drill rollback --seconds 8 --accounts 20000 --rate 20000` ran once at `cf629bf7`, on 20 quiet cores, with no violation. From the rollback's start until the last waiting write was told took
+24 ms for 72,946 versions with the old leader alive, and 62 ms for 69,150 with it dead. Only 26 and 10 writes were still waiting, so this does not show 60,000 replies in that time.
