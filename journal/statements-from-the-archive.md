@@ -31,6 +31,9 @@ A snapshot that hides the archive behind `scan` would have needed no new interfa
 
 A statement is the same with any part of the index, or none. `IndexedStatementsTest` compares random statements before and after their rows retire, and ends their pages at random. So a file that is missing, damaged, of another indexer or of another history costs only time.
 
+A page first ran for a whole second. Its garbage then made it a [suspect](calls-that-kill.md), so a node that died meanwhile for any reason had that statement refused for a day. Exempting queries would have let a greedy one kill node after node.
+So a page now also ends once it has allocated a third of the threshold. A statement of 3,286 lines, which was named before, no longer is with a heap of 3 GiB or of 1 GiB. With a smaller heap, fetching one whole chunk can still pass the threshold.
+
 This replaced the command line's own pass over the archive, with `Statements.Archived` and the query `ledger.edges`.
 
 ## Measured

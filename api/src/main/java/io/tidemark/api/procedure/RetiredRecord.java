@@ -32,6 +32,6 @@ public interface RetiredRecord {
   /** Scans the rows that the node still has, where {@link Reader#scan} would refuse the range. */
   List<Row> scanKept(Table table, KeyRange range, int limit);
 
-  /** Whether the query has waited so long that it should end its page, and return a cursor. */
+  /** Whether the query has waited so long, or read so much, that it should return a cursor. */
   boolean isTimeUp();
 }

@@ -20,6 +20,7 @@ import io.tidemark.log.disk.FileDisk;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Report;
+import io.tidemark.server.app.MemoryAllowance;
 import io.tidemark.server.archive.ArchiveAccess.Use;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
@@ -406,7 +407,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     TermHistory terms = replicaStatus().terms();
     var reader = new ArchiveReader(archived, retention, Reading.APPENDS);
     var whole = new WholeLog(log, () -> terms, reader, health::isSilent);
-    var origin = new RetiredOrigin(terms, whole, archived.slices(terms), index, retention);
+    var origin =
+        new RetiredOrigin(
+            terms, whole, archived.slices(terms), index, retention, new MemoryAllowance());
     return new RetiredReader(application, snapshot, retiredRuns, origin, clock);
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.Batches;
+import io.tidemark.server.app.MemoryAllowance;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.posting.RetiredReader;
 import io.tidemark.store.posting.RunSource;
@@ -23,7 +24,8 @@ record RetiredOrigin(
     WholeLog whole,
     ArchivedLog.Slices slices,
     ArchivedIndex index,
-    ArchiveRetention retention)
+    ArchiveRetention retention,
+    MemoryAllowance allowance)
     implements RetiredReader.Origin {
   /** For more transactions than this, a whole chunk takes fewer requests. */
   private static final int MOST_IN_A_SLICE = 4096;
@@ -74,5 +76,10 @@ record RetiredOrigin(
         .filter(edge -> edge.millis() < millis)
         .map(edge -> edge.position().seqno())
         .orElse(0L);
+  }
+
+  @Override
+  public boolean hasGivenEnough() {
+    return allowance.isSpent();
   }
 }

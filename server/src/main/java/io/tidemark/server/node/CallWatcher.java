@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.app.CallQuarantine;
+import io.tidemark.server.app.MemoryAllowance;
 import io.tidemark.store.txn.time.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
@@ -26,9 +27,6 @@ import org.slf4j.LoggerFactory;
 final class CallWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CallWatcher.class);
   private static final long LOOK_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** Early enough that there is memory left to tell the peers, with many such calls at once. */
-  private static final long MUCH_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /** When a run was first seen, and how much its thread had allocated by then. */
   private record FirstSeen(long nanos, long allocatedBytes) {}
@@ -74,7 +72,7 @@ final class CallWatcher implements AutoCloseable {
       long allocated = threads.getThreadAllocatedBytes(call.threadId());
       FirstSeen first = seen.getOrDefault(call, new FirstSeen(nowNanos, allocated));
       running.put(call, first);
-      if (allocated - first.allocatedBytes() > MUCH_BYTES) {
+      if (allocated - first.allocatedBytes() > MemoryAllowance.SUSPECT_BYTES) {
         greedy.add(call.fingerprint());
       }
       if (nowNanos - first.nanos() > timeLimit.toNanos()
@@ -92,7 +90,10 @@ final class CallWatcher implements AutoCloseable {
     if (quarantine.setRunning(greedy)) {
       tellPeers.run();
       if (!greedy.isEmpty()) {
-        warn("These calls have each allocated over {} MiB: {}", MUCH_BYTES >> 20, greedy);
+        warn(
+            "These calls have each allocated over {} MiB: {}",
+            MemoryAllowance.SUSPECT_BYTES >> 20,
+            greedy);
       }
     }
     try {

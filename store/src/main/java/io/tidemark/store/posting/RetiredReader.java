@@ -44,6 +44,11 @@ public final class RetiredReader implements RetiredRecord, AutoCloseable {
 
     /** See {@link RetiredRecord#givenUpBefore}. */
     long givenUpBefore(long millis);
+
+    /** Whether the query should end its page before its time is up. */
+    default boolean hasGivenEnough() {
+      return false;
+    }
   }
 
   private record Open(RunSource source, RunFile file, RecordIndex view) {}
@@ -139,7 +144,7 @@ public final class RetiredReader implements RetiredRecord, AutoCloseable {
 
   @Override
   public boolean isTimeUp() {
-    return nanoClock.getAsLong() - startNanos >= PAGE_NANOS;
+    return nanoClock.getAsLong() - startNanos >= PAGE_NANOS || origin.hasGivenEnough();
   }
 
   @Override
