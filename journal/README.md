@@ -89,6 +89,7 @@ independent testers are given.
 | [Client failover](client-failover.md) | A session with every node, and a resend as soon as any names a new leader |
 | [The client's backlog](client-backlog.md) | Writes wait in order for credit, and a late attempt stays open beside its resend |
 | [The client's cost](client-cost.md) | A reply touches only its own link, and gRPC runs directly on Netty; wake-ups are what is left |
+| [The client's threads and sockets](client-threads.md) | One thread serves all clients while it keeps up, without Netty's pipeline; that halves the cost |
 | [A change of leader](change-of-leader.md) | Clients stay spread, signatures are checked once, and discarded code is what is left |
 | [The JVM's options](jvm-options.md) | ZGC on huge pages that the node asks for itself, and a compiler that still speculates |
 | [A change of leader at the peak](failover-at-the-peak.md) | Clients sit an election out, and the leader's spare capacity sets the recovery |
@@ -107,6 +108,7 @@ independent testers are given.
 | [What the simulator found](simulator-findings.md) | The bugs that seeded runs exposed, and their fixes |
 | [Readers and starts under the simulator](readers-and-starts.md) | Feeds, rights and every fact of a start have seeds and planted bugs of their own |
 | [Planted bugs](planted-bugs.md) | Each rule is broken on purpose, to show that the simulator notices |
+| [Where a write waits](where-a-write-waits.md) | Eleven short stages make the median, and one burst made the tail |
 | [The link emulator](link-emulator.md) | Regions on one machine are TCP proxies, and a cut is silence |
 | [The history checker](history-checker.md) | Replay the Committed IDs in order, rather than search for an order |
 | [An independent check](independent-check.md) | A second checker, written from the promises alone and in another language |

@@ -1,8 +1,8 @@
 # What a write costs the Java client
 
 **Decided:** a call or reply touches only its own link, the timer moves instead of ringing, and gRPC runs directly on Netty's HTTP/2.
-**Still holds:** yes. Against stubs the client's threads take 0.6 to 0.8 times what they did. The aim was 0.4, and was missed.
-**Superseded by:** nothing.
+**Still holds:** the first two do. Against stubs the client's threads take 0.6 to 0.8 times what they did. The aim was 0.4, and was missed.
+**Superseded by:** [the client's threads and sockets](client-threads.md), which built three of the ideas that this page left.
 
 ## The problem
 

@@ -53,3 +53,21 @@ That takes two proxied hops off the path of every eastern write. Its gain was no
 Before it, seven nodes at 20,000 writes a second on 16 cores gave these µs a write in the driver, in one run: the client library 51, the emulator 32 and the generator 9.5.
 The generator had been charged with the library's 4.2 µs on its threads. A profile found Java code in under a twentieth of the emulator's time, so the rest is the kernel's: two wake-ups, a read and a write for each message.
 Only fewer messages or fewer wake-ups can cut that. Neither the loop nor the generator was changed.
+
+## Two punctual threads
+
+At 40,000 writes a second the emulator carries 13,000 messages a second. Its six threads each slept after nearly every message, and Linux lets a timer run 50 µs over.
+It now has two threads, which ask for exact timers and for short turns, as the nodes' do. The model of the links is unchanged.
+
+In single runs on 20 busy cores, it took 17.1 and 17.5 µs a transaction before, and 14.8, 16.2 and 16.6 after. On 32 quiet cores it takes 17 to 18, where an earlier run had 23; those were not in turn.
+Its threads' wait for a processor fell from 1.7 s a second to 0.65 between two runs with the same nodes. It now [delivers 0.04 ms late](where-a-write-waits.md) at the median.
+
+A third of its time is sleeping and a third is sending, which includes waking the node. One thread would save some of the first third, and make links wait for each other. That was not tried.
+
+The generator still takes 10 µs a write. A quarter is its sleep before each clump, and no other part has more than a sixth, so it was left alone.
+
+## A run's start and end
+
+Ending a run took 8 s, because its seven nodes were killed one after another. Killed together, they take 3.8 to 4.6 s.
+Making 180 banks' TLS contexts stretched an empty password 360 times, which took 4 s on ten cores. The launcher now turns that off for `bench` and `drill`.
+The time from reading the books until the load starts fell only from 4.5 s to 3.5, since the handshakes had overlapped with it. Starting the nodes still takes 8 s.

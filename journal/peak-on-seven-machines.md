@@ -64,7 +64,7 @@ This is the percentage of a core that the busiest threads took in runs 91003 and
 | `sync` | 3.6; 23 | 2.2; 18 | 1.3; 16 |
 | Writes held at the gates `leader`; `execution`; `credit`; `link` | 3,408; 7,077; 8,395; 4,928 | 1,213; 471; 176; 167 | 1,292; 1,193; 616; 403 |
 
-The first `sequence` figure has a median above its p99 and above the longest wait, so that measure has a fault.
+The first `sequence` figure has a median above its p99 and above the longest wait, so that measure had a fault, [since mended](where-a-write-waits.md#a-fault-in-the-stage-figures).
 
 ## What limits the rate
 

@@ -4,7 +4,7 @@
  *
  * <p>The client has its own balancing, retries and deadlines, and already runs on the connection's
  * event loop. So it needs none of the queues and layers of a managed channel or of Netty's
- * pipeline, which cost more for each message than all of its own work (journal/client-cost.md).
+ * pipeline, which cost more for each message than all of its own work (journal/client-threads.md).
  * Start at {@link io.tidemark.client.grpc.DirectChannel}.
  */
 @NullMarked

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
  * and goes unnoticed only if they take far longer than it does.
  */
 final class Pacing {
-  /** The least time between two polls while writes stream. See journal/client-cost.md. */
+  /** The least time between two polls while writes stream. See journal/client-threads.md. */
   static final long SPACING_NANOS = 150_000;
 
   private static final long SLOW_WRITE_NANOS = 10_000_000;
