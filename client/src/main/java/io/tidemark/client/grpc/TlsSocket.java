@@ -125,7 +125,7 @@ final class TlsSocket implements SocketRegistration.Handler {
       write(sealed.flip());
     } catch (IOException e) {
       writable = false;
-      loop.execute(() -> failed(e));
+      loop.execute(() -> failAfterLastWords(e));
     }
   }
 
@@ -157,6 +157,16 @@ final class TlsSocket implements SocketRegistration.Handler {
   public void failed(Throwable cause) {
     if (!closed) {
       listener.failed(cause);
+    }
+  }
+
+  /** A node that has hung up may have said why, as when it refuses the certificate. */
+  private void failAfterLastWords(IOException sendFailure) {
+    try {
+      read();
+      failed(sendFailure);
+    } catch (IOException | RuntimeException e) {
+      failed(e);
     }
   }
 
