@@ -1,8 +1,8 @@
 # One thread for replication, and how often it sends
 
 **Decided:** `core` owns the write path's sockets. Entries are 0.5 to 2 ms apart. Only the voters that a commit waits for get and sync each one, straight from the leader.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** yes, but for the leader's polling and the rule that ends straight copies.
+**Superseded by:** [packets and queues at the peak](packets-at-the-peak.md), on those two.
 
 ## The problem
 

@@ -1,5 +1,9 @@
 # Packets and queues at the peak
 
+**Decided:** proposals are as far apart as the leader's entries. Entries go straight to the deciding voters unless the leader's link is full. A busy `core` gives the replica's step to a second thread.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
 ## The questions
 
 At 90,000 a second on seven machines, [the rewritten write path waited longer than release 0.2.0](peak-on-seven-machines.md), and an entry took 60 ms to commit over a link of 20.
@@ -9,3 +13,85 @@ One machine cannot hold that load, and has neither real TCP windows nor a cost f
 2. Which spacing of proposals and entries, and which routes, give the shortest wait there?
 3. What then limits the rate, and should proposals have a thread of their own again?
 4. Does the peak hold at an MTU of 1,500?
+5. With all changes, what are market close, capacity and `kv`, which needs separate disks, beside those of 0.2.0?
+
+## Method
+
+Servers had 8 virtual AMD EPYC cores, and the reference links at an MTU of 8,500. Traffic passes through a tunnel on those cores, which takes about one of them and makes a round trip inside a region 2 to 8 ms.
+Hosts withheld up to 2.6 cores. **Each visit had other machines, so compare only within a table.**
+
+Most variants were switched every 3 s within one run of `bench steady`, by a throw-away patch, and the first second of each turn was dropped. So a row rests on about six seconds.
+These runs had 300,000 or a million accounts. They checked every balance and 1 or 2% of the banks' rows, compared no replicas, and found no violation. Pairs are the excess p50 and p99 in ms.
+
+## The cause: 14,500 proposals a second
+
+The leader's `core` ran for 83% of the time and waited for a processor for 9%. It had only 410 turns a second, so each acknowledgement, entry and answer waited milliseconds for it.
+Six followers each sent a proposal every 0.4 ms. Those were too small to compress, at 506 bytes a transaction, and reading them took 37% of the thread.
+Repeats and detours played no part: about one message was overdue in 28 s. Nor did any limit on what is in flight.
+
+| Spacing of proposals; of entries, ms | Route | Excess | Commit, ms | Proposals a second | Their bytes a transaction | Leader's `core` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.25; by the leader (a run of its own, with a profiler) | Hubs | 28; 112 | 33 | 14,500 | 506 | 83% |
+| 1; by the leader | Hubs | 19; 52 | 28 | 3,800 | 321 | 59% |
+| 1; 1 | Hubs | 17.5; 47 | 27 | 4,000 | 320 | 60% |
+| 2; 2 | Hubs | 17.5; 59 | 27 | 3,500 | 319 | 54% |
+| 4; 4 | Hubs | 20; 45 | 28 | 2,600 | 315 | 52% |
+| **1; 1** | **Straight** | **13.5; 43** | 24 | 3,900 | 319 | 66% |
+| 2; 2 | Straight | 15.4; 38 | 25 | 3,300 | 316 | 60% |
+| Release 0.2.0, a run of its own | Hubs | 24; 110 | | | | |
+
+So the leader now tells its spacing in each answer. [The client port's beat](front-beat.md) later took that job over while one thread keeps up with the clients.
+
+The second cause was a trap. Straight copies ended once commits queued for 6 ms, and hubs themselves add 3, so a leader never went back.
+A threshold of 12 ms only moved the trap to a higher rate. A full link makes every commit later than the last, and a busy machine does not, so the rule is now four commits in a row that are 32 ms late.
+
+## At 160,000 a second the followers' turns are too long
+
+A follower's `core` was 54 to 63% busy, but had only 360 to 700 turns a second, because each applied all that had come. A relayed entry, a sync and an acknowledgement each waited for a turn.
+
+| Variant | Excess | Commit, ms |
+| --- | --- | --- |
+| The leader has two threads, followers one; hubs | 31; 113 | 32 |
+| Followers have two threads | 24; 76 | 29 |
+| Two threads, and a step applies 64 KiB in place of 1 MiB | 20; 59 | 28 |
+| Two threads, and straight copies with batches to the rest | 17; 52 | 25 |
+| Two threads, and straight copies with each entry to the rest too (not kept) | 22; 70 | 27 |
+| Two threads, one straight copy and one through a hub (not kept) | 22; 83 | 28 |
+
+At 90,000 a second, neither two threads nor sending each entry to all changed the median of 10.4 ms.
+
+A thread that always owns the proposals' sockets, as in 0.2.0, was tried first. At 150,000 a second it took the leader's `core` from 74% to 65%, and the excess from 46; 137 to 37; 128, in one run each.
+Moving the step instead frees it of all sockets, and can be undone while running, since the sockets stay where they are.
+
+## On one machine
+
+Seven nodes and the driver had 20 cores, beside builds on 12 others. Variants took turns in the same way. Times are µs a transaction on the leader, in `core` and the packer.
+
+| Change | Rate | Without: excess p50; µs | With |
+| --- | --- | --- | --- |
+| Entries and proposals 1 ms apart, in place of 0.5 and 0.25 | 35,000 | 7.0; 25.5 | 7.4; 24.3 |
+| Acknowledgements wake the leader, which had polled every 0.4 ms (with batches 4 ms apart) | 35,000 | 7.4; 24.3 | 6.7; 24.9 |
+| Messages of this rate's size are compressed on `core` | 35,000 | 6.2; 25.6 | 5.9; 21.7 |
+| Two threads all the time (not kept) | 40,000 | 5.7; 19.8 | 5.9; 26.1 |
+| Answers before sequencing, batches 4 ms apart, and no wake-up after an unhurried sync (not kept) | 35,000 | 5.9; 21.7 | 6.5; 21.4 |
+| On top of that, a beat and a spacing of 0.6 ms in place of 1 | 35,000 | 6.5; 21.4 | 5.7; 23.0 |
+| Or of 1.5 ms | 35,000 | 6.5; 21.4 | 7.0; 19.7 |
+
+Compression, on real proposals and entries, in ns a byte, the best of twelve passes on a busy machine:
+
+| Input | Setting | Size | Packing | Unpacking |
+| --- | --- | --- | --- | --- |
+| Proposals of 4 KB | Level 1 | 43% | 4.8 | 2.0 |
+| | **Level -1** | 46% | 2.3 | 0.7 |
+| | LZ4 in Java | 51% | 4.6 | 0.9 |
+| | One stream for all | 34% | 4.7 | 1.6 |
+| Entries of 45 KB | Matches of 4 bytes | 46.3% | 2.9 | 1.0 |
+| | **Of 5** | 46.7% | 2.1 | 0.8 |
+
+**Not timed by themselves:** skipping the step in a turn that only sent something, which took a follower from 1,900 steps a second to 700; planning routes without streams;
+one copy in place of two to a region that no commit waits for; and closing each log segment at a random length, so that voters do not all sync a new one at once.
+
+## What failed
+
+- **Serving the west from the deciding voters** during a split would spare the busy hubs a copy. But when the leader's own long links are slow, the west's separate path is what still commits. In `RelayTest` the median went from under 15 ms to 5 s.
+- **Code that was not compiled yet** was suspected of making `core` slow on one machine. It was 4% of the samples.

@@ -9,7 +9,7 @@ drivers at 90,000 transactions a second. So only seven virtual machines, with dr
 2. What is the capacity of each?
 3. What does a silent leader cost at that rate?
 
-**At 90,000 a second the new path had longer waits than 0.2.0 in three runs of three, and saved no processor time.** The third question is still open.
+**At 90,000 a second the new path had longer waits than 0.2.0 in three runs of three, and saved no processor time.** [The cause and its cure](packets-at-the-peak.md) came later.
 
 ## Method
 
