@@ -95,3 +95,16 @@ one copy in place of two to a region that no commit waits for; and closing each 
 
 - **Serving the west from the deciding voters** during a split would spare the busy hubs a copy. But when the leader's own long links are slow, the west's separate path is what still commits. In `RelayTest` the median went from under 15 ms to 5 s.
 - **Code that was not compiled yet** was suspected of making `core` slow on one machine. It was 4% of the samples.
+
+## An MTU of 1,500
+
+One run each at `54371e57`, on 200,000 accounts. Release 0.2.0 was not run there, and no run lasted the 120 s that a capacity asks for.
+
+| Rate | Routes | Seconds | Excess | The leader's packets a second, in and out |
+| --- | --- | --- | --- | --- |
+| 60,000 | Default, which was straight | 15 | 10; 29 | 65,000 |
+| **90,000** | Default, which was straight | 50 | **18; 51** | 84,000 |
+| 90,000 | Hubs | 10 | 18; 45 | 51,000 |
+| 90,000 | A chain, in which no node sends more than one copy on average (not kept) | 10 | 24; 59 | 49,000 |
+
+The guess had been that the tunnel could not carry three copies. It batches better as it gets busier, and its thread stayed at 80%. So **the rule that ends straight copies has met a full link only in the simulator.**
