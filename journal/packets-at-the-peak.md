@@ -40,7 +40,7 @@ Repeats and detours played no part: about one message was overdue in 28 s. Nor d
 | 2; 2 | Straight | 15.4; 38 | 25 | 3,300 | 316 | 60% |
 | Release 0.2.0, a run of its own | Hubs | 24; 110 | | | | |
 
-So the leader now tells its spacing in each answer. [The client port's beat](front-beat.md) later took that job over while one thread keeps up with the clients.
+So the leader now tells its spacing in each answer. The client port's beat later took that job over while one thread keeps up with the clients.
 
 The second cause was a trap. Straight copies ended once commits queued for 6 ms, and hubs themselves add 3, so a leader never went back.
 A threshold of 12 ms only moved the trap to a higher rate. A full link makes every commit later than the last, and a busy machine does not, so the rule is now four commits in a row that are 32 ms late.
