@@ -27,7 +27,7 @@ final class Startup {
   /** The rest is left for the node, which is at work meanwhile. */
   private static final double CLAIMED_SHARE = 0.85;
 
-  private static final int CLAIM_NICENESS = 7;
+  private static final int NICENESS = 7;
 
   private static final Pattern NEEDED_TO_LEAD =
       Pattern.compile("io\\.tidemark\\.(api|consensus|replica|store\\.txn)\\.");
@@ -74,7 +74,9 @@ final class Startup {
           inBackground(
               "claim-heap",
               () -> {
-                Scheduler.yieldBy(CLAIM_NICENESS);
+                Scheduler.yieldBy(NICENESS);
+                // After a change of leader it wants several cores, just when the backlog does.
+                Scheduler.setNiceness("C2 Compiler", NICENESS);
                 initializeClasses();
                 fillHeap();
                 System.gc();

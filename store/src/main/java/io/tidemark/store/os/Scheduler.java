@@ -4,6 +4,10 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import static java.util.Objects.requireNonNullElse;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -21,6 +25,9 @@ public final class Scheduler {
   private static final MethodHandle NICE =
       Libc.function("nice", FunctionDescriptor.ofVoid(JAVA_INT));
 
+  private static final MethodHandle SETPRIORITY =
+      Libc.function("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+
   private static final MethodHandle GETRUSAGE =
       Libc.function(
           "getrusage",
@@ -34,6 +41,7 @@ public final class Scheduler {
           Linker.Option.firstVariadicArg(1));
 
   private static final int PR_SET_TIMERSLACK = 29;
+  private static final int PRIO_PROCESS = 0;
   private static final int RUSAGE_THREAD = 1;
   private static final int RUSAGE_LONGS = 18;
   private static final int VOLUNTARY_SWITCHES = 16;
@@ -86,6 +94,21 @@ public final class Scheduler {
       NICE.invokeExact(niceness);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot lower a thread's priority", e);
+    }
+  }
+
+  /** Gives this niceness to the process's threads whose names begin so, also to the JVM's own. */
+  public static void setNiceness(String namePrefix, int niceness) {
+    for (File thread : requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+      try {
+        if (Files.readString(thread.toPath().resolve("comm")).startsWith(namePrefix)) {
+          SETPRIORITY.invokeExact(PRIO_PROCESS, Integer.parseInt(thread.getName()), niceness);
+        }
+      } catch (IOException _) {
+        // The thread has just ended.
+      } catch (Throwable e) {
+        throw new IllegalStateException("cannot lower a thread's priority", e);
+      }
     }
   }
 
