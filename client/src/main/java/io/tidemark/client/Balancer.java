@@ -45,6 +45,9 @@ final class Balancer {
   /** A smaller difference in load, which runs from 0 to 100, is not worth a move. */
   private static final int LOAD_SLACK = 10;
 
+  /** Fewer unanswered writes than this are no backlog, and are better off sharing messages. */
+  private static final int SPREAD_WRITES = 32;
+
   /** Below this a node has room enough, whatever its neighbours have. */
   private static final int BUSY_LOAD = 20;
 
@@ -69,10 +72,18 @@ final class Balancer {
   private final List<Link> best = new ArrayList<>();
 
   private @Nullable Link home;
+
+  /** The last home that was left only because its answers were overdue. */
+  private @Nullable Link lateHome;
+
   private long firstGreetedAtNanos = Alarm.NEVER;
   private boolean heardEnough;
   private int choices;
   private boolean used;
+
+  /** Whether all near nodes have a backlog, so that writes go where the fewest are waiting. */
+  private boolean spreads;
+
   private long rebalanceAtNanos;
   private @Nullable Link asked;
   private long askedAtNanos;
@@ -125,8 +136,13 @@ final class Balancer {
     addLeaderToLoneFollower();
     // If all are overdue then the cluster is slow, and moving would gain nothing. After an election
     // all are, and the first to answer again would get the whole region's clients.
-    if (!isCatchingUp()) {
-      narrow(best, link -> !link.isOverdue());
+    boolean wasBest = best.contains(home);
+    spreads = isCatchingUp() || !narrow(best, link -> !link.isOverdue());
+    if (wasBest && !best.contains(home)) {
+      lateHome = home;
+    } else if (lateHome != null && (spreads || !lateHome.isOverdue())) {
+      home = spreads && best.contains(lateHome) ? lateHome : home;
+      lateHome = null;
     }
     if (home == null || joining || !best.contains(home)) {
       home = best.get(random.nextInt(best.size()));
@@ -163,10 +179,10 @@ final class Balancer {
     List<Link> neighbours =
         nodes.links().stream()
             .filter(link -> link.region().equals(lone.region()) && !link.equals(lone))
-            .filter(link -> link.isConnected() && isInTouch(link))
+            .filter(link -> link.isConnected() && (link.equals(leader) || isInTouch(link)))
             .toList();
     if (neighbours.equals(List.of(leader))
-        && leader.isUsable()
+        && leader.isUsable() && !leader.leadership().getLeader().isEmpty()
         && alarm.isDue(leader.refusesWritesUntilNanos)) {
       best.add(leader);
     }
@@ -203,7 +219,7 @@ final class Balancer {
       return null;
     }
     used = true;
-    Link link = home;
+    Link link = spreads ? leastBurdened(home) : home;
     for (int i = 0; i < best.size() && !hasRoom(link); i++) {
       link = best.get(i);
     }
@@ -211,6 +227,18 @@ final class Balancer {
       return overflow(home.leadership().getLoad());
     }
     return link.exchange().isReady() ? link : null;
+  }
+
+  /** A large bank's backlog would otherwise lie on one node, while its neighbour had finished. */
+  private Link leastBurdened(Link first) {
+    Link least = first;
+    for (Link link : best) {
+      if (link.exchange().outstanding.writes() + SPREAD_WRITES
+          < least.exchange().outstanding.writes()) {
+        least = link;
+      }
+    }
+    return least;
   }
 
   /**
@@ -333,7 +361,17 @@ final class Balancer {
   boolean isInTouch(Link link) {
     Leadership said = link.leadership();
     return !said.getLeader().isEmpty()
+        && !mayBeLost(link)
         && (said.getTerm() >= nodes.term() || !hasMissedElection(link));
+  }
+
+  /** Whether this is the leader, and has not spoken since one of its followers gave it up. */
+  private boolean mayBeLost(Link link) {
+    return !link.equals(home)
+        && link.leadership().getLeader().equals(link.name())
+        && nodes.links().stream()
+            .mapToLong(Link::leaderlessSinceNanos)
+            .anyMatch(since -> since != Alarm.NEVER && since > link.leadershipAtNanos());
   }
 
   /** A follower gets the usual time to hear the news. A leader that lacks it is surely cut off. */

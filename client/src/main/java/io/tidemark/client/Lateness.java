@@ -13,6 +13,11 @@ final class Lateness {
   private static final long FIRST_NANOS = MILLISECONDS.toNanos(250);
   private static final long LEAST_MARGIN_NANOS = MILLISECONDS.toNanos(12);
   private static final long LEAST_GRACE_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Around an election every node is busy with every client at once, and slow to answer a ping. */
+  private static final long ELECTION_GRACE_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long ELECTION_NANOS = SECONDS.toNanos(1);
   private static final int MOST_DOUBLINGS = 6;
   private static final long HALVING_NANOS = SECONDS.toNanos(1);
 
@@ -21,6 +26,7 @@ final class Lateness {
   private long leastNanos = FIRST_NANOS;
   private int doublings;
   private long doubledAtNanos;
+  private long electionUntilNanos;
 
   /** The time within which a write is nearly always answered. */
   long expectedNanos() {
@@ -49,7 +55,13 @@ final class Lateness {
 
   /** It doubles with each resend and halves each second, so resends cannot feed on their load. */
   long graceNanos(long roundTripNanos, long nowNanos) {
-    return (LEAST_GRACE_NANOS + 2 * roundTripNanos) << doublings(nowNanos);
+    long usualNanos = (LEAST_GRACE_NANOS + 2 * roundTripNanos) << doublings(nowNanos);
+    return Math.max(usualNanos, nowNanos < electionUntilNanos ? ELECTION_GRACE_NANOS : 0);
+  }
+
+  /** Takes note that a node has lost its leader, or has a new one. */
+  void leaderChanged(long nowNanos) {
+    electionUntilNanos = nowNanos + ELECTION_NANOS;
   }
 
   /** A stall counts as no more than overdue, so that it is soon forgotten. */

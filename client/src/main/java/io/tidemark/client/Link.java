@@ -431,6 +431,9 @@ final class Link implements Environment.Listener {
         || !news.getLeader().equals(leadership.getLeader())) {
       exchange().heads.show();
       owner.changed();
+      if (!leadership.getLeader().isEmpty()) {
+        lateness.leaderChanged(alarm.now());
+      }
     }
     leadership = news;
     if (news.getLoad() >= FULL_LOAD) {

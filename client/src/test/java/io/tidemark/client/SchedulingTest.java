@@ -439,6 +439,50 @@ class SchedulingTest {
   }
 
   @Test
+  void aLeaderThatAllFollowersHaveGivenUpGetsWritesOnlyOnceItAnswersAPing() {
+    warmUp(cluster.client());
+    leader.freeze();
+    Stream.of(far, home, spare).forEach(node -> node.announce(1, ""));
+    cluster.run(20);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(200);
+    assertThat(attempts()).isZero();
+
+    leader.resume();
+    cluster.run(100);
+    assertThat(outcome).isCompleted();
+  }
+
+  @Test
+  void aNodeThatIsSlowToAnswerAPingDuringAnElectionIsNotLeft() {
+    warmUp(cluster.client());
+    elect(far);
+    cluster.run(20);
+    home.freeze();
+    var outcomes = offer(1, 150);
+    home.resume();
+    cluster.run(30);
+
+    assertThat(outcomes).allMatch(SchedulingTest::succeeded);
+    assertThat(spare.requests).isEmpty();
+  }
+
+  @Test
+  void theBacklogOfAStallIsSharedByTheNearNodesAndTheClientThenGoesHome() {
+    warmUp(cluster.client());
+    near.forEach(Node::stall);
+    var _ = offer(5, 400);
+    assertThat(home.requests.size()).isBetween(900, 1100);
+
+    near.forEach(Node::resume);
+    cluster.run(50);
+    spare.requests.clear();
+    var _ = offer(5, 100);
+    assertThat(spare.requests).isEmpty();
+  }
+
+  @Test
   void theFirstFollowerToNameANewLeaderDoesNotGetItsNeighboursClients() {
     var clients = hundredClients();
     leader.kill();
