@@ -182,7 +182,8 @@ final class Balancer {
             .filter(link -> link.isConnected() && (link.equals(leader) || isInTouch(link)))
             .toList();
     if (neighbours.equals(List.of(leader))
-        && leader.isUsable() && !leader.leadership().getLeader().isEmpty()
+        && leader.isUsable()
+        && !leader.leadership().getLeader().isEmpty()
         && alarm.isDue(leader.refusesWritesUntilNanos)) {
       best.add(leader);
     }

@@ -3,16 +3,16 @@ package io.tidemark.store.os;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import static java.util.Objects.requireNonNullElse;
+
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 
 /** Linux's scheduler, for the threads that every write passes through. */
 public final class Scheduler {
