@@ -465,7 +465,7 @@ class SchedulingTest {
     cluster.run(30);
 
     assertThat(outcomes).allMatch(SchedulingTest::succeeded);
-    assertThat(spare.requests).isEmpty();
+    assertThat(attempts()).isEqualTo(outcomes.size());
   }
 
   @Test
