@@ -98,7 +98,6 @@ public final class Proposer implements WriteFlow {
   private final long boot;
   private final Map<Principal, Share> shares = new ConcurrentHashMap<>();
   private final GateCounts gates;
-  private final ElectionBacklog electionBacklog = new ElectionBacklog();
   private final LeaderContact contact;
   private final WriteQueue writeQueue;
   private final InflightProposals inflight;
@@ -155,7 +154,7 @@ public final class Proposer implements WriteFlow {
     noticed = replica.replicaStatus();
     outOfTouch = true;
     contact = new LeaderContact(noticed);
-    writeQueue = new WriteQueue(host.executors(), electionBacklog);
+    writeQueue = new WriteQueue(host.executors());
     gates = writeQueue.gates();
     replies = new Replies(contact, writeQueue);
     inflight = new InflightProposals(boot, contact, writeQueue, replies, this::sendLater);
@@ -172,9 +171,7 @@ public final class Proposer implements WriteFlow {
   @Override
   public Share queueOf(Principal identity) {
     Share known = shares.get(identity);
-    return known != null
-        ? known
-        : shares.computeIfAbsent(identity, _ -> new Share(electionBacklog));
+    return known != null ? known : shares.computeIfAbsent(identity, _ -> new Share());
   }
 
   /** Queues the writes, and keeps the list. The caller bounds how many it has here. */
@@ -329,7 +326,6 @@ public final class Proposer implements WriteFlow {
     if (contact.update(replicaStatus, !replica.farBehind(), nowNanos)) {
       writeQueue.beginTerm();
       inflight.beginTerm();
-      electionBacklog.onNewLeader(nowNanos);
     }
     contact.setLacksRoom(replica.lacksRoom());
     if (replica.isStarved()) {
@@ -393,8 +389,7 @@ public final class Proposer implements WriteFlow {
     watchdog.check(dispatcher.working(), nowNanos);
     giveUpIfDue();
     writeQueue.noteLate(nowNanos);
-    electionBacklog.update(contact, writeQueue);
-    saturated = !electionBacklog.waitsForLeader() && writeQueue.hasLateStart(nowNanos);
+    saturated = contact.hasLeader() && writeQueue.hasLateStart(nowNanos);
     leastCommitNanos = writeQueue.leastCommitNanos();
     inflight.askAgainIfDue();
     gates.sample(

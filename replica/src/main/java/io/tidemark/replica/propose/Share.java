@@ -44,16 +44,7 @@ public final class Share implements QueuedWrites {
   /** Set when its oldest waiting write is found to be late, and cleared when none waits. */
   volatile boolean late;
 
-  private final ElectionBacklog electionBacklog;
-
-  Share(ElectionBacklog electionBacklog) {
-    this.electionBacklog = electionBacklog;
-  }
-
-  @Override
-  public boolean isCatchingUp() {
-    return electionBacklog.isOn();
-  }
+  Share() {}
 
   @Override
   public long queuedBytes() {
