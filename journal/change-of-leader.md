@@ -2,7 +2,7 @@
 
 **Decided:** clients stay spread through an election, a node checks each shown signature once, the rehearsal covers all of a leader's ways, and a stopping node first sends its clients away.
 **Still holds:** yes. The aims, a longest wait of 1 s after a loss and 0.5 s in a planned step, were not reached in any run here. Code that the compiler discards is the limit.
-**Superseded by:** nothing.
+**Superseded by:** [runs at the peak](failover-at-the-peak.md), where the clients and the spare capacity mattered more than discarded code, and [the JVM's options](jvm-options.md).
 
 ## The method
 

@@ -1,6 +1,6 @@
 # The JVM's options
 
-**Decided:** nodes keep ZGC, and move its heap onto huge pages themselves. The compiler still leaves out the branches that it has not seen taken.
+**Decided:** nodes keep ZGC, and move its heap onto huge pages themselves. The optimising compiler inlines less and yields to the write path, but still leaves out the branches that it has not seen taken.
 **Still holds:** yes.
 **Superseded by:** nothing.
 
@@ -49,9 +49,39 @@ With the trap limits at 0 a new leader discards 17 methods in place of about 150
 | A frozen leader | Longest wait, s | With the limits at 0 |
 | --- | --- | --- |
 | Three nodes on ten cores, 20,000 a second | 2.0 | 1.3 |
-| Seven machines, 90,000 a second | 3.3 | 2.3 |
+| Seven machines, 90,000 a second | 3.3, before the old leader returned | 2.3 |
 
 That looks like a clear gain, and we first took it for one. But on one machine the compilers of all nodes compete for the same spare cores. And in the worse run on seven machines, the host withheld 3.8 cores from the one eastern follower.
 The new leader there reached 100,000 writes a second within 0.3 s of its election either way, since each machine has a core to spare for its compiler.
 
-The price is paid all day. Before the fault, a western follower took 242% of a core against 209%, and the leader's `core` thread 80% against 72%. That thread's spare time is what [works off a backlog](failover-at-the-peak.md). So the limits stay as they are.
+The price is paid all day. Side by side it was 7%. On the seven machines, before the fault, a western follower took 242% of a core against 209%, and the leader's `core` thread 80% against 72%. That thread's spare time is what [works off a backlog](failover-at-the-peak.md). So the limits stay as they are.
+
+## Recompiling sooner
+
+If code must be discarded, it can at least be cheap to make again. With less inlining each discarded piece is smaller. The optimising compiler also runs at nice 7 now. The two were timed only together.
+
+| Seven machines at 90,000 a second, one run each | As before | As before | Both |
+| --- | --- | --- | --- |
+| That compiler on a western follower, after 15 to 23 s of load, % of a core | 27 | 25 | 17 |
+| On the new leader, over its first 3 s | 189 | 196 | 93 |
+| On its neighbour | 128 | 139 | 62 |
+
+`bench failover` ran at 40,000 a second on a separate 32-core machine, in turn, with 7 s before the fault and 7 s around it:
+
+| Code | Gap, ms | `recovery_s` | Longest wait, s | Excess p50; p99 before, ms | Time that the host withheld, core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| Before | 609 | None | 1.94 | 7.6; 18 | 170 |
+| Both | 743 | None | 15.8 | 7,213; 21,332 | 1,113 |
+| Before | Did not finish | | | | 1,309 |
+| Both | 529 | 1.43 | 1.14 | 6.9; 16 | 3 |
+| Before | 600 | 2.24 | 1.70 | 6.7; 15 | 10 |
+| Both | 582 | 1.54 | 1.34 | 7.5; 21 | 10 |
+
+Only the last three runs had the machine to themselves. Less inlining costs about 1% of the work and perhaps 5% of the drain, for good. We accept that for a recovery that is a third shorter.
+
+A node also initializes the classes of consensus and the write path when it starts, so that an election loads none of ours. That was not timed by itself.
+
+## Not tried
+
+- Other compile thresholds and numbers of compiler threads, and the heap without compact headers.
+- Profiles in the start cache, from a training with failures in it. They might keep the rare branches at no cost to the rest.

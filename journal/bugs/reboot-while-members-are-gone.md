@@ -17,5 +17,10 @@ seeds catch it. Only a counter that a restore cannot set back, in hardware or on
 **What does not help.** The [logbook](../logbook.md) outlives a reboot, but cannot vouch. It is late by up to 100 ms, and an image of the whole machine sets it back with the disk, which is still one lost disk.
 Nor can the nodes that run vouch for the fourth. While they were cut off from it, it may have elected a leader with the three that are now down, and they would have seen nothing.
 
+**A planned reboot** waits too. Two cures were reasoned about, and neither was built:
+
+- A node that stops cleanly could tell its peers where its disk ends, and any majority could later confirm that disk. But three peers could confirm it once, and it could commit with them. If it then returned on an image of that stop, the other three would confirm it again. One old disk would lose commits.
+- It could hand its witness to one peer, who gives it back only once. That is safe. But a plain restart would then depend on that peer, where today it depends on nobody.
+
 **Test.** `RejoinTest.aRebootedNodeCompletesAMajorityWhileAMemberIsGone`, marked as a known issue. It contradicts
 `RejoinTest.aHolderWithARestoredDiskCannotEither` for as long as there is no such counter.

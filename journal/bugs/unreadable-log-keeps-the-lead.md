@@ -12,6 +12,6 @@ Kind: crash or hang. State: fixed.
 
 **Tests.** `PassingReadErrorIT.aLeaderThatCanReadNoneOfItsLogLetsAnotherFeedAFollower`, seen to fail without the fix, and `PassingErrorTest.butTheLogSaysSoForAsLongAsItLasts`.
 
-**Cost.** One hand-over. If no other voter has caught up, [the leader stays](unreadable-log-feeds-no-follower.md), and the follower waits for the disk.
+**Cost.** One hand-over. If no other voter has caught up, [the leader stays](unreadable-log-feeds-no-follower.md), and sends the follower for a checkpoint.
 
 **Weighed and dropped.** Exiting would stop a lone node that can serve. Trimming would give up log that the archive may lack.
