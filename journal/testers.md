@@ -85,8 +85,60 @@ It also read the changes to existing tests since c013733b. Three are less strict
 These runs did not exercise seven nodes, delays between regions, a partition, a mixed cluster, the archive, retired rows, grants, batches, lapsed holds, cycles or unary gRPC. The new Java client followed events through the faults, but wrote nothing during them, and 0.2.0's met only hand-overs.
 The data was too small to fill a cache or to write a file of the index, and the load too light to provoke a rare race. Nobody checked whether the emptied follower caught up from the log or from a copy of the state. Statements were read only after the faults, and no fault was planted to test the model.
 
+## Starved leaders, the archive's readers and the new threads
+
+A tester made ten recorded runs between 6e9d4799 and d1ebc8d3, each of two to five minutes, on three or five real nodes with an archive. None showed a lost or doubled write, or a wrong answer.
+
+Four banks sent 800 to 4,000 transfers, holds, captures, releases and nettings a second, through Java clients on one transport. Probes on every node wrote, read, resent and asked for statuses over HTTPS, also while it was cut off.
+Rows retired after 20 to 40 s. The ledger's model came from the requests and their Committed replies, but for the dates, which came from the events. A dropped payment and a late Pending, both planted in the record, were caught.
+
+| Aimed at | Faults |
+| --- | --- |
+| [A leader without its lease](slow-leaders.md) | Nodes ran for about 0.1 s in every 0.5 s, while the leader was cut off or handed over. Hand-overs were also cut and killed. In one run, two added log lines showed 306 steps that decided without a lease, and 16 terms that ended with answers held |
+| The store's threads, its filters and the record's index | Kills of one node and of all, power cuts, an emptied disk and a deleted index. A node that was restarted or emptied was then made to lead |
+| Catching up from the archive | A node stayed away until its peers' logs were trimmed. It began six replays, and was killed in two |
+| The archive's identity | An empty mount point. A node that followed and then led on a copy of the archive, which was then deleted |
+| The client port's beat and the core's second thread | Bursts of 7,000 writes a second. Such loads seldom switch them on, so in two runs patched classes switched both about every 50 ms |
+| The upgrade from 0.2.0 | Three rolls under load, with kills, starvation, a node that went back, and a copy of the state while the releases were mixed |
+
+| Guarantee or promise | What was compared, in all runs together |
+| --- | --- |
+| 1, 7, 8, 12: a write takes effect once, for good | 3,021,996 requests in 150 terms, and 115,756 later resends. Every balance on every node, and 37,320 balances at past versions |
+| 2, 3, 9: a status moves forward, and Invalid is gone | 357,772 statuses and 172,562 current reads. Of 2,876 Invalid IDs, 299 had been shown or called Pending |
+| 4: committed reads | 181,041 committed and 70,132 linearizable ones |
+| 6: a refusal has no effect | 4,785 refused writes |
+| 13: a backup is whole | Two that were taken through a pause of the leader, and restored: 480 balances and 2,172 request IDs |
+| An ended hold's name stays taken | 132,096 attempts to use one again |
+| Each event comes once, in order, and only to those who may hear it | 7.8 million, live and from the archive, some of them under a grant |
+| Statements and look-ups are exact, retired or not | 6,558 statements with 2.2 million entries, and 24,612 look-ups of a payment |
+| A digest that is read in parallel is the same | Eight comparisons of mixed clusters, with long keys and keys of the bytes 0 and 255 |
+
+The drills `chaos`, `old-disk`, `failover` and `rollback` held at up to 3,000 writes a second. So did the outside check, which also judged guarantees 5 and 10, and 0.2.0's `drill observe` through two hand-overs.
+
+Three nodes were also made to fork under writes, and stopped at the first head that showed it. They were restored from a backup, from the middle and the end of the archive, and from a restored cluster's archive. Each time every node called 150 of the other side's commits `LOST`.
+
+There were two finds:
+
+- **An unrelated crash had a statement refused on every node.** A page over retired rows made so much garbage that it counted as a call that may kill. [Such pages now end sooner](statements-from-the-archive.md#keeping-it-right), and the same run then named no suspect.
+- **Both sides of the fork had issued 17 of the IDs.** A restored node can answer only for its own side's, which [the manual](../docs/backup.md#after-a-fork) now says.
+
+The tester also read each change to an existing test, planted bug or reproduction since ec98b3da. All are as strict or stricter, but these need a remark:
+
+| Change | Judgement |
+| --- | --- |
+| `SchedulingTest` lets a busy node's neighbour get new writes, and asks only that none is sent twice | It allows more, as the client now spreads them on purpose. Without its fix it still fails, with 194 attempts for 150 writes |
+| The simulator has a new fault, the stranded run | That deals the usual seeds anew, so `seedsThatOnceFailedPass` no longer replays what once failed. Only those stories' own scenarios guard them |
+| `CrashPropertyTest` fills a spare segment | Stricter. One run filled 1,648, and 101 fills met a fault. A spare is one piece there, so nothing happens between two pieces |
+| The reproduction of a quoted `Idempotency-Key` accepts a refusal | As strict, since the refusal must name the quotes and the key must be absent |
+| That of the embedded store's `close()` has twice the heap | Needed. With 512 MiB, 0.2.0 refuses its puts too, before any disk is full |
+| The benchmark's links and lanes wake more punctually | Traffic, delays, loss and checks are as before. But this lowers the measured excess by itself, so compare releases only under one driver |
+| A driver that is short of files connects further clients only within their region | Easier for the nodes, from about 950 clients on seven nodes under a limit of 20,000 files. The usual 285 are not affected |
+
+These runs did not exercise seven nodes, the peak's rate, S3, changes of members, `recover`, a lost majority, wrong clocks, grants that change, or guarantee 11. A power cut left the page cache intact.
+
 ## Leads that nobody has tried
 
+- Two warnings may alarm without cause. A new cluster's other nodes say for a second that the archive is not there, until its founder has begun it. And one node logged `Unexpected user event: ChannelOutputShutdownEvent` 15 times, for HTTP/1.1 connections that it closed.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.
 - After kills during a repair from several damaged states, one node failed scans for 70 s. That check could not tell an error from wrong rows, and `compare` passed just after. A later tester did not see it again.
