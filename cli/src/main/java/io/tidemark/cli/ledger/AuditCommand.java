@@ -1,6 +1,7 @@
 package io.tidemark.cli.ledger;
 
 import com.google.common.collect.Comparators;
+import io.tidemark.admin.RetiredRows;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -24,6 +25,8 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
@@ -135,13 +138,18 @@ final class AuditCommand extends ClientCommand {
     if (through.seqno() <= after.seqno()) {
       return 0;
     }
-    return RetiredRows.read(
-        client(),
-        Entry.TABLES,
-        after,
-        through,
-        progress("Reading the archive", through.seqno()),
-        (table, row) -> books.add(table, row.key(), row.value()));
+    Map<String, Table> tables =
+        Entry.TABLES.stream().collect(Collectors.toMap(Table::name, table -> table));
+    try (var progress = progress("Reading the archive", through.seqno())) {
+      return RetiredRows.read(
+          client(),
+          List.copyOf(tables.keySet()),
+          after,
+          through,
+          progress::stepTo,
+          (table, row) ->
+              books.add(Objects.requireNonNull(tables.get(table)), row.key(), row.value()));
+    }
   }
 
   private String text(Audit audit) {

@@ -7,6 +7,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.lab.load.BankEvents;
 import io.tidemark.lab.load.Load;
+import io.tidemark.lab.load.RowsGoneException;
 import io.tidemark.lab.load.check.EventTally;
 import io.tidemark.lab.load.check.Violations;
 import io.tidemark.lab.load.drive.Drive;
@@ -241,7 +242,12 @@ final class Session implements AutoCloseable {
     int compared = 0;
     if (isFirst()) {
       progress.accept("Checking the books");
-      load.checkBooks(unchecked);
+      try {
+        load.checkBooks(unchecked);
+      } catch (RowsGoneException e) {
+        say("Note: " + e.getMessage());
+        summary().put("rows_unchecked", e.getMessage());
+      }
       if (compareReplicas) {
         progress.accept("Comparing the replicas");
         compared = load.compareReplicas();

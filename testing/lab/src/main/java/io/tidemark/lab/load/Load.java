@@ -178,12 +178,13 @@ public final class Load implements AutoCloseable {
   /**
    * Checks that the books balance, and that they and the payments have changed by exactly what the
    * tally's replies imply since {@link #markStart} or the check before. No load may be running.
+   *
+   * @throws RowsGoneException if all but the payments and legs could be checked
    */
   public void checkBooks(Tally tally) {
     TxId start = checkBalances(tally);
     new RowCheck(admin, shared, start, Objects.requireNonNull(checked).version(), tally.rows())
-        .errors()
-        .forEach(violations::add);
+        .run(violations::add);
   }
 
   /** The same without the payments. Returns the version of the check before. */

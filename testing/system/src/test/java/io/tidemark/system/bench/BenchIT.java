@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.Main;
+import io.tidemark.client.View;
 import io.tidemark.client.Write;
+import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.load.Call;
 import io.tidemark.lab.load.Load;
@@ -21,6 +25,7 @@ import io.tidemark.lab.load.traffic.Order;
 import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
+import io.tidemark.store.data.Horizon;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -221,6 +226,37 @@ class BenchIT {
           .containsExactly(
               "bank-002 has 0 new payments and legs, not 1",
               "the details of bank-003/000000001 are not those of its last rewrite");
+    }
+  }
+
+  @Test
+  void paymentsThatRetiredDuringTheRunAreCheckedInTheArchive() throws IOException {
+    Duration brief = Duration.ofSeconds(10);
+    var budget = ClusterOptions.BUDGET.withRetentions(Duration.ofMinutes(5), brief, brief);
+    try (var aging =
+            LocalCluster.options().voters(1).budget(budget).small().archiveInFolder(null).start();
+        Load load = Load.connect(aging.file(), fewAccounts(), 1, 1)) {
+      load.openAccounts(_ -> {});
+      load.markStart();
+      Tally tally = load.start(Schedule.EMPTY.then(500, Duration.ofMillis(300)), _ -> {}).await();
+      TxId early = load.admin().version(View.LINEARIZABLE);
+      Await.until(
+          "the first payments to retire",
+          Duration.ofMinutes(3),
+          () -> {
+            tally.add(load.start(Schedule.EMPTY.then(50, Duration.ofMillis(300)), _ -> {}).await());
+            var row = load.admin().get(Horizon.TABLE.name(), Horizon.KEY, View.LINEARIZABLE);
+            Horizon horizon = Horizon.decode(row.value().map(Row::value).orElse(null));
+            return horizon.retiredThrough().compareTo(early) >= 0;
+          });
+      tally.rows().post(new Order.Transfer(new Account(1, 1), new Account(0, 2), 7, "lost"), early);
+      load.checkBooks(tally);
+
+      assertThat(load.violations().found().examples())
+          .as("only the payment that was never made")
+          .singleElement()
+          .asString()
+          .matches("bank-002 has \\d+ new payments and legs, not \\d+");
     }
   }
 

@@ -1,48 +1,50 @@
-package io.tidemark.cli.ledger;
+package io.tidemark.admin;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toMap;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
-import io.tidemark.api.procedure.Table;
 import io.tidemark.client.Change;
 import io.tidemark.client.Feed;
 import io.tidemark.client.TidemarkClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
-import me.tongfei.progressbar.ProgressBar;
+import java.util.function.LongConsumer;
 
 /** Reads the rows that a scan left out as archived. The feed reaches into the archive for them. */
-final class RetiredRows {
+public final class RetiredRows {
   private RetiredRows() {}
 
-  /** Passes on the tables' rows that were appended between two transactions, and counts them. */
-  static long read(
+  /**
+   * Passes on the tables' rows that were appended between two transactions, and counts them.
+   *
+   * @param progress is told the sequence number that has been reached
+   * @param action takes a table's name and one of its rows
+   */
+  @CanIgnoreReturnValue
+  public static long read(
       TidemarkClient client,
-      List<Table> tables,
+      List<String> tables,
       TxId after,
       TxId through,
-      ProgressBar progress,
-      BiConsumer<Table, Row> action)
+      LongConsumer progress,
+      BiConsumer<String, Row> action)
       throws InterruptedException {
-    Map<String, Table> byName = tables.stream().collect(toMap(Table::name, table -> table));
     long rows = 0;
-    try (progress;
-        Feed feed = client.appends(after, List.copyOf(byName.keySet()), Instant.EPOCH)) {
+    try (Feed feed = client.appends(after, tables, Instant.EPOCH)) {
       while (feed.position().seqno() < through.seqno()) {
         for (Change change : feed.poll(Duration.ofSeconds(1))) {
           // The rows that release 0.1.0 put are never retired, so the scan had them.
           if (change.id().seqno() <= through.seqno() && change.isAppend()) {
             var row = new Row(change.key(), requireNonNull(change.value()), change.id());
-            action.accept(requireNonNull(byName.get(change.table())), row);
+            action.accept(change.table(), row);
             rows++;
           }
         }
-        progress.stepTo(Math.min(feed.position().seqno(), through.seqno()));
+        progress.accept(Math.min(feed.position().seqno(), through.seqno()));
       }
     }
     return rows;
