@@ -24,3 +24,8 @@ It keeps that in memory, as a file of it would be one more thing to distrust aft
 
 Forgetting old ones would allow a payment to be made twice, so none is forgotten without an operator's order. A full disk stops every bank, and a refusal of all undated IDs would hit banks that hold few.
 So the warning names the holders, and the refusal hits only the largest. It is made where a write is executed, and applying the log never asks, so replicas with different disks cannot diverge. Resends are still answered.
+
+The first rule compared the IDs only with the free disk. So on a disk that anything else had filled, `status` blamed the IDs, and a bank with one megabyte of them got `FORBIDDEN`, which no client retries.
+Now the IDs and the free disk together must also be over a quarter of the volume. A share of the state would not do, as another program's file is no part of it. A half would leave a disk unguarded whose accounts and last day take half. The quarter was chosen by reasoning.
+
+`FillingDiskIT` tries both this and early retirement on a real node. A node stops taking writes at 32 MiB free, so a refusal needs over 320 MiB of IDs, which is ten million. The test therefore pads a few real IDs with large rows.

@@ -36,6 +36,9 @@ So a page now also ends once it has allocated a third of the threshold. A statem
 
 This replaced the command line's own pass over the archive, with `Statements.Archived` and the query `ledger.edges`.
 
+A run of `bench steady` under short retentions reported six violations, one for each bank, such as 1,161 payments and legs in place of 2,596. Nothing was lost: the check scanned only the rows on the nodes.
+It now reads the retired ones from the feed. In a run of 30,059 transactions whose early log was only in the archive, it found every row with the right ID, amount and message.
+
 ## Measured
 
 One real node took 8,000 payments a second for three minutes, with a retention of one minute, 64 MiB of log, and its archive in a folder in the page cache. So the early entries were only in the archive, with at least 17 files of the index.

@@ -40,6 +40,21 @@ tests:
           - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TidemarkClientCertificateExpiring"}', value: 1}
 
+  - name: undated request IDs are blamed only for a disk that they fill
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_undated_id_bytes{instance="a"}', values: 600x61}
+      - {series: 'tidemark_disk_free_bytes{instance="a"}', values: 100x61}
+      - {series: 'tidemark_disk_size_bytes{instance="a"}', values: 1000x61}
+      - {series: 'tidemark_undated_id_bytes{instance="b"}', values: 600x61}
+      - {series: 'tidemark_disk_free_bytes{instance="b"}', values: 100x61}
+      - {series: 'tidemark_disk_size_bytes{instance="b"}', values: 9000x61}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidemarkUndatedIdsFilling", alertstate="firing"})
+        eval_time: 61m
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}
+
   - name: a failing archive is named, and pages once the disk will not last
     interval: 1m
     input_series:

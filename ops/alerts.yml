@@ -44,7 +44,9 @@ groups:
           runbook: docs/runbooks.md#lost-disk
 
       - alert: TidemarkUndatedIdsFilling
-        expr: tidemark_undated_id_bytes > tidemark_disk_free_bytes / 2
+        expr: >-
+          tidemark_undated_id_bytes > tidemark_disk_free_bytes / 2
+          and tidemark_undated_id_bytes + tidemark_disk_free_bytes > tidemark_disk_size_bytes / 4
         for: 1h
         labels: {severity: ticket}
         annotations:

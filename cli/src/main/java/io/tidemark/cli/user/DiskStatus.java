@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The disk of the node that will fill first, or else of the one with the least room.
+ * The disk of the node that will fill first, or else of the one with the least room. A disk with a
+ * warning goes before all others.
  *
  * @param daysLeft null until the node has seen its state grow for ten minutes
  * @param tableBytes estimates, largest first; empty for a caller who may not read everything
@@ -33,9 +34,9 @@ record DiskStatus(
     return answers.stream()
         .map(DiskStatus::ofNode)
         .min(
-            Comparator.comparingDouble(
-                    (DiskStatus disk) ->
-                        Objects.requireNonNullElse(disk.daysLeft, Double.MAX_VALUE))
+            Comparator.comparing((DiskStatus disk) -> disk.warning == null)
+                .thenComparingDouble(
+                    disk -> Objects.requireNonNullElse(disk.daysLeft, Double.MAX_VALUE))
                 .thenComparingLong(DiskStatus::freeBytes))
         .orElseThrow();
   }
@@ -72,7 +73,11 @@ record DiskStatus(
   }
 
   private static @Nullable String warningOf(Counters counters, Map<String, Long> tables) {
-    var room = new UndatedIdRoom(counters.getUndatedIdBytes(), counters.getFreeDiskBytes());
+    var room =
+        new UndatedIdRoom(
+            counters.getUndatedIdBytes(),
+            counters.getFreeDiskBytes(),
+            counters.getTotalDiskBytes());
     if (!room.isRunningOut()) {
       return null;
     }
@@ -88,7 +93,9 @@ record DiskStatus(
                     .formatted(
                         identity,
                         size(bytes),
-                        room.refusesHolderOf(bytes) ? " and is refused new ones" : ""));
+                        room.refusesHolderOf(bytes)
+                            ? " and is refused new ones while this node leads"
+                            : ""));
           }
         });
     return text.toString();

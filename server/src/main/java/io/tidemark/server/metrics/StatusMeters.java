@@ -71,6 +71,7 @@ final class StatusMeters {
     level("data.disk.bytes", "State and history on disk", Counters::getDataDiskBytes);
     level("undated.id.bytes", "Request IDs that are kept for good", Counters::getUndatedIdBytes);
     level("disk.free.bytes", "Free space under the data folder", Counters::getFreeDiskBytes);
+    level("disk.size.bytes", "Size of the data folder's volume", Counters::getTotalDiskBytes);
     level(
         "disk.days.left",
         "Until the disk is full, at the last day's growth",

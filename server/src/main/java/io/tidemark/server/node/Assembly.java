@@ -132,7 +132,9 @@ final class Assembly implements AutoCloseable {
       var running = new RunningClock(System::nanoTime);
       own(new DutyLoop("running-clock", running::tick, onFailure)).start();
       var indexing = own(new RecordIndexing(storage, store, catalog, onFailure));
-      var undatedIds = new UndatedIdGuard(storage.engine(), config.data().toFile()::getUsableSpace);
+      var volume = config.data().toFile();
+      var undatedIds =
+          new UndatedIdGuard(storage.engine(), volume::getUsableSpace, volume::getTotalSpace);
       own(new DutyLoop("request-ids", undatedIds::check, onFailure)).start();
       var options =
           TransactionOptions.DEFAULT

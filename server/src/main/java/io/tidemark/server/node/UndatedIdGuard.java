@@ -20,12 +20,14 @@ final class UndatedIdGuard {
 
   private final Engine engine;
   private final LongSupplier freeBytes;
+  private final LongSupplier totalBytes;
   private volatile Set<String> refused = Set.of();
   private boolean hasWarned;
 
-  UndatedIdGuard(Engine engine, LongSupplier freeBytes) {
+  UndatedIdGuard(Engine engine, LongSupplier freeBytes, LongSupplier totalBytes) {
     this.engine = engine;
     this.freeBytes = freeBytes;
+    this.totalBytes = totalBytes;
   }
 
   /** Any thread. */
@@ -36,7 +38,9 @@ final class UndatedIdGuard {
   /** Looks at the disk, and returns how many nanoseconds to pause. One thread. */
   long check() {
     try {
-      var room = new UndatedIdRoom(engine.stats().undatedIdBytes(), freeBytes.getAsLong());
+      var room =
+          new UndatedIdRoom(
+              engine.stats().undatedIdBytes(), freeBytes.getAsLong(), totalBytes.getAsLong());
       if (room.isRunningOut() && !hasWarned) {
         LOG.warn(
             "Undated request IDs take {} bytes, and {} are free. 'tidemark status' names who holds them",

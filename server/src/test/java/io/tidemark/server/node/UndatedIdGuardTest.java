@@ -39,6 +39,7 @@ class UndatedIdGuardTest implements Sequencer.Output<Boolean> {
   private Preparer preparer;
   private UndatedIdGuard guard;
   private long freeBytes;
+  private long otherBytes;
   private Outcome last;
 
   @BeforeEach
@@ -48,7 +49,11 @@ class UndatedIdGuardTest implements Sequencer.Output<Boolean> {
             folder, EngineOptions.DEFAULT.withMemoryBytes(EngineOptions.LEAST_MEMORY_BYTES));
     store = new Store(engine, WindowLimits.defaults());
     sequencer = new Sequencer<>(store, 1, this);
-    guard = new UndatedIdGuard(engine, () -> freeBytes);
+    guard =
+        new UndatedIdGuard(
+            engine,
+            () -> freeBytes,
+            () -> engine.stats().undatedIdBytes() + otherBytes + freeBytes);
     preparer =
         new Preparer(
             Catalog.of(List.of()),
@@ -88,6 +93,14 @@ class UndatedIdGuardTest implements Sequencer.Output<Boolean> {
 
     checkWith(idBytes);
     assertThat(((Outcome.Applied) send("large", "new", NOTHING)).duplicate()).isFalse();
+  }
+
+  @Test
+  void nobodyIsRefusedOnADiskThatOtherDataHasFilled() {
+    otherBytes = 4 * engine.stats().undatedIdBytes();
+    checkWith(0);
+
+    assertThat(send("large", "new", NOTHING)).isInstanceOf(Outcome.Applied.class);
   }
 
   private void checkWith(long free) {

@@ -53,7 +53,7 @@ public final class NodeStatuses {
   /** With less, the next file of the log or the engine may not fit. */
   private static final long LEAST_FREE_BYTES = 64L << 20;
 
-  private record Disk(EngineStats engine, long freeBytes, long openFiles) {}
+  private record Disk(EngineStats engine, long freeBytes, long totalBytes, long openFiles) {}
 
   private final Supplier<NodeConfig> config;
   private final Sources sources;
@@ -141,6 +141,7 @@ public final class NodeStatuses {
     return new Disk(
         sources.engine().stats(),
         config.data().toFile().getUsableSpace(),
+        config.data().toFile().getTotalSpace(),
         system.getOpenFileDescriptorCount());
   }
 
@@ -296,6 +297,7 @@ public final class NodeStatuses {
         .setUndatedIdBytes(sampled.engine().undatedIdBytes())
         .setOpenFiles(sampled.openFiles())
         .setFreeDiskBytes(sampled.freeBytes())
+        .setTotalDiskBytes(sampled.totalBytes())
         .build();
   }
 }

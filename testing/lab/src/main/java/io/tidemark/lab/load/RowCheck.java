@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -96,7 +97,7 @@ record RowCheck(
       throw e.code() == ErrorCode.TOO_OLD ? new RowsGoneException(e) : e;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new IllegalStateException("interrupted while reading the archive", e);
+      throw new CancellationException("interrupted");
     }
   }
 

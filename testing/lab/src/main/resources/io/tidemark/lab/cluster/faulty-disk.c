@@ -138,8 +138,10 @@ int fdatasync(int fd) {
 /* The node asks this about its data folder, for its status. */
 int statvfs64(const char *path, struct statvfs64 *volume) {
   int result = REAL(statvfs64)(path, volume);
-  if (result == 0 && disk->capacity_mib && !strncmp(path, folder, strlen(folder)))
+  if (result == 0 && disk->capacity_mib && !strncmp(path, folder, strlen(folder))) {
+    volume->f_blocks = ((int64_t)disk->capacity_mib << 20) / volume->f_frsize;
     volume->f_bavail = free_bytes() / volume->f_frsize;
+  }
   if (result == 0 && disk->write_error == ENOSPC && !disk->only[0] && !strcmp(path, folder))
     volume->f_bavail = 0;
   return result;
