@@ -108,3 +108,31 @@ One run each at `54371e57`, on 200,000 accounts. Release 0.2.0 was not run there
 | 90,000 | A chain, in which no node sends more than one copy on average (not kept) | 10 | 24; 59 | 49,000 |
 
 The guess had been that the tunnel could not carry three copies. It batches better as it gets busier, and its thread stayed at 80%. So **the rule that ends straight copies has met a full link only in the simulator.**
+
+## Beside 0.2.0, at `d1ebc8d3`
+
+One short run each, on one set of machines and 300,000 accounts, with each release's own driver. None found a violation. Only this build's market close compared the replicas.
+
+| Scenario | This build: excess; leader's and mean follower's µs | 0.2.0 |
+| --- | --- | --- |
+| `market-close`, 20 s at 90,000 | 10.5; 36; 21 and 25 | 22; 56; 28 and 30 |
+| `capacity`, steps of 12 s | 140,000 at 18; 58. 170,000 failed at 29; 182 | 130,000 at 20; 48. No higher step was tried |
+| `kv`, 12 s at 36,000 | 15; 69; 77 and 64 | 24; 69; 118 and 101 |
+
+Both held that rate of `kv`, so its limit on separate disks is not known.
+
+## The roofline, and what limits the rate
+
+| The leader's work | µs a transaction | One thread is full at |
+| --- | --- | --- |
+| The step: sequencing 2.8, and the rest | 3.4 | 290,000 a second |
+| Packing entries and unpacking proposals | 2.2 | 450,000 |
+| Sockets and TLS | 1.8 | 550,000 |
+
+Those are from a run that was offered 220,000 a second. It committed them, but with a p99 of 4 s. The leader had three cores idle.
+**The limit is now the two followers beside it,** which serve a quarter of the banks each and relay entries. Their executors waited for a processor twice as long as they ran.
+Next steps would be to let the leader take clients once its neighbours are full, and to keep the client port's beat above what one thread can read.
+
+Of the median of 10 ms at 90,000 a second, about 8 are round trips through the tunnels: 2.7 from the bank to its follower, 2 to 3 from there to the leader, and 2.5 on top of the long link. So on these machines little is left to gain.
+
+On one machine `core` takes 18 µs a transaction at 40,000 a second, against an aim of 13 with the packer and the log's writer. Sequencing is a quarter of that. The rest is 15,000 messages a second, of which no kind takes over a quarter.
