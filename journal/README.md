@@ -124,6 +124,7 @@ independent testers are given.
 | [Varied traffic](varied-traffic.md) | Runs check payment rows, and draw their traffic from the seed |
 | [Where a write's time goes](followers-at-peak.md) | The followers beside the leader are the limit at market close, and what relieves them |
 | [Fewer hand-offs](hand-offs.md) | Batches that can be recalled, no filling timer, a direct way for small messages, and gets on the event loop |
+| [One thread and a beat](front-beat.md) | While writes stream in, one thread borrows all event loops and reads once a millisecond |
 | [Named gates, and answers under the simulator](gates-and-answers.md) | Each rule that holds a write has a name and a metric, and the code that decides replies and reads is simulated |
 | [Timing the rebuild](timing-the-rebuild.md) | Each change was timed in turn with release 0.1.0, and what that found |
 | [Packets and queues at the peak](packets-at-the-peak.md) | Tiny proposals had saturated the leader. Entries go straight unless its link is full, and a busy core gets a second thread |

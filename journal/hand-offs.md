@@ -3,7 +3,7 @@
 **Decided:** executors take writes in batches that can be recalled, the proposer has no thread and no filling timer, small
 messages bypass Armeria's streams, and gets that memory can answer run on the event loop.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [one thread and a beat](front-beat.md), for the event loops and, while there is a beat, for the rest.
 
 ## The problem
 

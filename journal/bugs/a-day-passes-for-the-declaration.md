@@ -12,6 +12,6 @@ the upgrade finished. That may be the resend of a declined payment. It was seen 
 **Fix.** It does: an administrator can put a plain row. That row or `sys.finish_upgrade` now ends the refusals, and time does not.
 
 **Test.** `UnfinishedUpgradeTest.daysOfServiceUnderTheSecondReleaseDoNotReplaceTheDeclaration` and `aDeclarationThatWasMadeUnderTheSecondReleaseCounts`, both seen to fail without the fix.
-The first replaces a test that asserted the wrong behaviour.
+The first replaces a test that asserted the wrong behaviour. `LeftoversIT` makes both kinds of declaration on a real node. A real node of 0.2.0 took the row from an administrator, and refused it from a member.
 
 **Cost.** One more step before the upgrade of a cluster that began on 0.1.0. Without it, banks with request IDs of their own are refused until it is taken.
