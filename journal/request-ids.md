@@ -73,7 +73,7 @@ past versions differ, as request rows have no undo records. The repeat now carri
 
 ## Many undated IDs
 
-Nearly every look-up is for an ID that is absent, and `UndatedFilter` answers most of those from a
+Nearly every look-up is for an ID that is absent, and `FamilyFilter` answers most of those from a
 fixed share of memory. It is rebuilt after each start, at about a million IDs a second, and `bench size`
 measures just after a start. So these figures are without it, which is also how a store runs once it has
 more IDs than the filter can tell apart.

@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks;
 import io.tidemark.api.Check;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.DiskUsage;
@@ -32,7 +33,7 @@ import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.requests.RememberedFilter;
-import io.tidemark.store.engine.rocks.requests.UndatedFilter;
+import io.tidemark.store.engine.rocks.requests.FamilyFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
 import io.tidemark.store.engine.rocks.undo.RowHistory;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
@@ -50,6 +51,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One opened state folder: writes to it, and publishes a {@link ReadState} after each write. */
 final class OpenState implements AutoCloseable {
+  private static final long MOST_SURVEYED_BYTES = 8L << 30;
+
   /** Larger pieces leave the processor's cache, and smaller ones make more layers. */
   private static final long MOST_PIECE_BYTES = 16 << 20;
 
@@ -68,7 +71,8 @@ final class OpenState implements AutoCloseable {
   private final Flusher flusher;
   private final Drain drain;
   private final Frontiers frontiers;
-  private final UndatedFilter undated;
+  private final FamilyFilter undated;
+  private final FamilyFilter appended;
   private final RememberedFilter remembered;
   private final Upkeep upkeep;
   private final Scrubber scrubber;
@@ -96,9 +100,10 @@ final class OpenState implements AutoCloseable {
     historyBytes = options.historyBytes();
     UndoRun.dropBlocksAfter(head.position(), database);
     pieceBytes = Math.min(bufferBytes / 8, MOST_PIECE_BYTES);
-    undated = new UndatedFilter(Tuning.undatedFilterBytes(options.memoryBytes()));
+    appended = new FamilyFilter(Family.APPEND, Tuning.appendFilterBytes(options.memoryBytes()));
+    undated = new FamilyFilter(Family.UNDATED, Tuning.undatedFilterBytes(options.memoryBytes()));
     remembered = new RememberedFilter(Tuning.rememberedFilterBytes(options.memoryBytes()));
-    frontiers = new Frontiers(database.live(), undated, remembered);
+    frontiers = new Frontiers(database.live(), undated, appended, remembered);
     retention = new Retention(options, pinned, head.oldest());
     RecordSegments segments = new RecordSegments(database.live(), lastFlush, bufferBytes);
     expiry = new Expiry(database, segments);
@@ -127,6 +132,10 @@ final class OpenState implements AutoCloseable {
     seeHorizon();
     survey.start();
     undated.survey(database.live(), estimatedKeys(Column.UNDATED));
+    // These rows have values, which a survey cannot skip.
+    if (database.call(db -> db.getLongProperty(database.handle(Column.APPEND), "rocksdb.estimate-live-data-size")) <= MOST_SURVEYED_BYTES) {
+      appended.survey(database.live(), estimatedKeys(Column.APPEND));
+    }
     remembered.survey(database.live(), estimatedKeys(Column.REMEMBERED));
   }
 
@@ -264,7 +273,7 @@ final class OpenState implements AutoCloseable {
         database.cachedBytes()
             + hot.sizeBytes()
             + large.sizeBytes()
-            + undated.sizeBytes()
+            + undated.sizeBytes() + appended.sizeBytes()
             + remembered.sizeBytes()
             + flusher.bytes(),
         database.sum("estimate-pending-compaction-bytes"),
@@ -293,6 +302,7 @@ final class OpenState implements AutoCloseable {
     } finally {
       survey.close();
       undated.close();
+      appended.close();
       remembered.close();
       upkeep.close();
       scrubber.close();

@@ -57,7 +57,7 @@ public final class Tuning implements AutoCloseable {
     long cacheBytes =
         remainingBytes(memoryBytes)
             - undatedFilterBytes(memoryBytes)
-            - rememberedFilterBytes(memoryBytes);
+            - rememberedFilterBytes(memoryBytes) - appendFilterBytes(memoryBytes);
     blockCache = own(new HyperClockCache(cacheBytes, 0, -1, false));
   }
 
@@ -79,6 +79,11 @@ public final class Tuning implements AutoCloseable {
   /** The same for remembered keys, of which there are fewer. */
   public static long rememberedFilterBytes(long memoryBytes) {
     return remainingBytes(memoryBytes) / 10;
+  }
+
+  /** The same for the keys of append tables. */
+  public static long appendFilterBytes(long memoryBytes) {
+    return remainingBytes(memoryBytes) / 20;
   }
 
   public static long largeValueCacheBytes(long memoryBytes) {

@@ -22,18 +22,20 @@ import java.util.Map;
  *
  * <p>For each {@code owner/} prefix it keeps the greatest tail ever written after the first slash,
  * which suits {@code owner/ID}, and after the second, which suits {@code owner/other/TIME}. A key
- * with a greater tail was never written. Other keys lose nothing but this check. Dated request IDs
+ * with a greater tail was never written. Other keys of append tables go by a {@link FamilyFilter}. Dated request IDs
  * have frontiers of their own, in {@link RecentRequests}. Undated ones have the {@link
- * UndatedFilter}, and remembered keys the {@link RememberedFilter}.
+ * FamilyFilter}, and remembered keys the {@link RememberedFilter}.
  */
 public final class Frontiers {
 
   private final FrontierTable table = new FrontierTable();
   private final RecentRequests recentRequests;
-  private final UndatedFilter undated;
+  private final FamilyFilter undated;
+  private final FamilyFilter appended;
   private final RememberedFilter remembered;
 
-  public Frontiers(RecordReader stored, UndatedFilter undated, RememberedFilter remembered) {
+  public Frontiers(RecordReader stored, FamilyFilter undated, FamilyFilter appended, RememberedFilter remembered) {
+    this.appended = appended;
     this.remembered = remembered;
     this.undated = undated;
     if (stored.get(Column.META, MetaKey.FRONTIERS_FULL.key()) != null) {
@@ -63,6 +65,7 @@ public final class Frontiers {
       case DATED -> recentRequests.provesAbsent(key);
       case UNDATED -> undated.provesAbsent(key);
       case REMEMBERED -> remembered.provesAbsent(key);
+      case APPEND -> table.provesAbsent(key) || appended.provesAbsent(key);
       default -> table.provesAbsent(key);
     };
   }
@@ -81,7 +84,8 @@ public final class Frontiers {
       }
       case UNDATED -> undated.addAll(keys);
       case REMEMBERED -> remembered.addAll(keys);
-      case REQUESTS, APPEND -> raiseOwners(keys, writes);
+      case REQUESTS -> raiseOwners(keys, writes);
+ case APPEND -> { raiseOwners(keys, writes); appended.addAll(keys); }
       default -> {}
     }
   }

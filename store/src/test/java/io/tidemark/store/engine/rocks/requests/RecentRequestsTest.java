@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.RequestId;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Space;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.engine.View;
@@ -56,7 +58,7 @@ class RecentRequestsTest {
           writer -> IntStream.range(0, count).forEach(i -> writer.insert(undated(i), new byte[1])));
     }
     try (Database database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
-        UndatedFilter filter = new UndatedFilter(count)) {
+        FamilyFilter filter = new FamilyFilter(Family.UNDATED, count)) {
       assertThat(filter.provesAbsent(undated(-1))).isFalse();
       filter.survey(database.live(), count);
       while (IntStream.range(-50, 0).noneMatch(i -> filter.provesAbsent(undated(i)))) {
@@ -72,6 +74,12 @@ class RecentRequestsTest {
   @Test
   void soIsEveryIdOfTheFirstReleaseWithMoreMembersThanAreFollowed() {
     assertAllAreFound((member, id) -> RequestKeys.frozen(member, Bytes.utf8("id-" + id)));
+  }
+
+  @Test
+  void everyRowOfAnAppendTableIsFoundThoughItsKeysDescend() {
+    var payments = new Space(Family.APPEND, "payments");
+    assertAllAreFound((member, id) -> payments.key(Bytes.utf8(member + "/" + id)));
   }
 
   private void assertAllAreFound(BiFunction<String, Integer, byte[]> key) {
