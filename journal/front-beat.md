@@ -1,6 +1,6 @@
 # One thread and a beat for the client port
 
-**Decided:** while writes stream in, one thread runs all of the client port's event loops and reads their sockets about once a millisecond. Remembered keys get a Bloom filter.
+**Decided:** while writes stream in, one thread runs all of the client port's event loops and reads their sockets about once a millisecond. Remembered keys and `APPEND` tables get Bloom filters.
 **Still holds:** yes.
 **Superseded by:** nothing.
 
@@ -67,6 +67,25 @@ Connections that never write could wake the thread through a second `epoll` set.
 The first filter was one Bloom filter, like that of undated request IDs. It would have filled with expired keys until the next restart, and so have helped only young stores and benchmarks.
 Now each generation has its own. It still fades if one generation has more than about two keys for each of its bytes.
 
+## An application in a jar
+
+Release 0.2.0 and the build with these changes ran `bench steady --application example` in turn, at 40,000 a second on seven nodes, for 10 s after 28 s of warm-up. Both had the new driver.
+The 32-core machine ran nothing else, but its host withheld 2 to 4 cores.
+
+| Three runs | 0.2.0 | With the beat |
+| --- | --- | --- |
+| The busiest follower, µs for each transaction | 72, 73, 70 | 54, 60, 63 |
+| Its executors | 21.8, 20.3, 19.1 | 13.6, 15.9, 17.2 |
+| Its event loops | 12.0, 15.8, 14.1 | 9.5, 10.0, 11.3 |
+| The leader | 53, 54, 52 | 48, 52, 53 |
+| Excess p50, ms | 185, 20, 14 | 10, 17, 19 |
+| Reads' p50, ms | 20.9, 2.9, 2.6 | 2.2, 2.8, 3.1 |
+
+**That misses the aim of 0.7 times.** The example puts its payments into an `APPEND` table, half of them under random keys, and each of those asked RocksDB for the row that it might replace.
+So such tables then got a Bloom filter too. On three nodes it took the executors from 41.1 to 30.7 µs for each write served, and from 51.2 to 39.9 on the quieter follower. The table above was not run again.
+
+An `APPEND` table only grows, so this gain fades, at about 100 million rows for 4 GiB of memory. A `RECORD` table needs no look-up at any size.
+
 ## What failed
 
 | Idea | Result |
@@ -75,7 +94,6 @@ Now each generation has its own. It still fades if one generation has more than 
 | Prefetching a batch's arguments before its runs | 20.6 µs against 19.6 |
 | Prefetching further ahead of each allocation | 10.1 µs against 10.3 for a run in `ExecutorBench` |
 | Skipping the look-up of 0.1.0's request IDs where the engine has none | Not timed; it is 3% of the executors. The window can hold such IDs after that release's log is replayed, so a resend could have run twice |
-| A filter for `APPEND` tables | Not built. The example bank puts rows under random keys, and looking them up is 22% of its executors. But such a table only grows, so a filter of fixed size would soon be full. A `RECORD` table needs no look-up |
 
 ## The roofline, and what limits it now
 

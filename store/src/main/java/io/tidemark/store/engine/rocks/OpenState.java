@@ -31,9 +31,9 @@ import io.tidemark.store.engine.rocks.read.RocksView;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
+import io.tidemark.store.engine.rocks.requests.FamilyFilter;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.requests.RememberedFilter;
-import io.tidemark.store.engine.rocks.requests.FamilyFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
 import io.tidemark.store.engine.rocks.undo.RowHistory;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
@@ -133,7 +133,11 @@ final class OpenState implements AutoCloseable {
     survey.start();
     undated.survey(database.live(), estimatedKeys(Column.UNDATED));
     // These rows have values, which a survey cannot skip.
-    if (database.call(db -> db.getLongProperty(database.handle(Column.APPEND), "rocksdb.estimate-live-data-size")) <= MOST_SURVEYED_BYTES) {
+    if (database.call(
+            db ->
+                db.getLongProperty(
+                    database.handle(Column.APPEND), "rocksdb.estimate-live-data-size"))
+        <= MOST_SURVEYED_BYTES) {
       appended.survey(database.live(), estimatedKeys(Column.APPEND));
     }
     remembered.survey(database.live(), estimatedKeys(Column.REMEMBERED));
@@ -273,7 +277,8 @@ final class OpenState implements AutoCloseable {
         database.cachedBytes()
             + hot.sizeBytes()
             + large.sizeBytes()
-            + undated.sizeBytes() + appended.sizeBytes()
+            + undated.sizeBytes()
+            + appended.sizeBytes()
             + remembered.sizeBytes()
             + flusher.bytes(),
         database.sum("estimate-pending-compaction-bytes"),

@@ -57,7 +57,8 @@ public final class Tuning implements AutoCloseable {
     long cacheBytes =
         remainingBytes(memoryBytes)
             - undatedFilterBytes(memoryBytes)
-            - rememberedFilterBytes(memoryBytes) - appendFilterBytes(memoryBytes);
+            - rememberedFilterBytes(memoryBytes)
+            - appendFilterBytes(memoryBytes);
     blockCache = own(new HyperClockCache(cacheBytes, 0, -1, false));
   }
 

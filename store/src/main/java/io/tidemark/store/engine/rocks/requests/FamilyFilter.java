@@ -8,12 +8,12 @@ import io.tidemark.store.engine.rocks.db.RecordReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Bloom filter of every key of a family, such as the undated request IDs, so that a new one costs one cache miss and not a
- * probe of each layer and each of RocksDB's runs. It is only a cache: its size is fixed, and as it
- * fills it passes more look-ups on.
+ * One Bloom filter of every key of a family, such as the undated request IDs, so that a new one
+ * costs one cache miss and not a probe of each layer and each of RocksDB's runs. It is only a
+ * cache: its size is fixed, and as it fills it passes more look-ups on.
  *
- * <p>It is not stored. After a start it proves nothing until its own thread has read the stored keys
- * in, while the drain thread adds the new ones. Any thread asks.
+ * <p>It is not stored. After a start it proves nothing until its own thread has read the stored
+ * keys in, while the drain thread adds the new ones. Any thread asks.
  */
 public final class FamilyFilter implements AutoCloseable {
   private final Family family;
@@ -29,8 +29,7 @@ public final class FamilyFilter implements AutoCloseable {
   /** Begins to read the stored keys in, unless there are too many. */
   public void survey(RecordReader stored, long estimatedKeys) {
     if (estimatedKeys <= bits.capacity()) {
-      survey =
-          new KeySurvey(stored, family, key -> bits.add(KeyHash.of(key)), this::endSurvey);
+      survey = new KeySurvey(stored, family, key -> bits.add(KeyHash.of(key)), this::endSurvey);
       survey.start();
     }
   }

@@ -22,9 +22,9 @@ import java.util.Map;
  *
  * <p>For each {@code owner/} prefix it keeps the greatest tail ever written after the first slash,
  * which suits {@code owner/ID}, and after the second, which suits {@code owner/other/TIME}. A key
- * with a greater tail was never written. Other keys of append tables go by a {@link FamilyFilter}. Dated request IDs
- * have frontiers of their own, in {@link RecentRequests}. Undated ones have the {@link
- * FamilyFilter}, and remembered keys the {@link RememberedFilter}.
+ * with a greater tail was never written. Other keys of append tables go by a {@link FamilyFilter}.
+ * Dated request IDs have frontiers of their own, in {@link RecentRequests}. Undated ones have the
+ * {@link FamilyFilter}, and remembered keys the {@link RememberedFilter}.
  */
 public final class Frontiers {
 
@@ -34,7 +34,11 @@ public final class Frontiers {
   private final FamilyFilter appended;
   private final RememberedFilter remembered;
 
-  public Frontiers(RecordReader stored, FamilyFilter undated, FamilyFilter appended, RememberedFilter remembered) {
+  public Frontiers(
+      RecordReader stored,
+      FamilyFilter undated,
+      FamilyFilter appended,
+      RememberedFilter remembered) {
     this.appended = appended;
     this.remembered = remembered;
     this.undated = undated;
@@ -85,7 +89,10 @@ public final class Frontiers {
       case UNDATED -> undated.addAll(keys);
       case REMEMBERED -> remembered.addAll(keys);
       case REQUESTS -> raiseOwners(keys, writes);
- case APPEND -> { raiseOwners(keys, writes); appended.addAll(keys); }
+      case APPEND -> {
+        raiseOwners(keys, writes);
+        appended.addAll(keys);
+      }
       default -> {}
     }
   }
