@@ -28,7 +28,7 @@ independent testers are given.
 | [Deleted rows](deleted-rows.md) | Scans jump the gaps that they have crossed, and the engine makes the compactions that RocksDB would not |
 | [The engine's shortcuts](engine-shortcuts.md) | Each was measured by itself; merges use offset-value codes, and files carry checksums |
 | [Sorted layers](sorted-layers.md) | Drained rows stay in layers in memory, and a flush writes them straight into table files |
-| [The work after the log](after-the-log.md) | A cheaper indexer, second threads, thrift in a rush and flushes in turn; why the drain and the flush got no cheaper |
+| [The work after the log](after-the-log.md) | A cheaper indexer, second threads and thrift in a rush; why the drain and the flush got no cheaper |
 | [One sort for each flush](one-sort.md) | The drain groups writes by hash, and the flush sorts rows and history together; why that gained little |
 | [The record, written once](record-written-once.md) | Files of the leader's packed bytes were not built, since the whole record costs 1.4 µs |
 | [A cache of large values](large-value-cache.md) | The drain writes large values through a cache by key, and finds there the ones that writes replace |

@@ -1,6 +1,6 @@
 # The work after the log
 
-**Decided:** the indexer looks no key up, and catches up from the log. The drain and the flush each have a second thread. Compaction is thrifty in a rush, and replicas flush in turn.
+**Decided:** the indexer looks no key up, and catches up from the log. The drain and the flush each have a second thread. Compaction is thrifty in a rush.
 **Still holds:** yes. The aim was 6 µs a transaction, and 4 less than 0.2.0. **Both were missed:** it takes about 7, which is level with 0.2.0, though that had no index.
 **Superseded by:** nothing.
 
@@ -60,12 +60,13 @@ No short run reaches a steady state. So RocksDB alone ran at about a sixtieth of
 For remembered keys, over 1,000 flushes, those counts were 12.3 before, 9.0 with the nearer levels, 7.3 in a rush, and 3.8 in tiers.
 Tiers were not taken for counters, because RocksDB compacts a tiered column only as a whole, and a queue's deletes must go by range. They may be worth it for remembered keys.
 
-## Flushes in turn
+## Flushes in turn: built, and taken out
 
 A random first buffer was meant to keep replicas' flushes apart. RocksDB's logs of a run on seven nodes showed that **all of them flushed within 1.5 s of every 10, and then compacted together.**
-A buffer's ten seconds begin at its first write, so any pause had brought them into step. Now each replica has its own place in the ten seconds, by its rank among the members.
+A buffer's ten seconds begin at its first write, so any pause had brought them into step. So `b86edafa` gave each replica its own place in the ten seconds, by its rank among the members.
 
-On three real nodes they were then 3.3 s apart. The gain in the slowest waits has not been measured.
+The flushes then came apart, and the waits got longer. Seven nodes ran `bench steady` at 36,000 a second on 20 quiet cores, once with the turns and once without. The excess p50 and p99 were 8.7 and 25.8 ms with them, and **7.5 and 17.2 without.**
+One pair proves little, but it shows no gain. A write passes several nodes, and here they share a disk, so seven slow moments may harm more writes than one. It was not tried on separate machines.
 
 ## The embedded store
 

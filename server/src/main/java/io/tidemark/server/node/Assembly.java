@@ -163,8 +163,6 @@ final class Assembly implements AutoCloseable {
       LongSupplier wanted = () -> logNeededAfter(transfers);
       var disks =
           own(new DiskThreads(storage, store, core, wanted, archive::logNeededAfter, onFailure));
-      List<String> names = config.members().stream().map(NodeConfig.Member::name).sorted().toList();
-      storage.engine().flushInTurn(names.indexOf(config.name()), names.size());
       var installation = new Installation(storage, store, core, disks.betweenDrains());
       repair = new Repair(config, storage, transfers, installation);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);

@@ -23,7 +23,6 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -41,7 +40,6 @@ public final class RocksEngine implements Engine {
   private volatile LongSupplier oldestPinned = () -> Long.MAX_VALUE;
   private final PinnedStates pinnedStates;
   private volatile OpenState state;
-  private OptionalDouble flushPlace = OptionalDouble.empty();
   private boolean closed;
 
   RocksEngine(
@@ -178,18 +176,12 @@ public final class RocksEngine implements Engine {
     closed = false;
   }
 
-  /** Has this replica, numbered from zero, flush at other times than the rest of its cluster. */
-  public synchronized void flushInTurn(int replica, int replicas) {
-    flushPlace = OptionalDouble.of((double) replica / replicas);
-  }
-
   @Override
   public synchronized void maintain() {
     requireOpen();
     state.database().paceDeletes(freeBytes.getAsLong() > AMPLE_BYTES);
     pinnedStates.releaseBelow(
         freeBytes.getAsLong() > AMPLE_BYTES ? oldestPinned.getAsLong() : Long.MAX_VALUE);
-    flushPlace.ifPresent(state.flusher()::takeTurnsAt);
     state.maintain();
   }
 

@@ -64,22 +64,6 @@ class FlushTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 2", "3, 6"})
-  void eachReplicaFlushesAtItsOwnSecondOfEveryTen(int replica, int second) {
-    rig.engine.flushInTurn(replica, 5);
-    rig.engine.maintain();
-    List<TxId> written = new ArrayList<>();
-    for (int i = 0; i < 9; i++) {
-      written.add(rig.put(Rig.BALANCES, "key", "second " + i));
-      rig.nowMillis += Duration.ofSeconds(1).toMillis();
-      rig.engine.maintain();
-    }
-
-    rig.engine.state().flusher().betweenFlushes(() -> {});
-    assertThat(rig.engine.flushed()).isEqualTo(written.get(second - 1));
-  }
-
-  @ParameterizedTest
   @CsvSource({"staged-2-append", "staged-link"})
   void aFlushThatFailedEndsOnceTheCauseIsGone(String obstacle) throws IOException {
     writeEveryTable();

@@ -22,7 +22,7 @@ public final class WriteBuffer {
   private static final int MOST_LAYERS = 64;
 
   /** Bounds the log's replay after a crash, and the span of an undo run. */
-  public static final long LONGEST_MILLIS = 10_000;
+  private static final long LONGEST_MILLIS = 10_000;
 
   /** What passes through RocksDB's own buffers is in memory three times, so it counts for more. */
   private static final int BATCHED_WEIGHT = 4;
@@ -109,18 +109,9 @@ public final class WriteBuffer {
 
   /** How near it is to the nearest of its limits, which is one. */
   public double fullness(long nowMillis) {
-    double most = Math.max(shareOfSpace(), shareOfTime(nowMillis));
-    return Math.max(most, (double) layers / MOST_LAYERS);
-  }
-
-  /** How much of its memory it has used, of one. */
-  public double shareOfSpace() {
-    long used = Math.max(bytes() + tableBytes, BATCHED_WEIGHT * batchedBytes);
-    return written ? (double) used / limitBytes : 0;
-  }
-
-  /** How much of its longest time has passed since its first write, of one. */
-  public double shareOfTime(long nowMillis) {
-    return written ? (double) Math.abs(nowMillis - firstMillis) / LONGEST_MILLIS : 0;
+    double space =
+        (double) Math.max(bytes() + tableBytes, BATCHED_WEIGHT * batchedBytes) / limitBytes;
+    double time = (double) Math.abs(nowMillis - firstMillis) / LONGEST_MILLIS;
+    return written ? Math.max(Math.max(space, time), (double) layers / MOST_LAYERS) : 0;
   }
 }

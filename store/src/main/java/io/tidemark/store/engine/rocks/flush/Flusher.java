@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,6 @@ public final class Flusher implements AutoCloseable {
   private final Supplier<StateHeader> written;
   private final InstantSource clock;
   private final BufferPool buffers;
-  private final FlushTiming timing = new FlushTiming();
 
   private WriteBuffer open;
   private @Nullable Running running;
@@ -54,6 +54,9 @@ public final class Flusher implements AutoCloseable {
   private long number;
 
   private volatile StateHeader durable;
+
+  /** Replicas write the same bytes. Ending the first buffer early keeps their flushes apart. */
+  private double fullAt = ThreadLocalRandom.current().nextDouble(0.1, 1);
 
   public Flusher(
       Database database,
@@ -94,11 +97,6 @@ public final class Flusher implements AutoCloseable {
     return buffers.unflushedBytes();
   }
 
-  /** See {@link FlushTiming}. The place is from zero up to one. */
-  public void takeTurnsAt(double place) {
-    timing.takeTurnsAt(place);
-  }
-
   /** The buffer to write to. Waits if both are full. */
   public WriteBuffer withRoom() {
     advance();
@@ -109,12 +107,12 @@ public final class Flusher implements AutoCloseable {
    * Begins a flush if one is due. Throws what the last one met, which the next call tries again.
    */
   public void advance() {
-    long nowMillis = clock.millis();
-    if (timing.isDue(open, running != null && !running.end.isDone(), nowMillis)) {
+    double fullness = open.fullness(clock.millis());
+    if (fullness >= fullAt) {
       seal();
     } else if (running != null && running.end.isDone()) {
       finish();
-    } else if (running != null && open.fullness(nowMillis) > 0.75) {
+    } else if (running != null && fullness > 0.75) {
       running.flush.hurry();
     }
   }
@@ -175,6 +173,7 @@ public final class Flusher implements AutoCloseable {
     finish();
     start(new Flush(database, segments, ++number, open, states.retain(), written.get()));
     open = buffers.take(this::freeLater);
+    fullAt = 1;
   }
 
   private void start(Flush flush) {
