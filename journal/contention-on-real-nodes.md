@@ -47,7 +47,15 @@ Beginning the cuts at 50% busy in place of 65% gained nothing.
 
 ## Where a contended call runs
 
-Sending a mostly losing procedure's calls straight to the leader cost it 1.6 runs a call in every run, against 1.0 to 1.1. A follower's stale run tells the leader which keys to reserve.
+Sending a mostly losing procedure's calls straight to the leader cost it 1.5 to 1.6 runs a call, against about one. A follower's stale run tells the leader which keys to reserve.
+
+| Three nodes on 10 cores, seed 7, 15,000 a second | Excess p50; p99, ms | Worst bank's p99 | The leader's runs for a call | µs a write in runs: leader; follower |
+| --- | --- | --- | --- | --- |
+| On the follower first | 10; 67 | 94 | 1.06 | 26; 28 |
+| Straight to the leader | 7; 56 | 154 | 1.48 | 25; 17 |
+
+So without a backlog, going straight is no worse, which I had not expected. With a backlog nearly every first run on the leader loses too: [an earlier pair](far-contention.md#on-real-nodes) had 44 µs against 31 there.
+A backlog is when it matters, and on separate machines the leader then used 70% of its cores and a far follower 30%. So the follower runs first.
 The switch is removed, and commit `a1552af7` has it.
 
 ## On separate machines

@@ -115,7 +115,7 @@ final class Reads {
           var rest =
               Wire.range(table, next == null ? range : rest(range, next, extra.getReverse()));
           ScanRequest.Builder scan =
-              extra.toBuilder().setRange(rest).setLimit(limit).setPacked(true);
+              extra.toBuilder().setRange(rest).setLimit(limit).setPacked(true).setPipelined(true);
           return page(
               pageView,
               rest.getSerializedSize(),

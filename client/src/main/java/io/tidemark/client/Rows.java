@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class Rows implements Iterable<Row> {
   /** Pages grow, so that a short look is cheap and a long scan needs few round trips. */
   private static final int FIRST_PAGE_ROWS = 256;
+
+  private static final int GROWTH = 32;
+
+  private record Guess(Bytes from, CompletableFuture<Reply> reply) {}
 
   interface Source {
     CompletableFuture<Reply> page(View view, @Nullable Bytes next, int limit);
@@ -74,6 +79,9 @@ public final class Rows implements Iterable<Row> {
     /** The page after this one, which is fetched while the caller works. */
     private @Nullable CompletableFuture<Reply> ahead;
 
+    /** The page after that, if the node has said where it is likely to begin. */
+    private @Nullable Guess further;
+
     @Override
     public boolean hasNext() {
       while (!rows.hasNext() && page.hasNext()) {
@@ -81,7 +89,7 @@ public final class Rows implements Iterable<Row> {
         ahead = null;
         page = dispatcher.await(next).getPage();
         rows = Pages.rows(page);
-        ahead = page.hasNext() ? fetchNext() : null;
+        fetchAhead();
       }
       return rows.hasNext();
     }
@@ -94,8 +102,24 @@ public final class Rows implements Iterable<Row> {
       return rows.next();
     }
 
+    private void fetchAhead() {
+      Guess guess = further;
+      further = null;
+      if (!page.hasNext()) {
+        return;
+      }
+      boolean follows = guess != null && guess.from().equals(Wire.bytes(page.getNext()));
+      ahead = guess != null && follows ? guess.reply() : fetchNext();
+      if (page.hasAfterNext()) {
+        Bytes from = Wire.bytes(page.getAfterNext());
+        further = new Guess(from, source.page(View.at(asOf()), from, limit));
+      }
+    }
+
+    /** Large rows fill a page before any limit does, and only a high limit has it read ahead. */
     private CompletableFuture<Reply> fetchNext() {
-      limit = Math.min(32 * limit, mostRows);
+      boolean fills = (long) GROWTH * first.getSerializedSize() >= Limits.PAGE_BYTES;
+      limit = fills ? mostRows : Math.min(GROWTH * limit, mostRows);
       return source.page(View.at(asOf()), Wire.bytes(page.getNext()), limit);
     }
   }

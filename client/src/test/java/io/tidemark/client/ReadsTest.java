@@ -161,6 +161,33 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
+  void aScanAsksForTwoPagesAtOnceAndDropsOneThatDoesNotFollow() throws Exception {
+    n2.close();
+    var keys =
+        CompletableFuture.supplyAsync(
+            () ->
+                client.scan("t", KeyRange.ALL, View.COMMITTED).stream()
+                    .map(row -> row.key().asUtf8())
+                    .toList());
+    n3.reply(n3.take(), page(goingOnAt("b"), "a"));
+    n3.reply(n3.take(), page(goingOnAt("c").setAfterNext(Wire.bytes(Bytes.utf8("d"))), "b"));
+    Request third = n3.take();
+    Request fourth = n3.take();
+    n3.reply(fourth, page(goingOnAt("e"), "d"));
+    n3.reply(third, page(goingOnAt("d").setAfterNext(Wire.bytes(Bytes.utf8("f"))), "c"));
+    n3.reply(n3.take(), page(Page.newBuilder(), "f"));
+    Request missed = n3.take();
+    assertThat(missed.getScan().getRange().getFrom().toStringUtf8()).isEqualTo("e");
+    n3.reply(missed, page(Page.newBuilder(), "e"));
+
+    assertThat(keys.get()).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  private static Page.Builder goingOnAt(String key) {
+    return Page.newBuilder().setNext(Wire.bytes(Bytes.utf8(key)));
+  }
+
+  @Test
   void aTransactionThatLosesARaceRunsAgainUnderTheSameRequestId() throws Exception {
     var outcome =
         CompletableFuture.supplyAsync(

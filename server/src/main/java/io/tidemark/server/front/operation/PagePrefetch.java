@@ -10,6 +10,7 @@ import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.ScanRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /**
@@ -21,6 +22,12 @@ final class PagePrefetch {
   /** With so many waiting, no more are read: to drop one would double the work of the disk. */
   static final int MOST_PAGES =
       Math.clamp(Runtime.getRuntime().maxMemory() / (32L * Limits.PAGE_BYTES), 8, 48);
+
+  /**
+   * A far client gets only one page in a round trip, unless it knows where the one after the next
+   * begins. It then asks for two at a time, and the second's reply must tell of a third.
+   */
+  private static final int PIPELINED_PAGES = 3;
 
   private record Wanted(Principal reader, ScanRequest request) {}
 
@@ -46,13 +53,37 @@ final class PagePrefetch {
         .thenApply(
             page -> {
               pages.cleanUp();
-              if (page.hasNext() && page.getPoint().getCommitted() && pages.size() < MOST_PAGES) {
-                ScanRequest next = after(request, page);
-                // Composed, so that a refusal is the next page's and not this one's.
-                pages.put(new Wanted(reader, next), completedFuture(next).thenCompose(read));
-              }
-              return page;
+              int depth = request.getPipelined() ? PIPELINED_PAGES : 1;
+              readAhead(new Wanted(reader, request), page, depth, MOST_PAGES, read);
+              return request.getPipelined() ? withAfterNext(reader, request, page) : page;
             });
+  }
+
+  /** Sees to it that so many pages after this one are read, while fewer than {@code room} wait. */
+  private void readAhead(
+      Wanted last, Page page, int depth, int room, Function<ScanRequest, CompletableFuture<Page>> read) {
+    if (!page.hasNext() || !page.getPoint().getCommitted()) {
+      return;
+    }
+    var next = new Wanted(last.reader(), after(last.request(), page));
+    CompletableFuture<Page> ahead = pages.getIfPresent(next);
+    if (ahead == null && pages.size() < room) {
+      // Composed, so that a refusal is the next page's and not this one's.
+      ahead = completedFuture(next.request()).thenCompose(read);
+      pages.put(next, ahead);
+    }
+    if (ahead != null && depth > 1) {
+      // A scan's later pages leave room for other scans' next ones.
+      var _ = ahead.thenAccept(found -> readAhead(next, found, depth - 1, MOST_PAGES * 3 / 4, read));
+    }
+  }
+
+  private Page withAfterNext(Principal reader, ScanRequest request, Page page) {
+    CompletableFuture<Page> ahead =
+        page.hasNext() ? pages.getIfPresent(new Wanted(reader, after(request, page))) : null;
+    return ahead != null && ahead.state() == Future.State.SUCCESS && ahead.resultNow().hasNext()
+        ? page.toBuilder().setAfterNext(ahead.resultNow().getNext()).build()
+        : page;
   }
 
   private static ScanRequest after(ScanRequest request, Page page) {

@@ -72,14 +72,28 @@ final class PagePrefetchTest {
     assertThat(read).doesNotHaveDuplicates();
   }
 
+  @Test
+  void aPipelinedScanIsToldWhereThePageAfterTheNextBeginsAndNoPageIsReadTwice() {
+    assertThat(page(AUDITOR, "a", 7, true).getAfterNext().toStringUtf8()).isEqualTo("a++");
+    assertThat(page(AUDITOR, "a+", 7, true).getAfterNext().toStringUtf8()).isEqualTo("a+++");
+
+    assertThat(read).containsExactly("a", "a+", "a++", "a+++", "a++++");
+    assertThat(page(AUDITOR, "b", 7, false).hasAfterNext()).isFalse();
+  }
+
   private String next(Principal reader, String from, long seqno) {
+    return page(reader, from, seqno, false).getNext().toStringUtf8();
+  }
+
+  private Page page(Principal reader, String from, long seqno, boolean pipelined) {
     ScanRequest request =
         ScanRequest.newBuilder()
             .setOptions(ReadOptions.newBuilder().setAt(Version.newBuilder().setSeqno(seqno)))
             .setRange(KeyRange.newBuilder().setFrom(ByteString.copyFromUtf8(from)))
             .setLimit(Limits.PACKED_PAGE_ROWS)
+            .setPipelined(pipelined)
             .build();
-    return prefetch.page(reader, request, this::read).join().getNext().toStringUtf8();
+    return prefetch.page(reader, request, this::read).join();
   }
 
   private CompletableFuture<Page> read(ScanRequest request) {
