@@ -32,6 +32,24 @@ on eight cores, and files dropped twice a second. The changes were measured only
 **This is one run of each,** and the second was noisy before its audits began. The aim is that writes' p99 grows by at most a quarter, on seven nodes at
 40,000 a second. It grew by more here, and that size was not run.
 
+## From another region
+
+A scan got one page of 2 MiB in a round trip, since each request needs the last page's end. That is at most 33 MB/s over 64 ms, and 16 over 130, whatever the disk could do.
+A node now reads three pages ahead for a `pipelined` scan, and each page says where the one after the next is likely to begin. The Java client then has two on their way, and drops the second if it does not follow the first.
+Larger pages were not tried: they would hold an event loop for longer, and pass gRPC's default limit of 4 MiB.
+
+These are single runs on three nodes, with 150,000 accounts that fit in memory.
+
+| | Before | After |
+| --- | --- | --- |
+| One auditor 64 ms away that asks for 70 MB/s, on very busy cores | 14 MB/s | 35 MB/s |
+| Eight auditors on 10 quiet cores, beside 3,000 writes a second: the slowest node, of 50 | 48.6 MB/s | 49.9 MB/s |
+| In that run, writes' p99 during the audits over that before: wait; excess | 1.18; 2.04 | 1.04; 1.94 |
+
+The first row overstates the gain, since a near auditor also went from 37 to 70 between those runs. No audit failed.
+**The excess p99 still doubles,** from 17 to 32 ms, and in a run at 10,000 writes a second it grew 3.4 times. The cause was not traced. Sending a page holds an event loop for about 2 ms, and the same link emulator carries the pages and the writes.
+With 300,000 accounts among 180 banks, most scans end within three pages, and a far node gave only 26 MB/s.
+
 ## What was not done
 
 **The kernel's read-ahead multiplies the disk's work when records are scattered.** A scan is sequential within each of hundreds of files of values.

@@ -7,7 +7,7 @@
 ## The problem
 
 [The collapse over long links](far-contention.md) had been cured only in a model. On real nodes, `bench contended --seed 12` at 16,000 a second still had an excess p99 of 1,085 ms.
-That seed has pulses of twice the rate, in which seven nodes and their driver fill 20 cores. All runs on this page are single runs, and none found a violation.
+That seed has pulses of twice the rate, in which seven nodes and their driver fill 20 cores. All runs on this page are single runs, and none that finished found a violation.
 
 ## Three causes
 
@@ -58,6 +58,18 @@ So without a backlog, going straight is no worse, which I had not expected. With
 A backlog is when it matters, and on separate machines the leader then used 70% of its cores and a far follower 30%. So the follower runs first.
 The switch is removed, and commit `a1552af7` has it.
 
+## On 32 cores
+
+`bench contended --accounts 50000 --warm-up 20 --seconds 14 --no-digest` at `b8090f2a` held 30,000 a second on six seeds that had not been run before. Ten seeds, and the default 2 million accounts for 60 s, were not run.
+
+| Seed | 101 | 102 | 103 | 104 | 105 | 106 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pulse | 1.87 | 1.21 | 1.56 | 1.24 | 1.41 | 1.87 |
+| Excess p50; p99, ms | 22; 185 | 12; 63 | 11; 65 | 11; 61 | 12; 36 | 12; 94 |
+| The leader's runs for a call | 0.81 | 0.78 | 0.70 | 0.51 | 0.79 | 0.83 |
+
+That takes 16 to 20 cores on average, so a strong pulse fills the machine. An hour earlier its host gave it only about 17, and seed 7 then committed 15,000 to 22,000 a second.
+
 ## On separate machines
 
 Seven nodes and their driver fill one machine, and the link emulator never shrinks a TCP window. The question was whether 40,000 a second hold under real loss, and whether a backlog drains after each grey fault.
@@ -84,7 +96,7 @@ They had been taken for connections that were slow to open. Where files are shor
 
 ## Storms and floods
 
-Three nodes on 10 cores, beside 8,000 ordinary writes a second, for 10 s each. The differences in the waits are within the noise of single runs.
+Three nodes on 10 cores, beside 8,000 ordinary writes a second, for 10 s each. One run of each cannot tell whether the storm's 18% longer waits are real.
 
 | | Release 0.2.0 | Now |
 | --- | --- | --- |

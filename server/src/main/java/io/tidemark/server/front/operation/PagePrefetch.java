@@ -61,7 +61,11 @@ final class PagePrefetch {
 
   /** Sees to it that so many pages after this one are read, while fewer than {@code room} wait. */
   private void readAhead(
-      Wanted last, Page page, int depth, int room, Function<ScanRequest, CompletableFuture<Page>> read) {
+      Wanted last,
+      Page page,
+      int depth,
+      int room,
+      Function<ScanRequest, CompletableFuture<Page>> read) {
     if (!page.hasNext() || !page.getPoint().getCommitted()) {
       return;
     }
@@ -74,7 +78,8 @@ final class PagePrefetch {
     }
     if (ahead != null && depth > 1) {
       // A scan's later pages leave room for other scans' next ones.
-      var _ = ahead.thenAccept(found -> readAhead(next, found, depth - 1, MOST_PAGES * 3 / 4, read));
+      var _ =
+          ahead.thenAccept(found -> readAhead(next, found, depth - 1, MOST_PAGES * 3 / 4, read));
     }
   }
 
