@@ -13,7 +13,7 @@ One machine cannot hold that load, and has neither real TCP windows nor a cost f
 2. Which spacing of proposals and entries, and which routes, give the shortest wait there?
 3. What then limits the rate, and should proposals have a thread of their own again?
 4. Does the peak hold at an MTU of 1,500?
-5. With all changes, what are market close, capacity and `kv`, which needs separate disks, beside those of 0.2.0?
+5. With all changes, what are market close, capacity and `kv`, which needs separate disks, beside those of 0.2.0? And what does a silent leader cost?
 
 ## Method
 
@@ -94,6 +94,8 @@ one copy in place of two to a region that no commit waits for; and closing each 
 ## What failed
 
 - **Serving the west from the deciding voters** during a split would spare the busy hubs a copy. But when the leader's own long links are slow, the west's separate path is what still commits. In `RelayTest` the median went from under 15 ms to 5 s.
+- **A beat and a spacing of 0.6 ms** were tried again at 40,000 a second, on a noisier host. The median stayed at 8.7 ms, and the leader took 2 µs more. They stay at 1 ms.
+- **Waiting for two busy samples** before taking the second thread changed nothing at 36,000 a second, where one sample had not taken it either.
 - **Code that was not compiled yet** was suspected of making `core` slow on one machine. It was 4% of the samples.
 
 ## An MTU of 1,500
