@@ -69,6 +69,15 @@ The switch is removed, and commit `a1552af7` has it.
 | The leader's runs for a call | 0.81 | 0.78 | 0.70 | 0.51 | 0.79 | 0.83 |
 
 That takes 16 to 20 cores on average, so a strong pulse fills the machine. An hour earlier its host gave it only about 17, and seed 7 then committed 15,000 to 22,000 a second.
+Nor did 20 cores hold seed 12 at 18,000 a second, with its 1,927 clients and a profiler on: they committed 13,800, and the excess p99 was 21 s. The compilers still took a third of each node's time, and the driver was 0.5 s late.
+So a hard seed that starts cold on a full machine can still fall behind.
+
+`drill grey` ran twice, on three nodes and 10 cores. It was not run on seven local nodes.
+
+| Rate | Each fault, s | Done within 5 s | Slowest return to usual waits, s |
+| --- | --- | --- | --- |
+| 7,000, before these changes | 4.2 | 99.8% | 8.6 |
+| 10,000, after them | 2.9 | All | 2.0 |
 
 ## On separate machines
 
