@@ -47,7 +47,8 @@ Both commits had the same nodes and driver, and differed only in the client modu
 The host withheld 12 s of processor time in the first run, and about 1 s in the others.
 
 Release 0.2.0 ran once, on the 20 cores of the profile. Its client's threads took 49.5 µs by `schedstat`, and its callers about 5 by a profile. Four minutes earlier, the same counter gave this client's threads 22.1 µs, and its callers took 1.6.
-That is **0.44 times, so the aim is narrowly missed.**
+That is 0.44 times. One later pair on 32 cores, with `280d6c53`, gave the threads 57.5 and 21.5 µs, or 0.37 times; but the host withheld 59 s from the old release's run, and 4 from the new one's.
+**So the cost is about at the aim, and is not shown to be within it.** In that pair a read's median rose from 1.08 to 1.62 ms, and its p99 fell from 7.6 to 6.0.
 
 ## Each change by itself
 
@@ -86,6 +87,8 @@ A process with one client gains far less, since it had one thread already. This 
 | 600,000 offered | 1.11, at 525,000 | 0.96, at 597,000 |
 
 Its cost goes by turns, of about 45 µs each. Reaching 0.4 times would take about a millisecond between turns, and add as much to each wait. We chose the shorter wait.
+
+In `bench bulk --senders 1 --batches-in-flight 8` on one real node, that node set the limit at 291,000 a second. The client's thread was 57% busy.
 
 Closed loops on one real node were not slower. The client of `9a3c2791` ran three times, between four runs of the new one, while the node warmed up:
 

@@ -37,8 +37,21 @@ Nearly all of the slowest 2% fell within 0.7 s. In that burst every stage took s
 Outside it, the mean wait of any 25 ms stayed at about 12 ms or less, and the worst of those had a sync of 4 or 5 ms.
 
 The likely cause is that all seven nodes flush and compact at the same entry, on one machine and one disk. That is an inference: flushes were not stamped.
+Flushing in turn was then tried (`b86edafa`) and taken out again (`75738cae`), as one pair of runs gave a p99 of 26 ms with it and 17 without.
 
 The p99 of 113 ms that release 0.2.0 once had did not come again in one run of that release, and remains untraced. One run of `7120041e`'s nodes had 151 ms in all regions alike, while its host withheld 12 s of processor time.
+
+## At 90,000 a second on one machine
+
+Commit `280d6c53` ran on 32 otherwise idle AMD EPYC cores, with seven nodes, 50,000 accounts and `--check-rows 5`. No run had a violation, and all compared the replicas. Pairs are the median and p99, in ms.
+
+| Run | Excess | `commit`, less 20 | `sync` | The driver, µs | The host withheld |
+| --- | --- | --- | --- | --- | --- |
+| `steady --warm-up 30 --seconds 10` | 6.9; 16.5 | 2.4; 11.3 | 0.6; 7.8 | 59 | 4 s |
+| `market-close --warm-up 20 --seconds 30` | 12.5; 33.6 | 4.5; 15.5 | 1.0; 11.1 | 46 | 14 s |
+| The same again | 10.7; 23.6 | 4.0; 10.8 | 0.9; 6.8 | 46 | 4 s |
+
+The machine holds the peak, but only one of the two runs met the aim of 25 ms. The tail of `commit` follows that of the syncs, for which seven nodes share one disk.
 
 ## A fault in the stage figures
 
