@@ -113,7 +113,12 @@ Rows retired after 20 to 40 s. The ledger's model came from the requests and the
 | Statements and look-ups are exact, retired or not | 6,558 statements with 2.2 million entries, and 24,612 look-ups of a payment |
 | A digest that is read in parallel is the same | Eight comparisons of mixed clusters, with long keys and keys of the bytes 0 and 255 |
 
-The drills `chaos`, `old-disk`, `failover` and `rollback` held at up to 3,000 writes a second. So did the outside check, which also judged guarantees 5 and 10, and 0.2.0's `drill observe` through two hand-overs.
+An eleventh run, at e7e2b99d, flipped bits in the archive's announcements and index pieces. Eight statements got a retryable error, and 798 were exact. An embedded store with the filter of `APPEND` keys gave 428,000 right reads, also of past versions, across deletes and restarts.
+
+Each of the eight drills with faults held once, at up to 3,000 writes a second. So did the outside check, which also judged guarantees 5 and 10, and 0.2.0's `drill observe` through two hand-overs.
+
+A second, longer `chaos` at 75738cae reported that a refused attempt had taken effect. The tester judged that the checker's mistake, since no attempt was refused and the write took effect once.
+One attempt had got an ID from a leader that could not answer, and was offered again to the next. A racing attempt was told the first ID as an Invalid duplicate, and the checker excused such an ID only if no reply named it.
 
 Three nodes were also made to fork under writes, and stopped at the first head that showed it. They were restored from a backup, from the middle and the end of the archive, and from a restored cluster's archive. Each time every node called 150 of the other side's commits `LOST`.
 
@@ -132,9 +137,10 @@ The tester also read each change to an existing test, planted bug or reproductio
 | The reproduction of a quoted `Idempotency-Key` accepts a refusal | As strict, since the refusal must name the quotes and the key must be absent |
 | That of the embedded store's `close()` has twice the heap | Needed. With 512 MiB, 0.2.0 refuses its puts too, before any disk is full |
 | The benchmark's links and lanes wake more punctually | Traffic, delays, loss and checks are as before. But this lowers the measured excess by itself, so compare releases only under one driver |
+| The benchmark reads retired payments back from the archive | It checks more. But if the archive answers `TOO_OLD`, the run passes with only the note `rows_unchecked` |
 | A driver that is short of files connects further clients only within their region | Easier for the nodes, from about 950 clients on seven nodes under a limit of 20,000 files. The usual 285 are not affected |
 
-These runs did not exercise seven nodes, the peak's rate, S3, changes of members, `recover`, a lost majority, wrong clocks, grants that change, or guarantee 11. A power cut left the page cache intact.
+These runs did not exercise seven nodes, the peak's rate, S3, changes of members, `recover`, the loss of most disks, drifting clocks, grants that change, or guarantee 11. A power cut left the page cache intact.
 
 ## Leads that nobody has tried
 
