@@ -94,10 +94,10 @@ final class TlsSocket implements SocketRegistration.Handler {
     registration = loop.register(socket, this);
   }
 
+  /** It goes on in a task of its own, as the caller may be reading from the thread's buffers. */
   void beginHandshake() throws IOException {
     engine.beginHandshake();
-    wantEvents();
-    read();
+    loop.execute(this::continueHandshake);
   }
 
   /** Whether the kernel has taken all that was sent. */
@@ -261,13 +261,17 @@ final class TlsSocket implements SocketRegistration.Handler {
     } else if (failure != null) {
       failed(failure);
     } else {
-      try {
-        next = engine.getHandshakeStatus();
-        wantEvents();
-        read();
-      } catch (IOException | RuntimeException e) {
-        failed(e);
-      }
+      next = engine.getHandshakeStatus();
+      continueHandshake();
+    }
+  }
+
+  private void continueHandshake() {
+    try {
+      wantEvents();
+      read();
+    } catch (IOException | RuntimeException e) {
+      failed(e);
     }
   }
 

@@ -13,6 +13,7 @@ import java.nio.channels.SocketChannel;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -57,6 +58,10 @@ public final class LoopPool implements AutoCloseable {
   private boolean metUnread;
 
   public LoopPool(String name, int mostThreads) {
+    this(new DefaultThreadFactory(name, /* daemon= */ true), mostThreads);
+  }
+
+  LoopPool(ThreadFactory factory, int mostThreads) {
     threads =
         new ThreadPoolExecutor(
             0,
@@ -64,7 +69,7 @@ public final class LoopPool implements AutoCloseable {
             60,
             SECONDS,
             new SynchronousQueue<>(),
-            new DefaultThreadFactory(name, /* daemon= */ true),
+            factory,
             new ThreadPoolExecutor.DiscardPolicy());
     try {
       selector = Selector.open();
@@ -149,7 +154,11 @@ public final class LoopPool implements AutoCloseable {
     if (atNanos - polledAtNanos > LONGEST_ROUND_NANOS
         && !polling.get()
         && threads.getMaximumPoolSize() > 1) {
-      threads.execute(work);
+      try {
+        threads.execute(work);
+      } catch (OutOfMemoryError e) {
+        // The system gives no further thread, so those that run must do.
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Metadata;
@@ -46,6 +47,7 @@ import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -274,6 +276,30 @@ class DirectChannelTest extends TidemarkGrpc.TidemarkImplBase {
   void aCertificateForAnotherHostIsRefused() throws Exception {
     assertThatThrownBy(openSession(connect("localhost"))::read)
         .hasRootCauseInstanceOf(CertificateException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"JDK, TLSv1.3", "JDK, TLSv1.2", "OPENSSL, TLSv1.3", "OPENSSL, TLSv1.2"})
+  void anyEngineAndVersionOfTlsRefusesAnotherAuthorityAndAnotherHost(
+      SslProvider engine, String version) throws Exception {
+    X509Bundle stranger =
+        new CertificateBuilder()
+            .subject("CN=test")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+
+    for (var trust : Map.of("127.0.0.1", stranger, "localhost", identity).entrySet()) {
+      var tls =
+          GrpcSslContexts.configure(SslContextBuilder.forClient(), engine)
+              .protocols(version)
+              .trustManager(trust.getValue().getCertificate())
+              .build();
+      var url = URI.create("https://" + trust.getKey() + ":" + server.getPort());
+      var session = openSession(DirectChannel.open(url, tls, loops.newLoop(), () -> {}));
+
+      assertThat(Throwables.getCausalChain(assertThrows(StatusException.class, session::read)))
+          .hasAtLeastOneElementOfType(CertificateException.class);
+    }
   }
 
   @Test

@@ -121,6 +121,18 @@ class Http2StreamsTest {
     assertThatThrownBy(session::read).as(breach).hasCauseInstanceOf(ProtocolException.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "000004 03 00 00000001 00000002, the node reset the call",
+    "000008 07 00 00000000 00000000 00000000, the node takes no more calls",
+    "000000 00 01 00000001, the call ended without a status"
+  })
+  void aResetAGoAwayOrAnEndWithoutTrailersFailsTheCall(String bytes, String why) throws Exception {
+    server.getOutputStream().write(HexFormat.of().parseHex(bytes.replace(" ", "")));
+
+    assertThatThrownBy(session::read).hasMessageStartingWith("UNAVAILABLE: " + why);
+  }
+
   /** Sends each byte in a TLS record of its own. */
   private void send(int type, int flags, int stream, String hex) throws IOException {
     byte[] payload = HexFormat.of().parseHex(hex);

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -69,6 +71,27 @@ class LoopPoolTest {
     }
 
     assertThat(release).isCompleted();
+  }
+
+  @Test
+  void aSlowLoopKeepsItsTurnsThoughTheSystemGivesNoFurtherThread() throws Exception {
+    var asked = new AtomicInteger();
+    ThreadFactory oneThread =
+        work -> {
+          if (asked.incrementAndGet() > 1) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+          return Thread.ofPlatform().daemon().unstarted(work);
+        };
+    try (var limited = new LoopPool(oneThread, 4)) {
+      PooledLoop loop = limited.newLoop();
+
+      while (asked.get() < 10) {
+        loop.submit(() -> LockSupport.parkNanos(5_000_000)).get();
+      }
+
+      assertThat(loop.submit(limited::isOwnThread).get()).isTrue();
+    }
   }
 
   @Test
