@@ -62,4 +62,4 @@ One `drill operations` on three nodes at 1,000 a second, on busy cores, found no
 - `PerMethodTrapLimit=1` on a quiet machine. It should keep most of the compiler's speculation, and spare the repeated discards.
 - Rehearsing through `WritePath` itself, which would also spare the methods that are discarded for meeting another class.
 - Letting the leader propose its own plain writes in the flat form, as a follower does. Its executors would then take no new branch.
-- A lower priority for the compiler's threads. It would help only where cores are short, and there it would keep a cold node cold.
+- A lower priority for the compiler's threads. It would help only where cores are short, and there it would keep a cold node cold. It was [tried later](jvm-options.md#recompiling-sooner), and that guess did not hold.

@@ -85,3 +85,6 @@ A node also initializes the classes of consensus and the write path when it star
 
 - Other compile thresholds and numbers of compiler threads, and the heap without compact headers.
 - Profiles in the start cache, from a training with failures in it. They might keep the rare branches at no cost to the rest.
+
+We had feared that a compiler of low priority would keep a cold node cold where cores are short. One pair of runs did not bear that out. Five cold nodes and their driver shared ten cores at 20,000 a second.
+Their backlog was gone after about 20 s with the lower priority, and 25 s without; the second cluster also changed its leader once.
