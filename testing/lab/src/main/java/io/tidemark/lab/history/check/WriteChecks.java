@@ -55,18 +55,28 @@ record WriteChecks(List<Event> events, Fates fates, Authors authors, Consumer<Vi
 
   /**
    * Whether this may be an offer that a deposed leader never answered, and that its node made
-   * again. Then no reply names it, it is not Committed, and its attempt ended as unknown or got
-   * another ID.
+   * again. Then it is not Committed, and its attempt ended as unknown or got another ID. No reply
+   * names it, unless to another attempt as a duplicate.
    */
   private boolean wasOfferedAgain(Tx run, List<Event.Attempt> attempts) {
-    return !(run.event() instanceof Event.Issued)
-        && !fates.isCommitted(run.id())
+    List<Event.Issued> naming =
+        Checker.only(Event.Issued.class, List.copyOf(attempts)).stream()
+            .filter(reply -> reply.id().equals(run.id()))
+            .toList();
+    return !fates.isCommitted(run.id())
         && attempts.stream()
+            .filter(attempt -> naming.stream().allMatch(reply -> mayDuplicate(reply, attempt)))
             .anyMatch(
                 attempt ->
                     attempt instanceof Event.Unknown
                         || (attempt instanceof Event.Issued issued
                             && issued.id().term() > run.id().term()));
+  }
+
+  private static boolean mayDuplicate(Event.Issued reply, Event.Attempt original) {
+    return reply.duplicate()
+        && mayHaveRun(original)
+        && original.span().startNanos() < reply.span().endNanos();
   }
 
   private static boolean mayHaveRun(Event.Attempt attempt) {

@@ -241,6 +241,24 @@ class CheckerTest {
   }
 
   @Test
+  void aDuplicateMayNameTheUndoneOfferOfAnAttemptThatIsStillInFlight() {
+    Request raced = put("w4", "x");
+    events.add(new Event.Issued(new Span("a", 6, 7), raced, id("1.3"), INVALID, false, true));
+    var inFlight = new Span("b", 5, ++clock);
+    events.add(new Event.Issued(inFlight, raced, id("2.4"), COMMITTED, false, false));
+    assertThat(Checker.check(events)).isEmpty();
+  }
+
+  @Test
+  void catchesADuplicateOfARefusedWrite() {
+    Request refused = put("w4", "x");
+    events.add(new Event.Refused(new Span("b", 4, 5), refused, "UNAVAILABLE"));
+    events.add(new Event.Issued(new Span("a", 6, 7), refused, id("1.3"), INVALID, false, true));
+    write("b", refused, "2.4", COMMITTED);
+    assertBroken(NO_MAJORITY_NO_COMMIT);
+  }
+
+  @Test
   void anInvalidReplyAccountsForItsOwnIdAndNoOther() {
     Request late = put("w4", "x");
     events.add(
