@@ -138,3 +138,32 @@ Next steps would be to let the leader take clients once its neighbours are full,
 Of the median of 10 ms at 90,000 a second, about 8 are round trips through the tunnels: 2.7 from the bank to its follower, 2 to 3 from there to the leader, and 2.5 on top of the long link. So on these machines little is left to gain.
 
 On one machine `core` takes 18 µs a transaction at 40,000 a second, against an aim of 13 with the packer and the log's writer. Sequencing is a quarter of that. The rest is 15,000 messages a second, of which no kind takes over a quarter.
+
+## The last runs, at `9653f830`
+
+Two million accounts, on one set of machines, in the order run. Both clusters stayed up, and each release ran its own driver. Nodes had `--memory 8GiB`, 2 GiB of log, 3 GiB of history, no archive and no start caches.
+Every balance and 1 to 10% of the banks' rows were checked, and no run found a violation. The replicas were compared only in run 152, and agreed.
+
+| `market-close`, 30 s at 90,000 | Seed | Excess | Longest wait, ms | Leader; mean follower, µs | Driver late, p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 151 | 15.8; 52 | 262 | 24.3; 30.8 | 6.4 |
+| This build | 152 | 16.3; 50 | 282 | 21.7; 29.6 | 1.6 |
+| 0.2.0 | 153 | 17.3; 40 | 197 | 23.6; 32.3 | 1.4 |
+| This build | 154 | 12.7; 40 | 185 | 23.7; 28.0 | 0.5 |
+| 0.2.0 | 155 | 21.1; 62 | 196 | 19.7; 30.5 | 3.4 |
+| This build | 156 | 16.7; 53 | 224 | 26.4; 28.2 | 2.5 |
+
+**The loss at the peak is gone, and the aims are missed.** The median is 0.73 to 1.03 times that of 0.2.0, against an aim of 0.4, and p99 is 0.85 to 0.99 times, against 0.5. The leader sends 740 bytes a transaction in place of 244.
+
+In `capacity`, with steps of 30 s, 0.2.0 held 110,000 a second at 25; 58, and failed 130,000 at 39; 120. **This build failed its first step,** 110,000, at 26; 149.
+Its worst seconds came at the start, just after 0.2.0's data had been deleted from the same disks, and the hosts withheld two cores from each deciding voter. Neither is shown to be the cause.
+
+The leader was then frozen for 10 s at 90,000 a second, three times. The hosts withheld up to 3.6 cores, and the median excess of these runs was 42 to 58 ms, so a quiet second was rare.
+
+| Seed | Gap, ms | Longest wait, s | `recovery_s` | Seconds with a wait over 0.5 s |
+| --- | --- | --- | --- | --- |
+| 159 | 505 | 2.7 | 3.2 | 4 |
+| 160 | 544 | 1.5 | None within the run | 2 |
+| 161 | 547 | 1.4 | 6.5 | 2 |
+
+That leaves one question for separate machines: what is each build's capacity when both start from fresh data?
