@@ -127,6 +127,7 @@ independent testers are given.
 | [One thread and a beat](front-beat.md) | While writes stream in, one thread borrows all event loops and reads once a millisecond |
 | [Named gates, and answers under the simulator](gates-and-answers.md) | Each rule that holds a write has a name and a metric, and the code that decides replies and reads is simulated |
 | [Timing the rebuild](timing-the-rebuild.md) | Each change was timed in turn with release 0.1.0, and what that found |
+| [All changes on one machine](all-changes-on-one-machine.md) | Followers gained a quarter and the leader nothing. Messages, and not the sequencer, are its cost |
 | [Packets and queues at the peak](packets-at-the-peak.md) | Tiny proposals had saturated the leader. Entries go straight unless its link is full, and a busy core gets a second thread |
 | [The rewritten write path on seven machines](peak-on-seven-machines.md) | On noisy machines at 90,000 a second, waits were longer than those of 0.2.0, and no processor time was saved |
 | [What the fixes cost](cost-of-the-fixes.md) | Speed, availability and formats, for all of them together |
