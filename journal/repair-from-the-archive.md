@@ -47,3 +47,8 @@ With no archive, and a row gone from every state, nothing can bring the row back
 The first version let a node whose state still opens serve on, and a test on real nodes showed `status` with "Writes possible" beside "CANNOT BE REPAIRED".
 But such a state gives no backup, so the restore that must follow would lose each of those writes. Without an archive, such a leader now takes no writes. It still serves the rows
 that it can read, so that they can be saved. With an archive that is only out of reach it goes on, as its log keeps every commit until the archive has it.
+
+## One missed answer cost a whole copy
+
+A node that catches up from the archive first asks the leader whether its log has the archive's end. It used to ask once. On a busy machine, a node that had just started asked before its link for calls was up,
+gave the archive up, and fetched a peer's whole state. `ArchiveRepairIT` failed on that once. The node now asks up to ten times, half a second apart.

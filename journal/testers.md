@@ -118,7 +118,7 @@ An eleventh run, at e7e2b99d, flipped bits in the archive's announcements and in
 Each of the eight drills with faults held once, at up to 3,000 writes a second. So did the outside check, which also judged guarantees 5 and 10, and 0.2.0's `drill observe` through two hand-overs.
 
 A second, longer `chaos` at 75738cae reported that a refused attempt had taken effect. The tester judged that the checker's mistake, since no attempt was refused and the write took effect once.
-One attempt had got an ID from a leader that could not answer, and was offered again to the next. A racing attempt was told the first ID as an Invalid duplicate, and the checker excused such an ID only if no reply named it.
+One attempt had got an ID from a leader that could not answer, and was offered again to the next. A racing attempt was told the first ID as an Invalid duplicate, and the checker excused such an ID only if no reply named it. It now also excuses one that only duplicates name, if another attempt may have run by then.
 
 Three nodes were also made to fork under writes, and stopped at the first head that showed it. They were restored from a backup, from the middle and the end of the archive, and from a restored cluster's archive. Each time every node called 150 of the other side's commits `LOST`.
 

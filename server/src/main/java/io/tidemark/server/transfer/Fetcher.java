@@ -132,13 +132,27 @@ final class Fetcher {
    */
   private LogPosition vouchedBy(String leader, LogPosition end)
       throws IOException, ExecutionException, InterruptedException {
-    Thread.sleep(DRAIN_TIME);
-    byte[] reply = neighbours.ask(leader, new TransferCall.InLog(end.seqno())).get();
-    LogPosition leaders = LogPosition.decode(ByteBuffer.wrap(reply));
+    LogPosition leaders = positionInLogOf(leader, end.seqno());
     if (!leaders.id().equals(end.id()) || leaders.hash() != end.hash()) {
       throw new IOException("its end, %s, is not in the log of %s".formatted(end.id(), leader));
     }
     return leaders;
+  }
+
+  /** A link that is not up yet, or a leader's late drain, must not cost a copy of the state. */
+  private LogPosition positionInLogOf(String leader, long seqno)
+      throws ExecutionException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      Thread.sleep(DRAIN_TIME);
+      try {
+        byte[] reply = neighbours.ask(leader, new TransferCall.InLog(seqno)).get();
+        return LogPosition.decode(ByteBuffer.wrap(reply));
+      } catch (ExecutionException unanswered) {
+        if (tries == PATIENCE) {
+          throw unanswered;
+        }
+      }
+    }
   }
 
   private void replayTo(LogPosition position, Transfers.Installer installer)

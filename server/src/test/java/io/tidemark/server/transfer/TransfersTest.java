@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -124,6 +125,47 @@ class TransfersTest {
     assertThat(InstalledPosition.read(behind.machine.data.path())).contains(installed.join());
     assertThat(leader.sentBytes()).isLessThan(10_000);
     assertThat(leader.transfers.logNeededAfter()).isLessThanOrEqualTo(35);
+  }
+
+  @Test
+  void aLeaderThatMissesOneQuestionDoesNotTurnAReplayIntoAWholeCopy() throws IOException {
+    Machine leader = machine("e1").commit(2, 3);
+    LogPosition archiveEnd = leader.log.reader().positionAt(3);
+    TransferSource source = sourceOn(leader);
+    var questions = new AtomicInteger();
+    answerAs(
+        "e1",
+        request -> {
+          if (request instanceof TransferCall.InLog && questions.incrementAndGet() == 1) {
+            throw new IOException("not now");
+          }
+          return source.serve("w2", request);
+        });
+    var copies = new AtomicInteger();
+
+    catchUp(
+        startBehind("e1"),
+        2,
+        new Transfers.Installer() {
+          @Override
+          public void install(Path folder, LogPosition position) {
+            copies.incrementAndGet();
+            installed.complete(position);
+          }
+
+          @Override
+          public Optional<LogPosition> planReplay(long throughSeqno) {
+            return Optional.of(archiveEnd);
+          }
+
+          @Override
+          public void replayTo(LogPosition position) {
+            installed.complete(position);
+          }
+        });
+
+    assertThat(installed.join()).isEqualTo(archiveEnd);
+    assertThat(copies).hasValue(0);
   }
 
   @Test
