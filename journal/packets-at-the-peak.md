@@ -167,3 +167,15 @@ The leader was then frozen for 10 s at 90,000 a second, three times. The hosts w
 | 161 | 547 | 1.4 | 6.5 | 2 |
 
 That leaves one question for separate machines: what is each build's capacity when both start from fresh data?
+It was run once each on other machines, with a million accounts and steps of 20 s. Neither run found a violation.
+
+| Offered | This build, seed 162 | 0.2.0, seed 163 |
+| --- | --- | --- |
+| 110,000 | 15; 45 | 19; 43 |
+| 130,000 | 21; 63 | 21; 44 |
+| 150,000 | 21; 60 | 27; 71 |
+| 170,000 | 34; 139 | 53; 1,137 |
+
+**Both have a capacity of 150,000 a second there.** The aim was twice that of 0.2.0.
+
+One cost remains open. On one machine at 40,000 a second, the leader's `core` can pass 85% and take its second thread, which adds about 4 µs a transaction and shortens no wait.
