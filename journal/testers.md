@@ -82,6 +82,10 @@ It also read the changes to existing tests since c013733b. Three are less strict
 - **`CarryingHeadsTest` asks less than the case of `LostIdsTest` that it replaces.** It tests the Java client. The nodes [still say Invalid](bugs/restored-fork-calls-a-commit-invalid.md), so callers over HTTPS and 0.2.0's client can still get that answer. This was read, and not run.
 - **Six more [planted bugs](planted-bugs.md) are marked rare,** so the check only compiles them.
 
+At 237186c4 the tester repeated the runs with kills and a power cut, with starved leaders, with the upgrade from 0.2.0 and with a fork: 420,000 requests, and no violation.
+The first run with starved leaders flagged 158 reads of balances. The four that it printed were the recorder's own lack of threads, and the same seed held once it made those reads in turn.
+The tester also noted that `seedsThatOnceFailedPass` no longer replays the old failures, since a new fault changes what each seed does.
+
 These runs did not exercise seven nodes, delays between regions, a partition, a mixed cluster, the archive, retired rows, grants, batches, lapsed holds, cycles or unary gRPC. The new Java client followed events through the faults, but wrote nothing during them, and 0.2.0's met only hand-overs.
 The data was too small to fill a cache or to write a file of the index, and the load too light to provoke a rare race. Nobody checked whether the emptied follower caught up from the log or from a copy of the state. Statements were read only after the faults, and no fault was planted to test the model.
 
