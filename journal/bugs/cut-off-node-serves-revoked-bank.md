@@ -1,6 +1,6 @@
 # A cut-off node went on showing a revoked bank the data that it had
 
-Kind: security. State: partly fixed.
+Kind: security. State: fixed.
 
 **Found by** a model reviewing the code at a67a63e. The manual admitted it.
 
@@ -21,6 +21,16 @@ So they do on a node that is 10 s behind. Final statuses go on.
 **Wrong guess.** This page first argued that no fix keeps the other promises. A node does see the same whether the others are dead or have revoked
 the bank behind a cut. But reads without a majority were the manual's offer and not a requirement, and need not be given up for everyone.
 
-**What remains.** The 10 s: a bound of one lease would refuse committed reads in every election. And operators and administrators are served without a
-bound, or nobody could look at the books in an outage. `RecentRightsTest.aCutOffNodeEndsUpServingNobodyWhoMayHaveBeenRevoked` is a known issue for them.
-They see only what they could read before the cut, and can commit nothing.
+**Second fix.** The first fix left operators and administrators unbounded, since nobody could otherwise look at the books in an outage. A stolen administrator's key could so read everything from any node that was cut off
+before its revocation. Now the bound holds for every role, and the exception goes by place: those two roles still read if their connection began on the node's own machine. A thief then needs a login there as well as the key.
+`recover` had borrowed the reads' check of revocations, and would have been refused in every outage. It now checks only the revocations.
+
+| Rejected, by reasoning | Why |
+| --- | --- |
+| A longer bound for administrators | An outage can last longer than any bound that is of use against a thief |
+| A secret in the data folder, which the caller shows | It needs a new header on every interface, and the rights of the node's user. The address needs neither, and an SSH tunnel passes |
+| A switch that opens a node for reads | Whoever may throw it remotely may be the revoked one, and a restart loses the reads that name no version |
+
+`RecentRightsTest.aCutOffNodeEndsUpServingNobodyWhoMayHaveBeenRevoked` failed until then.
+
+**What remains.** The 10 s: a bound of one lease would refuse committed reads in every election. A proxy on a node's machine makes all its clients look local.

@@ -11,5 +11,10 @@ public enum Role {
   /** Runs the cluster, reads everything and writes tables that no application owns. */
   ADMIN,
   /** A replica. Speaks only to other replicas. */
-  NODE
+  NODE;
+
+  /** Whether this is the role of an administrator or an operator. */
+  public boolean runsTheCluster() {
+    return this == ADMIN || this == OPERATOR;
+  }
 }

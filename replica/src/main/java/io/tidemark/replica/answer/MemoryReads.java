@@ -77,7 +77,7 @@ public final class MemoryReads {
    */
   private static @Nullable Catalog committedCatalog(
       Snapshot data, CertifiedCaller caller, ReadSources sources) {
-    sources.replica().requireRecentRights(caller.principal().role());
+    ReadRights.requireRecent(caller, sources);
     long settled = Math.min(sources.revocations().throughSeqno(), data.version().seqno());
     return data.settingsSince() > settled
             || sources.revocations().isRevoked(caller.principal(), caller.serial())

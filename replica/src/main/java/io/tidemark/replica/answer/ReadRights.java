@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one caller may read, for one request. Rights are never older than the data: rules, grants
  * and revocations are read at the watermark, and data beyond it is shown only if its own version
- * allows that too. Nor is that watermark old, for a member or an auditor. A refusal depends on the
- * key alone, so it tells nothing about the data.
+ * allows that too. Nor is that watermark old, unless the caller {@linkplain
+ * CertifiedCaller#readsInAnOutage reads in an outage}. A refusal depends on the key alone, so it
+ * tells nothing about the data.
  */
 public final class ReadRights implements Reader, AutoCloseable {
   private final Principal caller;
@@ -39,10 +40,17 @@ public final class ReadRights implements Reader, AutoCloseable {
   private @Nullable Catalogs catalog;
 
   private ReadRights(CertifiedCaller caller, ReadSources sources) {
-    sources.replica().requireRecentRights(caller.principal().role());
+    requireRecent(caller, sources);
     this.caller = caller.principal();
     this.sources = sources;
     this.watermark = sources.replica().replicaStatus().committed();
+  }
+
+  /** Throws if the node has been out of date for so long that it must not trust this caller. */
+  static void requireRecent(CertifiedCaller caller, ReadSources sources) {
+    if (!caller.readsInAnOutage()) {
+      sources.replica().requireRecentRights(caller.principal().role());
+    }
   }
 
   /** For any data that is committed by now. Throws if the caller is revoked. */

@@ -87,12 +87,12 @@ public final class LocalReplicaService implements ReplicaService {
 
   @Override
   public void requireRecentRights(Role role) {
-    if (role != Role.ADMIN
-        && role != Role.OPERATOR
-        && !replica.recency().isRecent(clock.getAsLong())) {
+    if (!replica.recency().isRecent(clock.getAsLong())) {
       throw TidemarkException.unavailable(
-          "this node has not been up to date for %d s, and cannot tell who may read; ask another"
-              .formatted(Recency.BOUND.toSeconds()));
+          "this node has not been up to date for %d s, and cannot tell who may read; ask another%s"
+              .formatted(
+                  Recency.BOUND.toSeconds(),
+                  role.runsTheCluster() ? ", or connect from the node's own machine" : ""));
     }
   }
 

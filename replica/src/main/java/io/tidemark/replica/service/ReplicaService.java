@@ -40,8 +40,8 @@ public interface ReplicaService {
   void requireKeepingUp();
 
   /**
-   * Refuses members and auditors, with {@code UNAVAILABLE}, if this node may have missed the end of
-   * their rights for ten seconds. Those who run the cluster must be able to read in an outage.
+   * Throws {@code UNAVAILABLE} if this node may have missed the end of a caller's rights for ten
+   * seconds. The bound is the same for all, and the role decides only what the error advises.
    */
   void requireRecentRights(Role role);
 

@@ -1,6 +1,7 @@
 package io.tidemark.server.heads;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Check;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.HeadNote.Signature;
@@ -37,8 +38,17 @@ public final class HeadSigner {
 
   /** Sign only what is Committed: a signed head that the cluster lacks stops the cluster. */
   public SignedHead sign(Head head) {
+    return sign(head, HeadNote.textOf(head));
+  }
+
+  /** Signs a head together with one more line of text, such as the hash of a backup. */
+  public SignedHead sign(Head head, String statement) {
+    Check.that(!statement.isEmpty() && statement.indexOf('\n') < 0, "a statement is one line");
+    return sign(head, HeadNote.textOf(head).concat(Bytes.utf8(statement + "\n")));
+  }
+
+  private SignedHead sign(Head head, Bytes text) {
     Endorsed now = endorsed();
-    Bytes text = HeadNote.textOf(head);
     byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
     key.sign(Ed25519.Algorithm.Ed25519, null, text.array(), 0, text.length(), signature, 0);
     var line =

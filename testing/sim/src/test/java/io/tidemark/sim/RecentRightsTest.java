@@ -4,10 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
+import io.tidemark.replica.answer.CertifiedCaller;
+import io.tidemark.replica.answer.ReadRights;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,13 +23,13 @@ class RecentRightsTest {
   private final Machine follower = s.allBut(leader).getLast();
 
   @Test
-  void aCutOffNodeServesMembersAndAuditorsForTenSecondsAndAgainOnceItIsBack() {
+  void aCutOffNodeServesEveryRoleForTenSecondsAndAgainOnceItIsBack() {
     s.isolate(leader);
     s.run(ofSeconds(9));
     assertThat(served(leader)).isEqualTo(ALL);
 
     s.run(ofSeconds(2));
-    assertThat(served(leader)).containsExactly(Role.OPERATOR, Role.ADMIN);
+    assertThat(served(leader)).isEmpty();
     assertThat(served(follower)).isEqualTo(ALL);
 
     s.cluster.heal(s.cluster.machines());
@@ -41,7 +43,7 @@ class RecentRightsTest {
     s.run(ofSeconds(11));
 
     assertThat(follower.running().service().hasLease()).isTrue();
-    assertThat(served(follower)).containsExactly(Role.OPERATOR, Role.ADMIN);
+    assertThat(served(follower)).isEmpty();
   }
 
   @Test
@@ -56,12 +58,37 @@ class RecentRightsTest {
   }
 
   @Test
-  @KnownIssue("a cut-off node goes on showing a revoked operator or administrator the data it had")
   void aCutOffNodeEndsUpServingNobodyWhoMayHaveBeenRevoked() {
     s.isolate(follower);
     s.run(ofSeconds(60));
 
     assertThat(served(follower)).isEmpty();
+  }
+
+  @Test
+  void inAnOutageOnlyOperatorsAndAdministratorsOnTheNodesOwnMachineRead() {
+    s.isolate(follower);
+    s.run(ofSeconds(60));
+
+    assertThat(ALL)
+        .filteredOn(role -> reads(new Visitor(role, true)))
+        .containsExactly(Role.OPERATOR, Role.ADMIN);
+    assertThat(ALL).filteredOn(role -> reads(new Visitor(role, false))).isEmpty();
+  }
+
+  private record Visitor(Principal principal, String serial, boolean isLocal)
+      implements CertifiedCaller {
+    Visitor(Role role, boolean isLocal) {
+      this(new Principal("visitor", role), "01", isLocal);
+    }
+  }
+
+  private boolean reads(Visitor caller) {
+    try (var _ = ReadRights.toCommitted(caller, follower.running().reads())) {
+      return true;
+    } catch (TidemarkException _) {
+      return false;
+    }
   }
 
   private static List<Role> served(Machine machine) {

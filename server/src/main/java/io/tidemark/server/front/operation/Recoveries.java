@@ -12,7 +12,6 @@ import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.log.disk.DiskFullException;
-import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.request.Caller;
@@ -220,10 +219,14 @@ final class Recoveries {
     return Set.copyOf(request.getNodesList());
   }
 
-  /** With no leader, a revocation may be Committed without this node's knowing so. */
+  /**
+   * With no leader, a revocation may be Committed without this node's knowing so. Unlike a read,
+   * this does not ask for recent rights, which a cluster that needs a recovery cannot have.
+   */
   private void requireNoRevocation(Caller caller) {
     try (Snapshot head = sources.store().snapshot()) {
-      ReadRights.to(head, caller, sources).close();
+      TxId watermark = sources.replica().replicaStatus().committed();
+      sources.revocations().check(caller, head.version(), () -> head, watermark);
     }
   }
 

@@ -189,7 +189,9 @@ public final class CallInterceptor {
           identity.principal(),
           identity.serial(),
           identity.expiry().toEpochMilli(),
-          admission.account(identity.principal()));
+          admission.account(identity.principal()),
+          Caller.staysOnOneMachine(
+              context.remoteAddress().getAddress(), context.localAddress().getAddress()));
     } catch (SSLPeerUnverifiedException e) {
       throw TidemarkException.forbidden(String.valueOf(e.getMessage()));
     }
