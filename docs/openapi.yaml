@@ -673,6 +673,7 @@ components:
         declined: {type: boolean}
         duplicate: {type: boolean, description: This is the outcome of an earlier attempt.}
         cancelled: {type: boolean, description: The request never ran and never will.}
+        declined_call: {type: integer, description: "Which call of a declined batch is the reason, from 0."}
         short:
           type: array
           description: The counters that made the procedure decline, and how much each lacked.

@@ -27,7 +27,7 @@
         <artifactId>maven-invoker-plugin</artifactId>
         <configuration>
           <projectsDirectory>${project.basedir}</projectsDirectory>
-          <pomIncludes>tickets/pom.xml</pomIncludes>
+          <pomIncludes>tickets/pom.xml,settlement/pom.xml</pomIncludes>
           <cloneProjectsTo>${project.build.directory}/projects</cloneProjectsTo>
           <localRepositoryPath>${project.build.directory}/repository</localRepositoryPath>
           <settingsFile>settings.xml</settingsFile>

@@ -10,6 +10,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.WriteReply;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * What a transaction did.
@@ -18,9 +19,20 @@ import java.util.Optional;
  * @param declined the transaction said no and changed nothing; sending it again gets the same no
  * @param duplicate the request had taken effect before, and this is that attempt's outcome
  * @param shortfalls the counters that made it decline, if the procedure names them
+ * @param declinedCall which call of a batch made it decline, from 0
  */
 public record Outcome(
-    TxId id, Bytes json, boolean declined, boolean duplicate, List<Shortfall> shortfalls) {
+    TxId id,
+    Bytes json,
+    boolean declined,
+    boolean duplicate,
+    List<Shortfall> shortfalls,
+    OptionalInt declinedCall) {
+
+  public Outcome(
+      TxId id, Bytes json, boolean declined, boolean duplicate, List<Shortfall> shortfalls) {
+    this(id, json, declined, duplicate, shortfalls, OptionalInt.empty());
+  }
 
   public Outcome(TxId id, Bytes json, boolean declined, boolean duplicate) {
     this(id, json, declined, duplicate, List.of());
@@ -63,7 +75,8 @@ public record Outcome(
         reply.getDuplicate(),
         reply.hasShort()
             ? List.of(Json.read(Wire.bytes(reply.getShort()), Shortfall[].class))
-            : List.of());
+            : List.of(),
+        reply.hasDeclinedCall() ? OptionalInt.of(reply.getDeclinedCall()) : OptionalInt.empty());
   }
 
   private record Declined(String declined) {}

@@ -45,6 +45,9 @@ final class Access {
     if (owner.role() != Role.MEMBER || (account != null && !is(owner, Keys.bankOf(account)))) {
       throw TidemarkException.forbidden("only a member may grant, and only what is its own");
     }
+    if (grant.level() != Level.NONE && Applications.isOne(grant.grantee())) {
+      Applications.requireActive(tx, grant.grantee(), "a grant to an application");
+    }
     Bytes key = grantKey(owner.name(), grant.grantee(), account);
     Bytes wide = grantKey(owner.name(), grant.grantee(), null);
     if (account == null && grant.level() == Level.NONE) {
@@ -76,8 +79,26 @@ final class Access {
     }
   }
 
+  /** Whether the caller may spend from the account, or the application that it has called may. */
   static boolean spends(Transaction tx, String account) {
-    return has(Level.SPEND, tx, account);
+    if (has(Level.SPEND, tx, account)) {
+      return true;
+    }
+    String application = Applications.calling(tx);
+    String bank = Keys.bankOf(account);
+    return application != null
+        && (grantedTo(application, Level.SPEND, bank, null, tx)
+            || grantedTo(application, Level.SPEND, bank, account, tx));
+  }
+
+  /**
+   * Whether the caller may be told how short an account is that it debits. It may not if only the
+   * application's grant allows the debit, since any member can call an application.
+   */
+  static boolean seesShortfall(Transaction tx, String account) {
+    return tx.callingApplication() == null
+        || runsNetwork(tx.caller())
+        || has(Level.READ, tx, account);
   }
 
   static void requireSpend(Transaction tx, String account) {
@@ -128,10 +149,12 @@ final class Access {
 
   private static boolean granted(
       Level needed, Principal caller, String bank, @Nullable String account, Reader reader) {
-    if (caller.role() != Role.MEMBER) {
-      return false;
-    }
-    Level level = level(reader.rights().get(Tables.GRANTS, grantKey(bank, caller.name(), account)));
+    return caller.role() == Role.MEMBER && grantedTo(caller.name(), needed, bank, account, reader);
+  }
+
+  private static boolean grantedTo(
+      String grantee, Level needed, String bank, @Nullable String account, Reader reader) {
+    Level level = level(reader.rights().get(Tables.GRANTS, grantKey(bank, grantee, account)));
     return level.compareTo(needed) >= 0 && !reader.rights().isRevoked(bank);
   }
 

@@ -37,9 +37,9 @@ final class Banks {
     }
   }
 
-  /** A revoked bank could never move the money again. Whoever winds it up may still credit it. */
+  /** A revoked bank could never move the money again. */
   static void requireMayBePaid(Transaction tx, String bank) {
-    if (!Access.runsNetwork(tx.caller()) && tx.isRevoked(bank)) {
+    if (tx.isRevoked(bank)) {
       throw Declines.BANK_REVOKED;
     }
   }

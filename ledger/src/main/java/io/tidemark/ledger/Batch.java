@@ -19,7 +19,8 @@ import java.util.List;
 
 /**
  * Calls that take effect together or not at all. They run in order, each with the caller's own
- * rights. As in a netting, an account needs funds only for the sum of what they do to it.
+ * rights. As in a netting, an account needs funds only for the sum of what they do to it. The reply
+ * to a decline names the call.
  */
 public record Batch(List<Call> calls) {
   public static final int MAX_CALLS = 1_000;
@@ -59,6 +60,8 @@ public record Batch(List<Call> calls) {
     boolean setsCredit = calls.stream().anyMatch(call -> call.procedure().equals(Ledger.LIMIT));
     Settlement.Funds funds = setsCredit ? Settlement::addAvailable : debits;
     for (int i = 0; i < calls.size(); i++) {
+      tx.beginCall(i);
+      debits.beginCall(i);
       try {
         Procedure<?> procedure = find(allowed, calls.get(i).procedure());
         Bytes arguments = Json.write(calls.get(i).arguments());

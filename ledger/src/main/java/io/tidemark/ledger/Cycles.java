@@ -107,6 +107,7 @@ public final class Cycles {
     String previous = lastClosed(tx);
     tx.put(Tables.CYCLES, key, new Cycle(tx.now().toEpochMilli(), previous, gains).encode());
     tx.put(Tables.LAST_CYCLE, LAST, new Encoder().finish(close.cycle()));
+    Rules.reopenAtClose(tx);
   }
 
   /** Each position fits in 64 bits, but its swing in one cycle may not. */

@@ -47,5 +47,17 @@ public final class Declines {
   /** The capture is for more than the hold has left. */
   public static final Decline EXCEEDS_HOLD = new Decline("exceeds_hold");
 
+  /** Only the hold's controller may capture it, or release it before it expires. */
+  public static final Decline HOLD_CONTROLLED = new Decline("hold_controlled");
+
+  /** The grantee or the controller names no active application. */
+  public static final Decline NO_SUCH_APPLICATION = new Decline("no_such_application");
+
+  /** No active application has the procedure that was to be the policy. */
+  public static final Decline NO_SUCH_PROCEDURE = new Decline("no_such_procedure");
+
+  /** The operator's {@link Cutoff} is in force. */
+  public static final Decline PAST_CUTOFF = new Decline("past_cutoff");
+
   private Declines() {}
 }

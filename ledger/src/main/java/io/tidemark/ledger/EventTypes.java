@@ -11,6 +11,7 @@ import io.tidemark.ledger.LedgerEvent.HoldEnded;
 import io.tidemark.ledger.LedgerEvent.Limited;
 import io.tidemark.ledger.LedgerEvent.Netted;
 import io.tidemark.ledger.LedgerEvent.Paid;
+import io.tidemark.ledger.LedgerEvent.RulesSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class EventTypes {
           EventType.of(Funded.TYPE, Tables.FUNDINGS, EventTypes::funded),
           EventType.of(Limited.TYPE, Tables.CREDIT, EventTypes::limited),
           EventType.of(Frozen.TYPE, Tables.FROZEN, EventTypes::frozen),
+          EventType.of(RulesSet.TYPE, Tables.RULES, EventTypes::rulesSet)
+              .shownBy((caller, key, state) -> true, RowChange::key),
           // The event leaves out the banks' gains, which are what a cycle's row must keep secret.
           EventType.of(Closed.TYPE, Tables.CYCLES, EventTypes::closed)
               .shownBy((caller, key, state) -> true, RowChange::key));
@@ -81,6 +84,7 @@ final class EventTypes {
         hold.currency(),
         hold.expiresAtMs(),
         hold.message(),
+        hold.controller(),
         row.atMs());
   }
 
@@ -119,6 +123,11 @@ final class EventTypes {
 
   private static Frozen frozen(RowChange row) {
     return new Frozen(Keys.bankOf(row.key().asUtf8()), !row.deleted(), row.atMs());
+  }
+
+  private static RulesSet rulesSet(RowChange row) {
+    Rules rules = row.deleted() ? Rules.NONE : Rules.decode(row.value());
+    return new RulesSet(rules.policy(), rules.cutoff(), row.atMs());
   }
 
   private static Closed closed(RowChange row) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     retention
  * @param expiresAtMs when it can no longer be captured, in milliseconds since 1970; null for never
  * @param message goes with each capture that brings none of its own
+ * @param controller {@code app:NAME} if only that application's procedures may capture or release
+ *     the hold until it expires; null if its payer and payee may
  */
 public record Hold(
     String hold,
@@ -21,9 +23,16 @@ public record Hold(
     long amount,
     String currency,
     @Nullable Long expiresAtMs,
-    @Nullable String message) {
+    @Nullable String message,
+    @Nullable String controller) {
+
+  /** The format of a row that has a controller. Release 0.2.0 cannot read it. */
+  private static final byte CONTROLLED_FORMAT = 3;
 
   public Hold {
+    if (controller != null) {
+      Applications.requireWellFormed("controller", controller);
+    }
     Require.owned("hold", hold);
     Require.movement(from, to, amount, currency);
     Require.text("message", message);
@@ -36,35 +45,55 @@ public record Hold(
     }
   }
 
+  /** A hold with no controller. */
+  public Hold(
+      String hold,
+      String from,
+      String to,
+      long amount,
+      String currency,
+      @Nullable Long expiresAtMs,
+      @Nullable String message) {
+    this(hold, from, to, amount, currency, expiresAtMs, message, null);
+  }
+
   /** Reads a row of {@link Tables#HOLDS}. */
   public static Hold decode(Bytes key, Bytes value) {
     String hold = key.asUtf8();
-    Decoder in = new Decoder(value);
+    boolean isControlled = value.byteAt(0) == CONTROLLED_FORMAT;
+    Decoder in = new Decoder(value, isControlled ? CONTROLLED_FORMAT : Encoder.FORMAT);
     String from = Keys.bankOf(hold) + '/' + in.name();
     String to = in.name();
     long amount = in.number();
     String currency = in.name();
     long expiresAtMs = in.number();
-    return new Hold(
-        hold, from, to, amount, currency, expiresAtMs == 0 ? null : expiresAtMs, in.rest());
+    String controller = isControlled ? in.name() : null;
+    Long expiry = expiresAtMs == 0 ? null : expiresAtMs;
+    return new Hold(hold, from, to, amount, currency, expiry, in.rest(), controller);
   }
 
   Bytes encode() {
-    return new Encoder()
-        .localPart(from)
-        .name(to)
-        .number(amount)
-        .name(currency)
-        .number(expiresAtMs == null ? 0 : expiresAtMs)
-        .finish(message);
+    Encoder row =
+        new Encoder(controller == null ? Encoder.FORMAT : CONTROLLED_FORMAT)
+            .localPart(from)
+            .name(to)
+            .number(amount)
+            .name(currency)
+            .number(expiresAtMs == null ? 0 : expiresAtMs);
+    return (controller == null ? row : row.name(controller)).finish(message);
   }
 
   Hold less(long captured) {
-    return new Hold(hold, from, to, amount - captured, currency, expiresAtMs, message);
+    return new Hold(hold, from, to, amount - captured, currency, expiresAtMs, message, controller);
   }
 
   Hold withoutMessage() {
-    return new Hold(hold, from, to, amount, currency, expiresAtMs, null);
+    return new Hold(hold, from, to, amount, currency, expiresAtMs, null, controller);
+  }
+
+  /** Whether the hold has a controller, and one of its procedures has called the ledger. */
+  boolean isControlledIn(Transaction tx) {
+    return controller != null && controller.equals(Applications.calling(tx));
   }
 
   /** A transaction that is told no gets its ID before the expiry, or runs again. */

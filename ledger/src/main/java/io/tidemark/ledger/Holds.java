@@ -1,12 +1,15 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.ledger.EndedHold.How;
+import io.tidemark.ledger.ProposedPayment.Kind;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -25,6 +28,10 @@ final class Holds {
 
   static void place(Transaction tx, Hold hold) {
     Access.requireSpend(tx, hold.from());
+    if (hold.controller() != null) {
+      Applications.requireActive(tx, hold.controller(), "a hold with a controller");
+    }
+    requireRulesAllow(tx, Rules.in(tx), Kind.HOLD, hold, hold.amount(), hold.message());
     Bytes key = Bytes.utf8(hold.hold());
     // A name stays taken, or a late capture of the old hold would be paid from the new one.
     if (tx.get(Tables.HOLDS, key) != null
@@ -54,11 +61,22 @@ final class Holds {
     if (hold.hasExpired(tx)) {
       throw Declines.HOLD_EXPIRED;
     }
+    if (hold.controller() != null && !hold.isControlledIn(tx)) {
+      throw Declines.HOLD_CONTROLLED;
+    }
     long amount = Objects.requireNonNullElse(capture.amount(), hold.amount());
     if (amount > hold.amount()) {
       throw Declines.EXCEEDS_HOLD;
     }
     String message = capture.message() != null ? capture.message() : hold.message();
+    Rules rules = Rules.in(tx);
+    requireRulesAllow(tx, rules, Kind.CAPTURE, hold, amount, message);
+    // A policy may call the ledger. Paying from a hold that it has ended would make money.
+    if (rules.policy() != null && !hold.equals(find(tx, Tables.HOLDS, hold.hold(), true))) {
+      throw new TidemarkException(
+          ErrorCode.PROCEDURE_FAILED,
+          "the ledger's policy changed the hold that it was asked about");
+    }
     Settlement.pay(
         tx, new Transfer(hold.from(), hold.to(), amount, hold.currency(), message), hold.hold());
     if (amount == hold.amount() || Objects.equals(capture.releaseRest(), true)) {
@@ -120,6 +138,9 @@ final class Holds {
       tx.delete(Tables.LAPSED_HOLDS, Bytes.utf8(name));
     } else if (how == How.EXPIRED && !hold.hasExpired(tx)) {
       throw Declines.HOLD_NOT_EXPIRED;
+    } else if (hold.controller() != null
+        && !(anyHold || hold.isControlledIn(tx) || hold.hasExpired(tx))) {
+      throw Declines.HOLD_CONTROLLED;
     } else {
       close(tx, hold, hold.amount(), how);
     }
@@ -127,7 +148,7 @@ final class Holds {
 
   /** Null if there is none. To a stranger, a hold that exists looks like one that does not. */
   private static @Nullable Hold find(Transaction tx, Table table, String name, boolean anyHold) {
-    if (!anyHold && tx.caller().role() != Role.MEMBER) {
+    if (!anyHold && tx.caller().role() != Role.MEMBER && tx.callingApplication() == null) {
       throw Access.forbidden(tx, "act for the payer or the payee of a hold");
     }
     Bytes key = Bytes.utf8(name);
@@ -136,7 +157,18 @@ final class Holds {
       return null;
     }
     Hold hold = Hold.decode(key, stored);
-    return anyHold || Access.spends(tx, hold.from()) || Access.spends(tx, hold.to()) ? hold : null;
+    boolean isParty =
+        anyHold
+            || hold.isControlledIn(tx)
+            || Access.spends(tx, hold.from())
+            || Access.spends(tx, hold.to());
+    return isParty ? hold : null;
+  }
+
+  private static void requireRulesAllow(
+      Transaction tx, Rules rules, Kind kind, Hold hold, long amount, @Nullable String message) {
+    rules.requireAllow(
+        tx, kind, hold.from(), hold.to(), amount, hold.currency(), hold.hold(), message);
   }
 
   private static void close(Transaction tx, Hold hold, long returned, How how) {

@@ -69,6 +69,21 @@ public final class Ledger implements Application {
   /** Takes {@link Freeze}. */
   public static final String FREEZE = "ledger.freeze";
 
+  /** Takes {@link Policy}. */
+  public static final String POLICY = "ledger.policy";
+
+  /** Takes {@link Cutoff}. */
+  public static final String CUTOFF = "ledger.cutoff";
+
+  /** Reads only: takes {@link Queries.All} and returns {@link Rules}. */
+  public static final String RULES = "ledger.rules";
+
+  /** Reads only: takes {@link Queries.OfAccount} and returns whether the caller may debit it. */
+  public static final String MAY_SPEND = "ledger.may_spend";
+
+  /** Reads only: takes {@link Liquidity.Query} and returns {@link Liquidity.Page}. */
+  public static final String LIQUIDITY = "ledger.liquidity";
+
   /** Takes {@link Close}. */
   public static final String CLOSE = "ledger.close";
 
@@ -152,11 +167,17 @@ public final class Ledger implements Application {
             write(FUND, Fund.class, Settlement::fund),
             write(DEFUND, Fund.class, Settlement::defund),
             write(LIMIT, Limit.class, Accounts::limit),
-            write(FREEZE, Freeze.class, Banks::freeze));
+            write(FREEZE, Freeze.class, Banks::freeze),
+            write(POLICY, Policy.class, Rules::setPolicy),
+            write(CUTOFF, Cutoff.class, Rules::setCutoff));
     List<Procedure<?>> others =
         List.of(
             write(BATCH, Batch.class, (tx, batch) -> batch.run(tx, batchable)),
             write(CLOSE, Close.class, Cycles::close),
+            Procedure.query(RULES, Queries.All.class, (tx, all) -> Rules.in(tx)),
+            Procedure.query(
+                MAY_SPEND, Queries.OfAccount.class, (tx, of) -> Access.spends(tx, of.account())),
+            Procedure.query(LIQUIDITY, Liquidity.Query.class, Liquidity::page),
             Procedure.query(CYCLE, Cycles.Query.class, Cycles::closed),
             Procedure.query(CYCLES, Cycles.PageQuery.class, Cycles::page),
             Procedure.query(PAYMENT, PaymentLookUp.Query.class, PaymentLookUp::find),

@@ -24,6 +24,7 @@ public sealed interface LedgerEvent {
       case Limited.TYPE -> Json.readStored(json, Limited.class);
       case Frozen.TYPE -> Json.readStored(json, Frozen.class);
       case Closed.TYPE -> Json.readStored(json, Closed.class);
+      case RulesSet.TYPE -> Json.readStored(json, RulesSet.class);
       default -> null;
     };
   }
@@ -75,6 +76,7 @@ public sealed interface LedgerEvent {
       String currency,
       @Nullable Long expiresAtMs,
       @Nullable String message,
+      @Nullable String controller,
       long atMs)
       implements LedgerEvent {
     public static final String TYPE = "hold";
@@ -124,6 +126,12 @@ public sealed interface LedgerEvent {
   /** A bank was frozen, or unfrozen. */
   record Frozen(String bank, boolean frozen, long atMs) implements LedgerEvent {
     public static final String TYPE = "freeze";
+  }
+
+  /** The policy or the cut-off has changed, which everybody hears. It has the {@link Rules} now. */
+  record RulesSet(@Nullable String policy, @Nullable Cutoff cutoff, long atMs)
+      implements LedgerEvent {
+    public static final String TYPE = "rules";
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
 import io.tidemark.api.Shortfall;
+import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Transaction;
@@ -17,10 +18,20 @@ import org.jspecify.annotations.Nullable;
  * both accounts are bounds on its adds, so it cannot lose a race, however hot the accounts.
  */
 final class Settlement {
-  static final Bound COVERED = atLeast(0);
+  private static final Bound COVERED = atLeast(0).namingShortfall();
+  private static final Bound COVERED_IN_SECRET = atLeast(0);
 
   /** An account whose credit was cut may be below zero, and can be paid all the same. */
   static final Bound EXISTS = Bound.NONE.mustExist(Declines.NO_SUCH_ACCOUNT);
+
+  /** The declines for which {@link #check} finds the account itself. */
+  private static final List<Decline> ACCOUNT_FAULTS =
+      List.of(
+          Declines.BANK_FROZEN,
+          Declines.BANK_REVOKED,
+          Declines.NO_SUCH_ACCOUNT,
+          Declines.INSUFFICIENT_FUNDS,
+          Bound.OVERFLOW);
 
   /** How a payment changes an account's available funds. */
   interface Funds {
@@ -35,6 +46,16 @@ final class Settlement {
 
   static void transfer(Transaction tx, Transfer transfer, Funds funds) {
     Access.requireSpend(tx, transfer.from());
+    Rules.in(tx)
+        .requireAllow(
+            tx,
+            ProposedPayment.Kind.TRANSFER,
+            transfer.from(),
+            transfer.to(),
+            transfer.amount(),
+            transfer.currency(),
+            null,
+            transfer.message());
     funds.add(tx, transfer.from(), transfer.currency(), -transfer.amount());
     pay(tx, transfer, null, funds);
   }
@@ -66,6 +87,7 @@ final class Settlement {
     Map<String, Decline> faults = new LinkedHashMap<>();
     List<String> overflowing = new ArrayList<>();
     Map<String, Long> sums = sums(tx, netting);
+    String ruledOut = reasonOfRules(tx, netting);
     // As in the netting itself, every bank is looked at before any account.
     sums.forEach(
         (account, sum) -> {
@@ -92,6 +114,9 @@ final class Settlement {
             overflowing.add(account);
           }
         });
+    if (ruledOut != null) {
+      return new Netting.Check(false, ruledOut, null, shortfalls);
+    }
     if (!faults.isEmpty()) {
       var first = faults.entrySet().iterator().next();
       return new Netting.Check(false, first.getValue().reason(), first.getKey(), shortfalls);
@@ -105,11 +130,25 @@ final class Settlement {
         : new Netting.Check(false, Bound.OVERFLOW.reason(), overflowing.get(0), shortfalls);
   }
 
+  /** Why the cut-off or the policy would decline a netting. A policy may write, so it is tried. */
+  private static @Nullable String reasonOfRules(Transaction tx, Netting netting) {
+    if (isOperators(tx) || Rules.in(tx).equals(Rules.NONE)) {
+      return null;
+    }
+    Attempted tried = tx.attempt(Ledger.NET, netting);
+    return ACCOUNT_FAULTS.stream().anyMatch(tried::declinedWith) ? null : tried.declineReason();
+  }
+
+  /** An operator's netting may debit any account, and is not under the members' {@link Rules}. */
+  private static boolean isOperators(Transaction tx) {
+    return tx.caller().role() == Role.OPERATOR;
+  }
+
   /** What a netting does to each account, if the caller may debit them. */
   private static Map<String, Long> sums(Transaction tx, Netting netting) {
     Map<String, Long> sums = new LinkedHashMap<>();
     for (Netting.Leg leg : netting.legs()) {
-      if (leg.amount() < 0 && tx.caller().role() != Role.OPERATOR) {
+      if (leg.amount() < 0 && !isOperators(tx)) {
         Access.requireSpend(tx, leg.account());
       }
       sums.merge(leg.account(), leg.amount(), Long::sum);
@@ -120,7 +159,7 @@ final class Settlement {
   private static void requireMayTakePart(Transaction tx, String account, long sum) {
     if (sum < 0) {
       Banks.requireMayPay(tx, Keys.bankOf(account));
-    } else {
+    } else if (!isOperators(tx)) { // Whoever winds a revoked bank up may still credit it.
       Banks.requireMayBePaid(tx, Keys.bankOf(account));
     }
   }
@@ -131,6 +170,9 @@ final class Settlement {
 
   static void net(Transaction tx, Netting netting, Funds funds) {
     Map<String, Long> sums = sums(tx, netting);
+    if (!isOperators(tx)) {
+      Rules.in(tx).requireAllow(tx, netting);
+    }
     sums.forEach((account, sum) -> requireMayTakePart(tx, account, sum));
     sums.forEach((account, sum) -> funds.add(tx, account, netting.currency(), sum));
     String sender = tx.caller().name();
@@ -173,7 +215,8 @@ final class Settlement {
    */
   private static void requireOwnMoney(Transaction tx, Fund fund) {
     Bytes key = Keys.balance(fund.account(), fund.currency());
-    tx.add(Tables.AVAILABLE, key, 0, atLeast(Credit.decode(tx.get(Tables.CREDIT, key)).credit()));
+    long credit = Credit.decode(tx.get(Tables.CREDIT, key)).credit();
+    tx.add(Tables.AVAILABLE, key, 0, atLeast(credit).namingShortfall());
   }
 
   private static void changeSupply(Transaction tx, Fund fund, long amount) {
@@ -184,14 +227,18 @@ final class Settlement {
 
   /** Declines the transaction unless the account exists in the currency and covers a debit. */
   static void addAvailable(Transaction tx, String account, String currency, long delta) {
-    tx.add(Tables.AVAILABLE, Keys.balance(account, currency), delta, delta < 0 ? COVERED : EXISTS);
+    Bound bound = delta < 0 ? covered(tx, account) : EXISTS;
+    tx.add(Tables.AVAILABLE, Keys.balance(account, currency), delta, bound);
   }
 
-  /** Whoever may debit an account may also know how short it is. */
+  /** The bound for a debit of the account. */
+  static Bound covered(Transaction tx, String account) {
+    return Access.seesShortfall(tx, account) ? COVERED : COVERED_IN_SECRET;
+  }
+
   private static Bound atLeast(long available) {
     return Bound.atLeast(available, Declines.INSUFFICIENT_FUNDS)
-        .mustExist(Declines.NO_SUCH_ACCOUNT)
-        .namingShortfall();
+        .mustExist(Declines.NO_SUCH_ACCOUNT);
   }
 
   private static void addPosition(Transaction tx, String bank, String currency, long delta) {

@@ -75,6 +75,10 @@ public final class Tables {
   /** {@code BANK/}, for each bank that is frozen. */
   public static final Table FROZEN = Table.settings("l.frozen").readableBy(Access.BANK_OR_OPERATOR);
 
+  /** The {@link Rules}, in one row that is absent while there are none. Members query them. */
+  public static final Table RULES =
+      Table.settings("l.rules").readableBy((caller, key, state) -> Access.runsNetwork(caller));
+
   /** A closed cycle's name to its {@link Cycle}. Members read their part by a query. */
   public static final Table CYCLES =
       Table.of("l.cycle", Layout.APPEND)
@@ -107,6 +111,7 @@ public final class Tables {
           entry(GRANTS, (key, value) -> word(value)),
           entry(CREDIT, (key, value) -> Credit.decode(value)),
           entry(FROZEN, (key, value) -> word(value)),
+          entry(RULES, (key, value) -> Rules.decode(value)),
           entry(CYCLES, (key, value) -> Cycle.decode(value)),
           entry(CLOSED_POSITIONS, (key, value) -> value.asLong()));
 

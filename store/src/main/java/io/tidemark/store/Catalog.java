@@ -203,6 +203,23 @@ public final class Catalog implements Catalogs {
     return procedures.containsKey(name);
   }
 
+  /** Whether an application is active. Throws if this node lacks its code. */
+  public boolean serves(String application) {
+    if (!applications.containsKey(application)) {
+      requireNotWithheld(withheldApplications, "application", application);
+    }
+    return applications.containsKey(application);
+  }
+
+  /** The application that has a procedure, if any does. Throws if this node lacks its code. */
+  public @Nullable String ownerOf(String procedure) {
+    String owner = procedureOwners.get(procedure);
+    if (owner == null) {
+      requireNotWithheld(withheldProcedures, "procedure", procedure);
+    }
+    return owner;
+  }
+
   public Procedure<?> procedure(String name) {
     Procedure<?> procedure = procedures.get(name);
     if (procedure == null) {

@@ -10,12 +10,31 @@ import io.tidemark.api.Names;
 public final class Decline extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  /** The {@link #call} of a decline that names none. */
+  public static final int NO_CALL = -1;
+
   private final String reason;
+  private final int call;
 
   /** Takes a short name for programs to match on, such as {@code insufficient_funds}. */
   public Decline(String reason) {
+    this(Names.require("decline", reason), NO_CALL);
+  }
+
+  private Decline(String reason, int call) {
     super(reason, null, false, false);
-    this.reason = Names.require("decline", reason);
+    this.reason = reason;
+    this.call = call;
+  }
+
+  /** For the store: the same decline, in a {@linkplain Transaction#beginCall numbered call}. */
+  public Decline inCall(int number) {
+    return new Decline(reason, number);
+  }
+
+  /** The number that {@link #inCall} was given, or {@link #NO_CALL}. */
+  public int call() {
+    return call;
   }
 
   public String reason() {

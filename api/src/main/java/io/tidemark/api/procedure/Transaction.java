@@ -124,12 +124,59 @@ public interface Transaction extends Reader {
   /**
    * Runs a procedure of any application as part of this transaction, for the same caller. It is the
    * only way to change another application's tables. If it declines or fails, so does the whole
-   * transaction, even if that is caught.
+   * transaction, even if that is caught. To go on after a decline, use {@link #attempt}.
    *
    * @param arguments the procedure's own record, or anything that is the same in JSON
    * @return what the procedure returned
    */
   @Nullable Object call(String procedure, Object arguments);
+
+  /**
+   * Like {@link #call}, but a decline undoes only this call's writes, and is returned. Any other
+   * failure is still the whole transaction's.
+   *
+   * <p>The call's bounds are checked at once. So it reads every counter that it adds to under a
+   * bound, and can lose a race on them. Its {@linkplain #atEnd last steps} are tried at once too,
+   * and run again at the end. In a query the call may write, and is always undone, which shows what
+   * it would come to.
+   */
+  default Attempted attempt(String procedure, Object arguments) {
+    throw new UnsupportedOperationException("this transaction cannot undo a call");
+  }
+
+  /**
+   * The application that has called the running one directly, by {@link #call} or {@link #attempt},
+   * or null if a client has. Calls between one application's own procedures do not change it.
+   */
+  default @Nullable String callingApplication() {
+    return null;
+  }
+
+  /** Whether an application of this name is built in or active. */
+  default boolean hasApplication(String name) {
+    return false;
+  }
+
+  /** Whether such an application has this procedure. */
+  default boolean hasProcedure(String name) {
+    return false;
+  }
+
+  /**
+   * For a procedure that works through a list of calls: what follows belongs to the one with this
+   * number, from 0. If that declines the transaction, or breaks a bound that it was the first to
+   * give for a counter, the reply has the number as {@code declined_call}. This does nothing in a
+   * procedure that another has called.
+   */
+  default void beginCall(int number) {}
+
+  /**
+   * Whether every node runs at least release 0.3.0, for good. Until then an earlier release may
+   * lead at any moment, and would ignore or misread what only this one writes.
+   */
+  default boolean isClusterUpgraded() {
+    return true;
+  }
 
   /**
    * Runs a step after the outermost procedure has returned, with the rights to tables of the

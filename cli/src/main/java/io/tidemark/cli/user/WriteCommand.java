@@ -42,6 +42,7 @@ abstract class WriteCommand extends ClientCommand {
       TxStatus status,
       @JsonRawValue @Nullable String result,
       @JsonProperty("short") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shortfall> shortfalls,
+      @Nullable Integer declinedCall,
       boolean duplicate,
       String requestId) {}
 
@@ -102,12 +103,14 @@ abstract class WriteCommand extends ClientCommand {
 
   private Exit report(Write write, Outcome outcome, TxStatus status) {
     String result = Text.json(outcome.json());
+    Integer call = outcome.declinedCall().isPresent() ? outcome.declinedCall().getAsInt() : null;
     print(
         new Written(
             outcome.id(),
             status,
             result,
             outcome.shortfalls(),
+            call,
             outcome.duplicate(),
             write.requestId()),
         () ->
@@ -116,6 +119,7 @@ abstract class WriteCommand extends ClientCommand {
                 + status
                 + (outcome.duplicate() ? " (sent before)" : "")
                 + (result == null ? "" : " " + Text.printable(result))
+                + (call == null ? "" : " at calls." + call)
                 + outcome.shortfalls().stream()
                     .map(s -> "%n%s is short by %s".formatted(Text.printable(s.key()), s.amount()))
                     .collect(Collectors.joining()));

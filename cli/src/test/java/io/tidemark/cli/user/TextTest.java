@@ -38,6 +38,7 @@ class TextTest {
               TxStatus.COMMITTED,
               Text.json(Bytes.utf8(number)),
               List.of(),
+              null,
               false,
               "id");
       assertThat(Json.write(written).asUtf8()).contains("\"result\":" + number + ",");

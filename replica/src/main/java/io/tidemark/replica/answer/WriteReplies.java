@@ -1,5 +1,6 @@
 package io.tidemark.replica.answer;
 
+import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
 import io.tidemark.wire.Wire;
@@ -21,6 +22,9 @@ public final class WriteReplies {
       reply.setDeclined(true);
       if (!declined.shortfalls().isEmpty()) {
         reply.setShort(Wire.bytes(declined.shortfalls()));
+      }
+      if (declined.call() != Decline.NO_CALL) {
+        reply.setDeclinedCall(declined.call());
       }
     }
     return reply;

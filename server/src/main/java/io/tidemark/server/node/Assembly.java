@@ -90,6 +90,9 @@ final class Assembly implements AutoCloseable {
   private volatile NodeConfig config;
   private volatile Membership members;
 
+  /** Whether the cluster has committed this release's protocol, so that new formats may begin. */
+  private volatile boolean isClusterUpgraded;
+
   /** Takes over {@code storage}. If a part fails to start, those before it are stopped. */
   Assembly(
       NodeConfig config,
@@ -142,6 +145,7 @@ final class Assembly implements AutoCloseable {
               .withClocks(clock, RunClock.of(running::nowNanos, running::roughNanos))
               .withWallClockDoubt(clock::doubt)
               .withUndatedIdsRefusedTo(undatedIds::refuses)
+              .withClusterUpgraded(() -> isClusterUpgraded)
               .withRecordIndexes(indexing.indexes()::viewOf);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       var signer = new HeadSigner(config.name(), tls::credential);
@@ -330,7 +334,7 @@ final class Assembly implements AutoCloseable {
         new Proposer(replica, store, preparer, core, proposing, BootClock::nowNanos, boot);
     var service = new LocalReplicaService(replica, store, proposer, core, BootClock::nowNanos);
     proposing.start(proposer, () -> replica.replicaStatus().committedHead());
-    core.afterStep(() -> members = replica.membership());
+    core.afterStep(() -> noteMembership(replica));
     disks.start(replica.consensus()::isSyncUrgent);
     keepLogbook(replica, core, onFailure);
     own(core).attach(replica);
@@ -339,6 +343,13 @@ final class Assembly implements AutoCloseable {
       core.start();
     }
     return service;
+  }
+
+  private void noteMembership(Replica replica) {
+    members = replica.membership();
+    if (!isClusterUpgraded && replica.consensus().protocol() >= Membership.HEADS_PROTOCOL) {
+      isClusterUpgraded = true;
+    }
   }
 
   /** The last head that this machine noted is a floor like any other. */

@@ -220,6 +220,9 @@ public final class DeployedCatalogs implements Catalogs {
       String name,
       Deployment deployment,
       Map<String, Declaration> declarations) {
+    if (deployment.active().equals(Deployment.NONE)) {
+      return;
+    }
     ApplicationVersion code = library.find(name, deployment.active());
     if (code == null) {
       String reason = lacks(name, deployment.active());

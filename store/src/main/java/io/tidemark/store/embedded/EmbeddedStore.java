@@ -240,7 +240,7 @@ public final class EmbeddedStore implements AutoCloseable {
               }
             });
     Outcome.Applied applied = execute(Request.of(OWNER, operation));
-    if (applied.result() instanceof Result.Declined(String reason, _)) {
+    if (applied.result() instanceof Result.Declined(String reason, _, _)) {
       Throwable own = thrown.get();
       throw own != null ? rethrow(own) : new Decline(reason);
     }

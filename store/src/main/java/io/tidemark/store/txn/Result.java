@@ -3,6 +3,7 @@ package io.tidemark.store.txn;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.RequestId;
+import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.data.Verdict;
 import java.util.Map;
 
@@ -42,23 +43,36 @@ public sealed interface Result {
    *
    * @param shortfalls a JSON array of {@link io.tidemark.api.Shortfall}, or no bytes. It stays out
    *     of {@link #json}, in which released clients accept no other field
+   * @param call which of a batch's calls declined, from 0, or {@link Decline#NO_CALL}
    */
-  record Declined(String reason, Bytes shortfalls) implements Result {
+  record Declined(String reason, Bytes shortfalls, int call) implements Result {
     public Declined(String reason) {
       this(reason, Bytes.EMPTY);
     }
 
-    /** A reason is a name, so the first bracket starts the shortfalls. */
-    private static Declined parse(String body) {
+    public Declined(String reason, Bytes shortfalls) {
+      this(reason, shortfalls, Decline.NO_CALL);
+    }
+
+    /** Reads a {@link #body}, such as {@code insufficient_funds@3[{"key":"a","amount":5}]}. */
+    public static Declined parse(String body) {
       int bracket = body.indexOf('[');
-      return bracket < 0
-          ? new Declined(body)
-          : new Declined(body.substring(0, bracket), Bytes.utf8(body.substring(bracket)));
+      int end = bracket < 0 ? body.length() : bracket;
+      int at = body.lastIndexOf('@', end);
+      return new Declined(
+          body.substring(0, at < 0 ? end : at),
+          Bytes.utf8(body.substring(end)),
+          at < 0 ? Decline.NO_CALL : Integer.parseInt(body, at + 1, end, 10));
+    }
+
+    /** The start of a {@link #body}. */
+    public static String spell(String reason, int call) {
+      return call == Decline.NO_CALL ? reason : reason + '@' + call;
     }
 
     @Override
     public Bytes body() {
-      return Bytes.utf8(reason).concat(shortfalls);
+      return Bytes.utf8(spell(reason, call)).concat(shortfalls);
     }
 
     @Override

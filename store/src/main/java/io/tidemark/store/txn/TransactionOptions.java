@@ -5,6 +5,7 @@ import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.store.Snapshot;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param nanoClock times procedures
  * @param recordIndexes serves queries
  * @param refusesUndatedIds whether the disk has no room for more of an identity's undated IDs
+ * @param isClusterUpgraded whether no node can run release 0.2.0 any more
  */
 public record TransactionOptions(
     Duration requestRetention,
@@ -27,7 +29,8 @@ public record TransactionOptions(
     Supplier<Duration> wallClockDoubt,
     RunClock nanoClock,
     IndexFinder recordIndexes,
-    Predicate<String> refusesUndatedIds) {
+    Predicate<String> refusesUndatedIds,
+    BooleanSupplier isClusterUpgraded) {
 
   /** Finds an application's index of its record, for a query on one version. */
   @FunctionalInterface
@@ -43,7 +46,8 @@ public record TransactionOptions(
           () -> Duration.ZERO,
           System::nanoTime,
           (_, _) -> null,
-          _ -> false);
+          _ -> false,
+          () -> true);
 
   public TransactionOptions withRequestRetention(Duration retention) {
     return new TransactionOptions(
@@ -53,17 +57,32 @@ public record TransactionOptions(
         wallClockDoubt,
         nanoClock,
         recordIndexes,
-        refusesUndatedIds);
+        refusesUndatedIds,
+        isClusterUpgraded);
   }
 
   public TransactionOptions withClocks(InstantSource wall, RunClock nanos) {
     return new TransactionOptions(
-        requestRetention, timeLimit, wall, wallClockDoubt, nanos, recordIndexes, refusesUndatedIds);
+        requestRetention,
+        timeLimit,
+        wall,
+        wallClockDoubt,
+        nanos,
+        recordIndexes,
+        refusesUndatedIds,
+        isClusterUpgraded);
   }
 
   public TransactionOptions withWallClockDoubt(Supplier<Duration> doubt) {
     return new TransactionOptions(
-        requestRetention, timeLimit, wallClock, doubt, nanoClock, recordIndexes, refusesUndatedIds);
+        requestRetention,
+        timeLimit,
+        wallClock,
+        doubt,
+        nanoClock,
+        recordIndexes,
+        refusesUndatedIds,
+        isClusterUpgraded);
   }
 
   public TransactionOptions withRecordIndexes(IndexFinder indexes) {
@@ -74,7 +93,8 @@ public record TransactionOptions(
         wallClockDoubt,
         nanoClock,
         indexes,
-        refusesUndatedIds);
+        refusesUndatedIds,
+        isClusterUpgraded);
   }
 
   public TransactionOptions withUndatedIdsRefusedTo(Predicate<String> identities) {
@@ -85,6 +105,19 @@ public record TransactionOptions(
         wallClockDoubt,
         nanoClock,
         recordIndexes,
-        identities);
+        identities,
+        isClusterUpgraded);
+  }
+
+  public TransactionOptions withClusterUpgraded(BooleanSupplier upgraded) {
+    return new TransactionOptions(
+        requestRetention,
+        timeLimit,
+        wallClock,
+        wallClockDoubt,
+        nanoClock,
+        recordIndexes,
+        refusesUndatedIds,
+        upgraded);
   }
 }

@@ -248,7 +248,7 @@ public final class Preparer {
     } catch (Decline decline) {
       return new Result.Declined(decline.reason());
     } catch (Throwable e) { // As for a call.
-      throw failures.refusal(request, context.readWriteSet(), e);
+      throw failures.refusal(request, context, e);
     } finally {
       var _ = context.finish();
     }
@@ -373,8 +373,7 @@ public final class Preparer {
       if (!predicted.isEmpty()) {
         VersionNotYetKnown.throwIfRaised();
       }
-      ending =
-          new Ending.Failed(failures.refusal(attempt.request, context.readWriteSet(), e), record);
+      ending = new Ending.Failed(failures.refusal(attempt.request, context, e), record);
       // It may have failed on a prediction that never comes true. Then its reads must still hold.
       context.readWriteSet().dropWrites();
       if (predicted.isEmpty()) {
@@ -419,7 +418,8 @@ public final class Preparer {
     } catch (Decline decline) {
       context.readWriteSet().fetchDeferred(); // An add to what is no counter is still refused.
       context.readWriteSet().dropWrites();
-      return new Ending.Ran(new Result.Declined(decline.reason()), record);
+      return new Ending.Ran(
+          new Result.Declined(decline.reason(), Bytes.EMPTY, context.callNumber()), record);
     }
   }
 

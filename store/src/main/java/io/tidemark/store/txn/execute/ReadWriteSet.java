@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Order;
+import io.tidemark.api.procedure.Bound;
 import io.tidemark.store.IndexSpace;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredReader;
@@ -86,6 +87,9 @@ final class ReadWriteSet implements StoredReader {
   private long bytesWritten;
   private boolean validated = true;
 
+  /** The innermost savepoint that is open. Few runs have any. */
+  private @Nullable Savepoint savepoint;
+
   /**
    * Starts with nothing read or written.
    *
@@ -122,6 +126,44 @@ final class ReadWriteSet implements StoredReader {
   void dropWrites() {
     accesses.forEach(KeyAccess::dropWrites);
     keysWritten = 0;
+  }
+
+  /** Opens a savepoint, which must end with {@link #release} or {@link #rollBackTo}. */
+  Savepoint save() {
+    savepoint = new Savepoint(savepoint, accesses.size(), keysWritten, bytesWritten);
+    return savepoint;
+  }
+
+  /**
+   * Reads the bounded counters that were added to since a savepoint, and throws the decline if one
+   * is outside its bounds. A counter that can only overflow is not read, since it may be hot.
+   */
+  void requireWithinBoundsSince(Savepoint point) {
+    point.boundedCounters().forEach(counter -> depend(counter, Dependence.VALUE));
+    point.requireWithinBounds();
+  }
+
+  void release(Savepoint point) {
+    point.keepWrites();
+    savepoint = point.outer;
+  }
+
+  /** Undoes the writes since a savepoint, and forgets the keys that only they touched. */
+  void rollBackTo(Savepoint point) {
+    point.undoWrites();
+    savepoint = point.outer;
+    keysWritten = point.keysWritten;
+    bytesWritten = point.bytesWritten;
+    List<KeyAccess> since = accesses.subList(point.accessCount, accesses.size());
+    for (KeyAccess access : since) {
+      if (!access.isRead()) {
+        access.isFetched = true; // So that no deferred look-up is made for it.
+        if (byKey != null) {
+          byKey.remove(access.key);
+        }
+      }
+    }
+    since.removeIf(access -> !access.isRead());
   }
 
   List<Span> ranges() {
@@ -286,6 +328,9 @@ final class ReadWriteSet implements StoredReader {
       value(access.key);
       access.requireWithinBounds();
     }
+    if (savepoint != null) {
+      savepoint.noteWrite(access, null);
+    }
     countWrite(access, value == null ? 0 : value.length);
     access.set(value);
     if (fetchPrior) {
@@ -307,12 +352,15 @@ final class ReadWriteSet implements StoredReader {
     return access;
   }
 
-  /** The key's access, ready for an add. */
-  KeyAccess counter(StoredKey key) {
+  /** Adds to a counter without depending on it. */
+  void add(StoredKey key, long delta, Bound bound) {
     KeyAccess access = access(key);
+    if (savepoint != null) {
+      savepoint.noteWrite(access, bound);
+    }
     countWrite(access, Long.BYTES);
     fetchLater(access);
-    return access;
+    access.add(delta, bound);
   }
 
   /** Looks up the keys that the run has only written, many at once so that their waits overlap. */

@@ -32,8 +32,10 @@ final class RunFailures {
         : "the transaction";
   }
 
-  TidemarkException refusal(Request request, ReadWriteSet read, Throwable thrown) {
-    String what = nameOf(request);
+  TidemarkException refusal(Request request, TransactionContext run, Throwable thrown) {
+    ReadWriteSet read = run.readWriteSet();
+    String callee = run.failedCallee();
+    String what = nameOf(request) + (callee == null ? "" : " called " + callee + ", which");
     String fault = "threw " + thrown.getClass().getName();
     if (thrown instanceof TidemarkException refusal && refusal.code() != ErrorCode.UNKNOWN) {
       if (refusal.malformedInput().filter(read::showed).isPresent()) {

@@ -13,7 +13,9 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Procedure;
@@ -61,7 +63,7 @@ import org.slf4j.LoggerFactory;
  * indexes up to date, and enforces the time limit.
  *
  * <p>An operation that throws may be half done, so its exception decides the outcome even if the
- * procedure catches it.
+ * procedure catches it. Only {@link #attempt} goes on after a decline, as it undoes the whole call.
  */
 final class TransactionContext implements StoredTransaction {
   private static final int MOST_NESTED_CALLS = 16;
@@ -105,13 +107,25 @@ final class TransactionContext implements StoredTransaction {
    */
   private @Nullable Procedure<?> called;
 
+  /** The application whose procedure has called {@link #called}. */
+  private @Nullable String callingApplication;
+
+  /** The procedure, called by another, in which the {@link #failure} arose. */
+  private @Nullable Procedure<?> failedIn;
+
+  private @Nullable NumberedCalls numberedCalls;
   private int depth;
   private int appended;
 
   /** What {@link #atEnd} was given. Few transactions have any. */
   private @Nullable List<LastStep> lastSteps;
 
-  private record LastStep(@Nullable Procedure<?> givenBy, boolean onlyReads, Runnable body) {}
+  private record LastStep(
+      @Nullable Procedure<?> givenBy,
+      @Nullable String callingApplication,
+      boolean onlyReads,
+      int callNumber,
+      Runnable body) {}
 
   TransactionContext(
       Catalogs catalogs,
@@ -430,7 +444,9 @@ final class TransactionContext implements StoredTransaction {
       }
       StoredKey storedKey = stored.key(key);
       byte[] before = stored.upcoming().isEmpty() ? null : readWriteSet.value(storedKey);
-      readWriteSet.counter(storedKey).add(delta, Objects.requireNonNull(bound));
+      Objects.requireNonNull(bound);
+      readWriteSet.add(
+          storedKey, delta, numberedCalls == null ? bound : numberedCalls.number(storedKey, bound));
       if (!stored.upcoming().isEmpty()) {
         IndexUpdates.write(readWriteSet, stored, key, before, readWriteSet.value(storedKey));
       }
@@ -444,11 +460,17 @@ final class TransactionContext implements StoredTransaction {
   public @Nullable Object call(String name, Object arguments) {
     requireUsable();
     Procedure<?> outer = called;
+    String outerApplication = callingApplication;
     boolean outerOnlyReads = onlyReads;
     boolean returned = false;
     try {
       step();
       Limits.require("the depth of calls", ++depth, MOST_NESTED_CALLS);
+      String calling = runningProcedure();
+      String application = calling == null ? null : catalog().ownerOf(calling);
+      if (!Objects.equals(application, catalog().ownerOf(name))) {
+        callingApplication = application;
+      }
       called = catalog().procedure(name);
       onlyReads |= called.isQuery();
       Object result = run(called, arguments);
@@ -460,9 +482,133 @@ final class TransactionContext implements StoredTransaction {
     } finally {
       depth--;
       called = outer;
+      callingApplication = outerApplication;
       onlyReads = outerOnlyReads;
       insideOperation = !returned;
     }
+  }
+
+  @Override
+  public Attempted attempt(String name, Object arguments) {
+    requireUsable();
+    boolean isDryRun = onlyReads;
+    int firstStep = lastSteps == null ? 0 : lastSteps.size();
+    Savepoint start = readWriteSet.save();
+    Runnable undo = undoing(start);
+    try {
+      onlyReads = false;
+      Object result = call(name, arguments);
+      tryEnding(start, firstStep);
+      if (isDryRun) {
+        undo.run();
+      } else {
+        readWriteSet.release(start);
+      }
+      return new Attempted(result, null);
+    } catch (RuntimeException e) {
+      // What the store threw first counts, and not what the procedure made of it.
+      if (!(Objects.requireNonNullElse(failure, e) instanceof Decline decline)) {
+        throw failed(e);
+      }
+      failure = null;
+      failedIn = null;
+      insideOperation = false;
+      undo.run();
+      return new Attempted(null, decline.reason());
+    } finally {
+      onlyReads = isDryRun;
+    }
+  }
+
+  /**
+   * Throws the decline that an attempted call would meet if the transaction ended now. Its last
+   * steps are run for that, and undone, because they must also hold after all that follows.
+   */
+  private void tryEnding(Savepoint start, int firstStep) {
+    readWriteSet.requireWithinBoundsSince(start);
+    if (lastSteps != null && lastSteps.size() > firstStep) {
+      Savepoint trial = readWriteSet.save();
+      Runnable undo = undoing(trial);
+      try {
+        runLastSteps(firstStep);
+        requireIntact();
+        readWriteSet.requireWithinBoundsSince(trial);
+      } finally {
+        undo.run();
+      }
+    }
+  }
+
+  /** Returns what takes the run back to a savepoint that has just been opened. */
+  private Runnable undoing(Savepoint point) {
+    int appendedBefore = appended;
+    int stepsBefore = lastSteps == null ? 0 : lastSteps.size();
+    return () -> {
+      readWriteSet.rollBackTo(point);
+      appended = appendedBefore;
+      if (lastSteps != null) {
+        lastSteps.subList(stepsBefore, lastSteps.size()).clear();
+      }
+    };
+  }
+
+  @Override
+  public @Nullable String callingApplication() {
+    return callingApplication;
+  }
+
+  @Override
+  public boolean hasApplication(String name) {
+    try {
+      return catalog().serves(name);
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
+  public boolean hasProcedure(String name) {
+    try {
+      return catalog().ownerOf(name) != null;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  /** Release 0.2.0 would take a call's number for a part of the decline's reason. */
+  @Override
+  public void beginCall(int number) {
+    requireUsable();
+    Objects.checkIndex(number, Integer.MAX_VALUE);
+    if (called == null && isClusterUpgraded()) {
+      if (numberedCalls == null) {
+        numberedCalls = new NumberedCalls();
+      }
+      numberedCalls.current = number;
+    }
+  }
+
+  /** What {@link #beginCall} was last given, or {@link Decline#NO_CALL}. */
+  int callNumber() {
+    return numberedCalls == null ? Decline.NO_CALL : numberedCalls.current;
+  }
+
+  @Override
+  public boolean isClusterUpgraded() {
+    return options.isClusterUpgraded().getAsBoolean();
+  }
+
+  /** The procedure that failed, if it is not the request's own but one that it called. */
+  @Nullable String failedCallee() {
+    return failedIn == null ? null : failedIn.name();
+  }
+
+  /** The innermost procedure, or null if the request is no call and has called none. */
+  private @Nullable String runningProcedure() {
+    if (called != null) {
+      return called.name();
+    }
+    return request.operation() instanceof Operation.Call call ? call.procedure() : null;
   }
 
   private <A> @Nullable Object run(Procedure<A> procedure, Object arguments) {
@@ -484,17 +630,40 @@ final class TransactionContext implements StoredTransaction {
     } catch (RuntimeException e) {
       throw failed(e);
     }
-    lastSteps.add(new LastStep(called, onlyReads, step));
+    lastSteps.add(stepHere(step));
   }
 
   /** Runs the steps of {@link #atEnd}, and any that those add. */
   void runLastSteps() {
-    for (int i = 0; lastSteps != null && i < lastSteps.size(); i++) {
-      LastStep last = lastSteps.get(i);
-      called = last.givenBy();
-      onlyReads = last.onlyReads();
-      last.body().run();
+    if (lastSteps != null) {
+      runLastSteps(0);
     }
+  }
+
+  private void runLastSteps(int first) {
+    List<LastStep> all = Objects.requireNonNull(lastSteps);
+    LastStep here = stepHere(() -> {});
+    try {
+      for (int i = first; i < all.size(); i++) {
+        takeRightsOf(all.get(i));
+        if (numberedCalls != null) {
+          numberedCalls.current = all.get(i).callNumber();
+        }
+        all.get(i).body().run();
+      }
+    } finally {
+      takeRightsOf(here);
+    }
+  }
+
+  private LastStep stepHere(Runnable body) {
+    return new LastStep(called, callingApplication, onlyReads, callNumber(), body);
+  }
+
+  private void takeRightsOf(LastStep step) {
+    called = step.givenBy();
+    callingApplication = step.callingApplication();
+    onlyReads = step.onlyReads();
   }
 
   @Override
@@ -603,8 +772,7 @@ final class TransactionContext implements StoredTransaction {
           RunFailures.nameOf(request) + " is a query, and may only read");
     }
     String table = stored.table().name();
-    String writer = request.operation() instanceof Operation.Call call ? call.procedure() : null;
-    writer = called == null ? writer : called.name();
+    String writer = runningProcedure();
     if (writer != null && !catalog().mayWrite(writer, table)) {
       throw TidemarkException.forbidden(
           "procedure %s may not write table %s".formatted(writer, table));
@@ -650,6 +818,7 @@ final class TransactionContext implements StoredTransaction {
   private RuntimeException failed(RuntimeException error) {
     if (failure == null) {
       failure = error;
+      failedIn = called;
     }
     return error;
   }

@@ -5,6 +5,7 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.txn.Result;
 
 /**
  * A {@link Bound} as bytes, in a run and in a client transaction. Release 0.2.0 reads the latter,
@@ -20,10 +21,10 @@ public final class BoundCodec {
   public static void put(Bound bound, ByteWriter out) {
     long min = bound.min() - Long.MIN_VALUE;
     long max = Long.MAX_VALUE - bound.max();
-    String outside = bound.outside().reason();
-    String absent = bound.absent() == null ? "" : bound.absent().reason();
+    String outside = spell(bound.outside());
+    String absent = bound.absent() == null ? "" : spell(bound.absent());
     int limitBytes = ByteWriter.numberBytes(min) + ByteWriter.numberBytes(max);
-    // A reason is a name, whose length takes one byte.
+    // A reason is a name and perhaps a call's number, so its length takes one byte.
     out.putNumber(limitBytes + outside.length() + absent.length() + 3L);
     out.putNumber(min).putNumber(max).putName(outside).putName(absent);
     out.putByte(bound.named() ? 1 : 0);
@@ -43,7 +44,15 @@ public final class BoundCodec {
     return Bytes.wrap(in.getBytes(in.getLength())).asUtf8();
   }
 
-  private static Decline declineFor(String reason) {
-    return reason.equals(Bound.OVERFLOW.reason()) ? Bound.OVERFLOW : new Decline(reason);
+  private static String spell(Decline decline) {
+    return Result.Declined.spell(decline.reason(), decline.call());
+  }
+
+  private static Decline declineFor(String spelt) {
+    if (spelt.equals(Bound.OVERFLOW.reason())) {
+      return Bound.OVERFLOW;
+    }
+    Result.Declined parsed = Result.Declined.parse(spelt);
+    return new Decline(parsed.reason()).inCall(parsed.call());
   }
 }

@@ -26,7 +26,8 @@ public final class FailedAdds {
    */
   public static Result.Declined explain(FlatRun run) {
     List<FlatKey> failed = run.keys().filter(key -> key.hasAdd() && !key.resolve()).toList();
-    String reason = firstDecline(failed, run).reason();
+    Decline first = firstDecline(failed, run);
+    String reason = first.reason();
     List<Shortfall> found = new ArrayList<>();
     for (int i = 0; i < failed.size() && found.size() < Shortfall.MOST; i++) {
       FlatKey key = failed.get(i);
@@ -35,7 +36,8 @@ public final class FailedAdds {
         found.add(new Shortfall(Space.userKey(key.key().toArray()).asUtf8(), amount));
       }
     }
-    return new Result.Declined(reason, found.isEmpty() ? Bytes.EMPTY : Json.write(found));
+    return new Result.Declined(
+        reason, found.isEmpty() ? Bytes.EMPTY : Json.write(found), first.call());
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tidemark.store.txn.flat;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.window.StoredKey;
@@ -84,7 +85,7 @@ public final class KeyAccess {
   }
 
   /** The bounds of the adds, in the order in which they are checked. */
-  List<Bound> bounds() {
+  public List<Bound> bounds() {
     Bound first = Objects.requireNonNull(bound);
     return otherBounds == null
         ? List.of(first)
@@ -120,6 +121,23 @@ public final class KeyAccess {
     otherBounds = null;
   }
 
+  /** An access of the same key with the same writes, and no read. */
+  public KeyAccess copyOfWrites() {
+    var copy = new KeyAccess(key);
+    copy.restoreWrites(this);
+    return copy;
+  }
+
+  /** Replaces the writes by those of a {@link #copyOfWrites}. What was read stays. */
+  public void restoreWrites(KeyAccess copy) {
+    isSet = copy.isSet;
+    value = copy.value;
+    dateOffset = copy.dateOffset;
+    delta = copy.delta;
+    bound = copy.bound;
+    otherBounds = copy.otherBounds == null ? null : new LinkedHashSet<>(copy.otherBounds);
+  }
+
   /** Refuses an add to any other value now, as the sequencer would later. */
   public void requireCounter() {
     Counters.numberIn(isSet ? value : seen, key.bytes());
@@ -146,6 +164,16 @@ public final class KeyAccess {
     return hasAdd()
         ? Bytes.ofLong(Counters.sum(Counters.numberIn(base, key.bytes()), delta)).array()
         : base;
+  }
+
+  /** The decline if the adds break this bound on a key that held {@code before}, or else null. */
+  public @Nullable Decline breachOf(Bound limit, byte @Nullable [] before) {
+    try {
+      Counters.requireWithin(List.of(limit), key.bytes(), isSet ? value : before, delta);
+      return null;
+    } catch (Decline decline) {
+      return decline;
+    }
   }
 
   /** Throws the decline, if the adds break a bound when they start from what the run has seen. */

@@ -7,6 +7,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
@@ -18,17 +19,20 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
  * A random procedure, and a model that runs it serially on plain maps. What it writes, and where,
- * depends on all that it has read, and it returns a digest of that, so any stale read shows.
+ * depends on all that it has read, and it returns a digest of that, so any stale read shows. Some
+ * attempt other scripts, so a write that a decline fails to undo shows too.
  */
 record Script(long seed) {
   static final Index BY_REMAINDER = Index.of("rem", (_, value) -> indexKey(value.asLong()));
@@ -60,6 +64,7 @@ record Script(long seed) {
 
   long run(Transaction tx) {
     Random random = new Random(seed);
+    Random attempts = new Random(31 * seed + 7);
     long digest = 0;
     for (int steps = 1 + random.nextInt(random.nextInt(10) == 0 ? 30 : 4); steps > 0; steps--) {
       Table table = random.nextBoolean() ? ROWS : COUNTERS;
@@ -77,6 +82,10 @@ record Script(long seed) {
         default -> seen = contents(tx.lookup(ROWS, BY_REMAINDER, indexKey(amount % 6), amount));
       }
       digest = 31 * digest + seen.hashCode();
+      if (attempts.nextInt(12) == 0) {
+        Attempted tried = tx.attempt("script", new Script(attempts.nextLong()));
+        digest = 31 * digest + String.valueOf(tried.result()).hashCode();
+      }
     }
     if (digest % 17 == 1) {
       throw new Decline("no");
@@ -92,7 +101,44 @@ record Script(long seed) {
   static final class Model implements Transaction {
     private Map<Table, NavigableMap<Bytes, Bytes>> tables =
         Map.of(ROWS, new TreeMap<>(), COUNTERS, new TreeMap<>());
-    private final Map<Bytes, List<Bound>> bounds = new LinkedHashMap<>();
+    private Map<Bytes, List<Bound>> bounds = new LinkedHashMap<>();
+
+    /** The counters that the innermost attempt has required to be funded. */
+    private Set<Bytes> newlyBounded = new HashSet<>();
+
+    @Override
+    public Attempted attempt(String procedure, Object arguments) {
+      var tablesBefore = tables;
+      var boundsBefore = bounds;
+      var boundedBefore = newlyBounded;
+      tables = new HashMap<>();
+      tablesBefore.forEach((table, rows) -> tables.put(table, new TreeMap<>(rows)));
+      bounds = new LinkedHashMap<>();
+      boundsBefore.forEach((key, given) -> bounds.put(key, new ArrayList<>(given)));
+      newlyBounded = new HashSet<>();
+      Set<Bytes> alreadyShort = shortCounters();
+      try {
+        long digest = ((Script) arguments).run(this);
+        alreadyShort.removeAll(newlyBounded);
+        if (!alreadyShort.containsAll(shortCounters())) {
+          throw FUNDED.outside();
+        }
+        boundedBefore.addAll(newlyBounded);
+        return new Attempted(digest, null);
+      } catch (Decline decline) {
+        tables = tablesBefore;
+        bounds = boundsBefore;
+        return new Attempted(null, decline.reason());
+      } finally {
+        newlyBounded = boundedBefore;
+      }
+    }
+
+    private Set<Bytes> shortCounters() {
+      Set<Bytes> keys = new HashSet<>(bounds.keySet());
+      keys.removeIf(key -> !bounds.get(key).contains(FUNDED) || get(COUNTERS, key).asLong() >= 0);
+      return keys;
+    }
 
     Result apply(Script script) {
       Map<Table, NavigableMap<Bytes, Bytes>> before = tables;
@@ -188,6 +234,9 @@ record Script(long seed) {
       Bytes value = get(table, key);
       tables.get(table).put(key, Bytes.ofLong((value == null ? 0 : value.asLong()) + delta));
       bounds.computeIfAbsent(key, _ -> new ArrayList<>()).add(bound);
+      if (bound.equals(FUNDED)) {
+        newlyBounded.add(key);
+      }
     }
 
     @Override

@@ -149,6 +149,7 @@ class EventsIT {
   private static String describe(LedgerEvent event) {
     assertThat(System.currentTimeMillis() - event.atMs()).isBetween(-180_000L, 180_000L);
     return switch (event) {
+      case LedgerEvent.RulesSet rules -> "rules " + rules.cutoff();
       case LedgerEvent.Paid paid -> paid.from() + " paid " + paid.amount() + ": " + paid.message();
       case LedgerEvent.Held held -> held.amount() + " held";
       case LedgerEvent.HoldEnded ended -> ended.how() + " " + ended.returned();

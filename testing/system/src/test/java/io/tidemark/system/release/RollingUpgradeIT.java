@@ -1,6 +1,7 @@
 package io.tidemark.system.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
@@ -11,7 +12,12 @@ import io.tidemark.client.Snapshot;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
+import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.Ports;
+import io.tidemark.ledger.Batch;
+import io.tidemark.ledger.Cutoff;
+import io.tidemark.ledger.Freeze;
+import io.tidemark.ledger.Ledger;
 import io.tidemark.log.Membership;
 import io.tidemark.system.operate.Shell;
 import io.tidemark.wire.v1.NodeStatus;
@@ -38,6 +44,11 @@ class RollingUpgradeIT {
   private static final String SECOND = "east-2";
   private static final String LAST = "east-3";
   private static final List<String> ALL = List.of(FIRST, SECOND, LAST);
+
+  // The previous release would ignore a cut-off, and misread the number of a declined call.
+  private static final Cutoff FAR_CUTOFF = new Cutoff(Long.MAX_VALUE, null);
+  private static final Batch DECLINED_BATCH =
+      new Batch(List.of(new Batch.Call(Ledger.FREEZE, new Freeze("nobody", true))));
 
   /** The command of this build. */
   private static final String CURRENT = "tidemark";
@@ -121,6 +132,11 @@ class RollingUpgradeIT {
     cluster.stop(LAST);
     leadBy(FIRST, cluster, traffic);
     cluster.run(CURRENT, "archive sync");
+    try (var admin = cluster.connect(adminKeys, List.of(FIRST))) {
+      assertThatThrownBy(() -> admin.write(Write.call(Ledger.CUTOFF, FAR_CUTOFF)))
+          .hasMessageContaining("finish the cluster's upgrade");
+      assertThat(admin.write(Write.call(Ledger.BATCH, DECLINED_BATCH)).declinedCall()).isEmpty();
+    }
     cluster.start(previous, LAST);
   }
 
@@ -152,6 +168,10 @@ class RollingUpgradeIT {
     List<String> histories =
         ALL.stream().map(cluster.nodes()::awaitStatus).map(NodeStatus::getHistory).toList();
     assertThat(histories).doesNotContain("").containsOnly(histories.getFirst());
+    try (var admin = cluster.connect(adminKeys, ALL)) {
+      assertThat(admin.write(Write.call(Ledger.CUTOFF, FAR_CUTOFF)).declined()).isFalse();
+      assertThat(admin.write(Write.call(Ledger.BATCH, DECLINED_BATCH)).declinedCall()).hasValue(0);
+    }
   }
 
   private static void leadBy(String node, MixedCluster cluster, RecordedTraffic traffic)

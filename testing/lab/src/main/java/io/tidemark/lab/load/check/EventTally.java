@@ -72,6 +72,7 @@ public final class EventTally {
           netted.legs().forEach(leg -> enter(bank, id, leg(idOf(leg.account()), leg.amount()), -1));
       case LedgerEvent.Funded _,
           LedgerEvent.Limited _,
+          LedgerEvent.RulesSet _,
           LedgerEvent.Frozen _,
           LedgerEvent.Closed _ -> {}
     }

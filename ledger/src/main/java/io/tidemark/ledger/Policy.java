@@ -1,0 +1,16 @@
+package io.tidemark.ledger;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the procedure that is asked about every member's payment, and may decline it.
+ *
+ * @param procedure one that takes a {@link ProposedPayment}; null to have no policy
+ */
+public record Policy(@Nullable String procedure) {
+  public Policy {
+    if (procedure != null) {
+      Require.name("procedure", procedure);
+    }
+  }
+}
