@@ -15,6 +15,7 @@ final class SegmentAppender implements AutoCloseable {
   private final ByteBuffer buffer;
   private int syncedOffset;
   private int writtenOffset;
+  private int syncs;
 
   /** Takes over {@code file}, which holds the segment's synced header. */
   SegmentAppender(Segment segment, Disk.File file, ByteBuffer buffer) {
@@ -27,6 +28,10 @@ final class SegmentAppender implements AutoCloseable {
 
   int size() {
     return syncedOffset;
+  }
+
+  int syncs() {
+    return syncs;
   }
 
   /**
@@ -58,6 +63,7 @@ final class SegmentAppender implements AutoCloseable {
       syncedOffset += RecordHeader.BYTES + append.entry().packed().length;
       segment.noteBoundary(append.end().seqno(), syncedOffset);
     }
+    syncs++;
     segment.fileBytes = Math.max(segment.fileBytes, end);
     segment.end = appends.getLast().end();
   }

@@ -39,7 +39,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private final Queue<Change> submitted = new ConcurrentLinkedQueue<>();
   private final Queue<Change> taken = new ArrayDeque<>();
   private volatile Synced synced;
-  private volatile int newestSegmentBytes;
+  private volatile SpareFiller.Progress newest = SpareFiller.Progress.NONE;
 
   /** Null until the first change: a start never appends to a file that may end in torn records. */
   private @Nullable SegmentAppender appender;
@@ -157,7 +157,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
       }
     }
     target.append(run);
-    newestSegmentBytes = target.size();
+    newest = new SpareFiller.Progress(target.size(), target.syncs());
     chain.requireNewest(disk); // Only now, since a deleted file takes writes and syncs too.
     synced = new Synced(run.getLast().ticket(), run.getLast().end(), before.vote(), appendedBytes);
   }
@@ -174,7 +174,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     }
     disk.rename(draft, segment.fileName());
     disk.syncFolder();
-    newestSegmentBytes = 0;
+    newest = SpareFiller.Progress.NONE;
     closeAtBytes = options.lengthOfSegment(segment.salt);
     spares.remove(draft);
     nextNumber++;
@@ -201,7 +201,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
 
   @Override
   public boolean fillSpare() {
-    return filler.fillPiece(newestSegmentBytes);
+    return filler.fillPiece(newest);
   }
 
   @Override

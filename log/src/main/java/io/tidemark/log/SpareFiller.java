@@ -23,6 +23,17 @@ final class SpareFiller implements AutoCloseable {
   /** A disk with room for fewer segments than this has none to spare. */
   private static final int LEAST_FREE_SEGMENTS = 16;
 
+  /**
+   * A spare saves each sync a fixed time, and doubles the bytes that the disk must take. That is a
+   * bad trade when syncs are this large, as they also become once the disk is the limit.
+   */
+  private static final int LARGE_SYNC_BYTES = 128 << 10;
+
+  /** How much of the newest segment is written, and in how many syncs. */
+  record Progress(int bytes, int syncs) {
+    static final Progress NONE = new Progress(0, 0);
+  }
+
   private final Disk disk;
   private final int segmentBytes;
   private final Queue<String> spares;
@@ -41,10 +52,10 @@ final class SpareFiller implements AutoCloseable {
    * Writes one piece, and says whether there is more to write. It begins once the newest segment is
    * a quarter full, so a quiet node never writes a spare.
    */
-  boolean fillPiece(int newestSegmentBytes) {
+  boolean fillPiece(Progress newest) {
     try {
       if (file == null) {
-        if (!isWanted(newestSegmentBytes)) {
+        if (!isWanted(newest)) {
           return false;
         }
         disk.create(NAME).close();
@@ -65,9 +76,10 @@ final class SpareFiller implements AutoCloseable {
     return file != null;
   }
 
-  private boolean isWanted(int newestSegmentBytes) {
+  private boolean isWanted(Progress newest) {
     return spares.isEmpty()
-        && newestSegmentBytes >= segmentBytes / 4
+        && newest.bytes >= segmentBytes / 4
+        && newest.bytes < (long) newest.syncs * LARGE_SYNC_BYTES
         && disk.freeBytes() / LEAST_FREE_SEGMENTS >= segmentBytes;
   }
 

@@ -84,6 +84,19 @@ class SegmentedLogTest {
   }
 
   @Test
+  void aLogThatIsWrittenInLargeSyncsGetsNoSpareSegment() {
+    var opened = SegmentedLog.open(disk, new LogOptions(1 << 20, 0, 1L << 30), random, 0);
+    byte[] noise = new byte[300 << 10];
+    random.nextBytes(noise);
+    opened.log().append(new LogEntry(1, 1, 1, LogEntry.Kind.DATA, noise));
+    assertThat(opened.writer().step()).isEqualTo(Step.SYNCED);
+
+    assertThat(opened.writer().fillSpare()).isFalse();
+
+    assertThat(disk.list()).noneMatch(name -> name.endsWith(Trimmer.SPARE_SUFFIX));
+  }
+
+  @Test
   void aFailedSyncIsNeverRetried() {
     var opened = SegmentedLog.open(disk, TINY, random, 0);
     LogEntry first = Entries.fill(opened, 1, 1, random).getFirst();
