@@ -11,6 +11,9 @@ independent testers are given.
 | --- | --- |
 | [Status and visibility](status-and-visibility.md) | Only a leader under its lease says Pending, and only a node with a lease shows uncommitted writes |
 | [Signed heads](signed-heads.md) | Clients carry proof of what is Committed, signed after the commit, and only a node's signature can stop the cluster |
+| [Signed backups](signed-backups.md) | A node signs a backup's hash with its head, and a cluster's ID shows that it signs and under which authority |
+| [Keyrings](keyrings.md) | Keys are files that only grow, and no backup depends on a key that nobody was told to keep |
+| [The audit trail](audit-trail.md) | Every request of an administrator that is no read is recorded, first on the node's disk |
 | [Our own consensus core](own-consensus-core.md) | Raft without a library, because leases and rejoining need its insides |
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
 | [The log decides who counts](members-in-the-log.md) | Members are a log entry with generations, and what that does to the roll call |

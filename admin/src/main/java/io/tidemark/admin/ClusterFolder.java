@@ -13,6 +13,7 @@ import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Pem;
+import io.tidemark.server.provenance.Signers;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -84,13 +85,21 @@ public final class ClusterFolder {
         }
       }
       String id = "tm-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 12);
-      createAuthority(id, certs);
+      saveNew(CertificateAuthority.create(id), certs);
     }
     return open(folder);
   }
 
-  private static void createAuthority(String cluster, Path certs) throws IOException {
-    var created = CertificateAuthority.create(cluster);
+  /**
+   * Begins a cluster that no earlier release will ever run, in a folder with no certificates. Its
+   * ID names its authority's key, and so also says that all its backups are signed.
+   */
+  public static ClusterFolder create(Path folder) throws IOException {
+    saveNew(CertificateAuthority.create(), folder.resolve(CERTS));
+    return open(folder);
+  }
+
+  private static void saveNew(CertificateAuthority created, Path certs) throws IOException {
     created
         .issue(new Principal("admin", Role.ADMIN))
         .write(certs.resolve("admin.pem"), certs.resolve("admin.key"));
@@ -103,7 +112,7 @@ public final class ClusterFolder {
    */
   public ClusterFolder renewedIn(Path folder) throws IOException {
     requireRevocationsKnown(_ -> true);
-    createAuthority(authority.cluster(), folder.resolve(CERTS));
+    saveNew(CertificateAuthority.create(authority.cluster()), folder.resolve(CERTS));
     Path key = Path.of(CERTS, ArchiveKey.FILE_NAME);
     if (Files.exists(root.resolve(key))) {
       ArchiveKey.read(root.resolve(key)).write(folder.resolve(key));
@@ -113,6 +122,7 @@ public final class ClusterFolder {
       renewed.noteRevoked(revoked);
     }
     ForkNote.copy(root, folder);
+    Signers.handOn(caFile(), renewed.caFile());
     return renewed;
   }
 
@@ -256,10 +266,12 @@ public final class ClusterFolder {
   }
 
   /**
-   * Leaves the revocations and any fork that this folder knows of beside a node's configuration.
+   * Leaves the revocations, the signers and any fork that this folder knows of beside a node's
+   * configuration.
    */
   public void leaveNotesForRestore(String node) throws IOException {
     ForkNote.copy(root, root.resolve(node));
+    Signers.handOn(caFile(), tls(node).ca());
     Files.write(configFile(node).resolveSibling(REVOKED), revokedIn(root));
   }
 
@@ -350,6 +362,11 @@ public final class ClusterFolder {
 
   public CertificateAuthority authority() {
     return authority;
+  }
+
+  /** The authority's certificate. The keyrings lie beside it. */
+  public Path caFile() {
+    return root.resolve(CERTS, "ca.pem");
   }
 
   public Path clusterFile() {

@@ -99,8 +99,12 @@ public final class Nodes implements AutoCloseable {
 
   /** What a node says about itself, unless it is silent or of another incarnation. */
   public Optional<NodeStatus> status(String node) {
+    return statusWithin(STATUS_DEADLINE, node);
+  }
+
+  Optional<NodeStatus> statusWithin(Duration deadline, String node) {
     try {
-      return Optional.of(stub(node, STATUS_DEADLINE).getStatus(StatusRequest.getDefaultInstance()))
+      return Optional.of(stub(node, deadline).getStatus(StatusRequest.getDefaultInstance()))
           .map(Wire::withAllReplicas)
           .filter(status -> status.getIncarnation() == cluster.get().incarnation());
     } catch (StatusRuntimeException e) {

@@ -12,6 +12,7 @@ import io.tidemark.cli.operate.BackupCommand;
 import io.tidemark.cli.operate.CertCommand;
 import io.tidemark.cli.operate.FoundCommand;
 import io.tidemark.cli.operate.InitCommand;
+import io.tidemark.cli.operate.KeyCommand;
 import io.tidemark.cli.operate.MemberCommand;
 import io.tidemark.cli.operate.ReplaceCommand;
 import io.tidemark.cli.operate.RestoreCommand;
@@ -19,6 +20,7 @@ import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.Unfinished;
 import io.tidemark.cli.user.AdvanceTimeCommand;
 import io.tidemark.cli.user.AppCommand;
+import io.tidemark.cli.user.AuditLogCommand;
 import io.tidemark.cli.user.CallCommand;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.CompareCommand;
@@ -92,10 +94,12 @@ public final class Main {
           AdvanceTimeCommand.class,
           RecoverCommand.class,
           CompareCommand.class,
+          AuditLogCommand.class,
           InitCommand.class,
           StartCommand.class,
           FoundCommand.class,
           CertCommand.class,
+          KeyCommand.class,
           ReplaceCommand.class,
           MemberCommand.class,
           BackupCommand.class,

@@ -12,6 +12,7 @@ import io.tidemark.wire.v1.DigestRequest;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.RecoverRequest;
+import io.tidemark.wire.v1.ReportActRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.StatusRequest;
@@ -219,6 +220,19 @@ public final class Admin {
   }
 
   /**
+   * Adds to the audit trail an act that no node sees, such as an export. Returns a signed head that
+   * says who reported what, which is empty until every node is upgraded.
+   */
+  public String reportAct(String act, String details) {
+    var report = ReportActRequest.newBuilder().setAct(act).setDetails(details);
+    return dispatcher.call(
+        new Query<>(
+            Route.NEARBY,
+            Request.newBuilder().setReportAct(report),
+            (reply, from) -> reply.getAdmin().getNote()));
+  }
+
+  /**
    * Streams a backup from a nearby follower, or from another node if that one cannot begin it, and
    * returns its version.
    *
@@ -232,7 +246,7 @@ public final class Admin {
     return download(request, out);
   }
 
-  /** Streams the rows that an interrupted backup of {@code at} lacks, after its last stored key. */
+  /** Streams what an interrupted backup of {@code at} lacks, after its last stored key. */
   public void resumeBackup(TxId at, Bytes afterKey, OutputStream out)
       throws IOException, InterruptedException {
     download(

@@ -9,6 +9,7 @@ import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -139,6 +140,12 @@ public final class Ledger implements Application {
   @Override
   public List<Sweep> sweeps() {
     return Holds.sweeps();
+  }
+
+  /** A netting has its own rows in the record, and there may be thousands a second. */
+  @Override
+  public Set<String> unaudited() {
+    return Set.of(NET);
   }
 
   @Override

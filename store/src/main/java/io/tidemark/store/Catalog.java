@@ -40,6 +40,7 @@ public final class Catalog implements Catalogs {
   private final List<Sweep> sweeps = new ArrayList<>();
   private final Map<String, List<EventType>> events = new HashMap<>();
   private final Set<String> expected = new HashSet<>();
+  private final Set<String> audited = new HashSet<>();
 
   /** Why each of these cannot be used here and now. */
   private final Map<String, String> withheldTables = new HashMap<>();
@@ -73,6 +74,9 @@ public final class Catalog implements Catalogs {
       for (Procedure<?> procedure : application.procedures()) {
         claim(catalog.procedureOwners, "procedure", procedure.name(), name);
         catalog.procedures.put(procedure.name(), procedure);
+        if (!procedure.isQuery() && !application.unaudited().contains(procedure.name())) {
+          catalog.audited.add(procedure.name());
+        }
       }
       catalog.sweeps.addAll(application.sweeps());
       catalog.events.put(name, soundEvents(application));
@@ -218,6 +222,11 @@ public final class Catalog implements Catalogs {
       requireNotWithheld(withheldProcedures, "procedure", procedure);
     }
     return owner;
+  }
+
+  /** Whether an administrator's or operator's call of the procedure enters the audit trail. */
+  public boolean isAudited(String procedure) {
+    return audited.contains(procedure);
   }
 
   public Procedure<?> procedure(String name) {

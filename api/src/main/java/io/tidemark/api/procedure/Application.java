@@ -2,6 +2,7 @@ package io.tidemark.api.procedure;
 
 import io.tidemark.api.Row;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ public interface Application {
   /** What callers follow at {@code /v1/NAME/events}. Each of its tables has one type at most. */
   default List<EventType> events() {
     return List.of();
+  }
+
+  /**
+   * The procedures that leave no row in the audit trail when an operator or administrator calls
+   * them. That trail stays for good, so name those that are everyday traffic, such as a netting.
+   */
+  default Set<String> unaudited() {
+    return Set.of();
   }
 
   /** What each node puts into its {@link RecordIndex} of the record tables; null for no index. */

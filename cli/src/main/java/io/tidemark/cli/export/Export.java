@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
@@ -103,11 +104,26 @@ final class Export {
                 .formatted(table.name(), done.getLast().rows(), done.size(), tables.size()));
       }
       var manifest = new Manifest(Manifest.FORMAT, scope, done);
+      sign(client, manifest);
       replace(Manifest.SUMS, manifest.sums());
       replace(Manifest.FILE, manifest.bytes());
       Files.delete(folder.resolve(PROGRESS));
       Files.delete(folder.resolve(LOCK));
       return manifest;
+    }
+  }
+
+  /** Has a node record the export and sign its hash. A node of release 0.2.0 knows of neither. */
+  private void sign(TidemarkClient client, Manifest manifest) throws IOException {
+    try {
+      String note = client.admin().reportAct(Manifest.ACT, manifest.report());
+      if (!note.isEmpty()) {
+        replace(Manifest.SIGNATURE, Bytes.utf8(note).array());
+      }
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.BAD_REQUEST) {
+        throw e;
+      }
     }
   }
 

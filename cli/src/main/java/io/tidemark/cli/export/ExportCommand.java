@@ -8,13 +8,17 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.cli.export.Manifest.Scope;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
+import io.tidemark.cli.user.SignatureOptions;
 import io.tidemark.cli.user.Text;
 import io.tidemark.client.Snapshot;
 import io.tidemark.client.View;
+import io.tidemark.server.provenance.Provenance;
+import io.tidemark.server.provenance.Signers;
 import io.tidemark.store.Declaration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -53,10 +58,20 @@ public final class ExportCommand extends ClientCommand {
       description = "Of record tables, only the rows up to and with this ID.")
   @Nullable TxId recordThrough;
 
-  @Option(names = "--check", description = "Check the folder against its hashes. Needs no cluster.")
+  @Option(
+      names = "--check",
+      description = "Check the folder against its hashes and its signature. Needs no cluster.")
   boolean check;
 
-  private record Summary(Scope scope, int tables, long rows, String sha256, List<String> faults) {}
+  @Mixin SignatureOptions signatures = new SignatureOptions();
+
+  private record Summary(
+      Scope scope,
+      int tables,
+      long rows,
+      String sha256,
+      @Nullable Provenance signed,
+      List<String> faults) {}
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
@@ -167,10 +182,29 @@ public final class ExportCommand extends ClientCommand {
     }
   }
 
-  private Exit conclude(Manifest manifest, List<String> faults) {
+  private Exit conclude(Manifest manifest, List<String> faultsOfFiles) throws IOException {
+    List<String> faults = new ArrayList<>(faultsOfFiles);
+    Signers signers = signatures.signers(caFile());
+    Provenance signed = null;
+    try {
+      if (namesCluster() || signatures.namesAuthority()) {
+        signers.requireOwn(manifest.scope().cluster());
+      }
+      signed = manifest.provenanceIn(folder, signers);
+    } catch (IOException e) {
+      faults.add(Manifest.FILE + ": " + e.getMessage());
+    }
+    if (faults.isEmpty() && !printsJson()) {
+      remark(Provenance.describe(signed, manifest.scope().cluster()));
+    }
     var summary =
         new Summary(
-            manifest.scope(), manifest.tables().size(), manifest.rows(), manifest.sha256(), faults);
+            manifest.scope(),
+            manifest.tables().size(),
+            manifest.rows(),
+            manifest.sha256(),
+            signed,
+            faults);
     print(
         summary,
         () ->

@@ -9,7 +9,11 @@ import io.tidemark.api.Json;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.HeadNote;
+import io.tidemark.server.provenance.Provenance;
+import io.tidemark.server.provenance.Signers;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a finished export holds. Its own hash stands for the whole export. */
 record Manifest(int format, Scope scope, List<TableFile> tables) {
@@ -26,6 +31,12 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
 
   /** The same hashes and the manifest's, as {@code sha256sum -c} reads them. */
   static final String SUMS = "SHA256SUMS";
+
+  /** A node's signed note of who made the export, and what its hash was. */
+  static final String SIGNATURE = "SIGNATURE";
+
+  /** What the audit trail calls an export. */
+  static final String ACT = "export";
 
   /** The state at one version, with the rows appended after one ID and up to and with another. */
   record Scope(String cluster, TxId at, TxId recordAfter, TxId recordThrough) {}
@@ -53,7 +64,11 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
     }
     try {
       Manifest manifest = Json.read(Bytes.wrap(Files.readAllBytes(file)), Manifest.class);
-      if (manifest.format != FORMAT || manifest.scope == null || manifest.tables == null) {
+      if (manifest.format != FORMAT
+          || manifest.scope == null
+          || manifest.scope.cluster == null
+          || manifest.scope.at == null
+          || manifest.tables == null) {
         throw new Damaged("is no manifest of format " + FORMAT);
       }
       return manifest;
@@ -68,6 +83,23 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
 
   String sha256() {
     return Hashing.sha256().hashBytes(bytes()).toString();
+  }
+
+  /** What the audit trail and the signature say of this export. */
+  String report() {
+    return "{\"at\":\"%s\",\"sha256\":\"%s\"}".formatted(scope.at, sha256());
+  }
+
+  /** Who signed the export, or null if it is from before signatures. Throws if it was changed. */
+  @Nullable Provenance provenanceIn(Path folder, Signers signers) throws IOException {
+    if (!Files.isRegularFile(folder.resolve(SIGNATURE))) {
+      signers.judgeUnsigned(scope.cluster, scope.at);
+      return null;
+    }
+    try (InputStream in = Files.newInputStream(folder.resolve(SIGNATURE))) {
+      Bytes note = Bytes.wrap(in.readNBytes(HeadNote.MAX_BYTES + 1));
+      return signers.verify(scope.cluster, note, Provenance.statementOf(ACT, report()));
+    }
   }
 
   long rows() {

@@ -20,9 +20,12 @@ final class AdminOption {
       description = "Use this administrator's certificate from the folder. Default: admin.")
   @Nullable String name;
 
+  KeyFiles keyFiles(Inventory cluster) {
+    return name == null ? cluster.admin() : cluster.keyFiles(Names.require("identity", name));
+  }
+
   Nodes connect(Inventory cluster) throws IOException {
-    KeyFiles files =
-        name == null ? cluster.admin() : cluster.keyFiles(Names.require("identity", name));
+    KeyFiles files = keyFiles(cluster);
     return new Nodes(() -> cluster, Credential.read(Path.of(files.cert()), Path.of(files.key())));
   }
 }

@@ -27,6 +27,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,7 @@ final class ArchiveMoveCommand extends ClientCommand {
           configs.stream().map(NodeConfig::name).filter(name -> !ready.contains(name)).toList();
       var moved = new Moved(url, move.copied(), move.damaged(), toRestart);
       print(moved, () -> text(moved, folder));
+      reportAct("archive_move", Map.of("to", url.toString(), "lost", String.valueOf(isLost)));
     }
     return Exit.OK;
   }

@@ -1,7 +1,6 @@
 package io.tidemark.cli.operate;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,8 +9,11 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
+import io.tidemark.cli.user.SignatureOptions;
 import io.tidemark.client.Admin;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.server.provenance.BackupJudge;
+import io.tidemark.server.provenance.Provenance;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.history.PartialBackup;
 import io.tidemark.store.history.Restore;
@@ -27,9 +29,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -58,7 +64,20 @@ public final class BackupCommand extends ClientCommand {
       description = "Go on with the interrupted backup in FILE.partial, at its version.")
   boolean resume;
 
-  private record Saved(String file, TxId version, long keys, long bytes, String digest) {}
+  @Mixin BackupKeys keys = new BackupKeys();
+  @Mixin SignatureOptions signatures = new SignatureOptions();
+
+  /** How much of the backup the file holds, before any encryption. */
+  private long plainBytes;
+
+  private record Saved(
+      String file,
+      TxId version,
+      long keys,
+      long bytes,
+      String digest,
+      @Nullable Provenance signed,
+      @Nullable String encryptionKey) {}
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
@@ -67,22 +86,47 @@ public final class BackupCommand extends ClientCommand {
           "a backup is read back before it is trusted, so it needs a file; GET /v1/backup streams"
               + " one");
     }
-    StateDigest state = check ? verify(file) : save();
+    caFile().ifPresent(keys::lookBeside);
+    var judge =
+        new BackupJudge(
+            signatures.signers(caFile()), namesCluster() || signatures.namesAuthority());
+    StateDigest state = check ? verify(file, judge) : save(judge);
+    BackupKeys.Found key = keys.used();
     var saved =
-        new Saved(file.toString(), state.version(), state.keys(), Files.size(file), state.hash());
+        new Saved(
+            file.toString(),
+            state.version(),
+            state.keys(),
+            Files.size(file),
+            state.hash(),
+            judge.provenance(),
+            key == null ? null : key.key().id());
     print(
         saved,
         () ->
             "%s holds version %s: %,d keys in %,d bytes, digest %s"
                 .formatted(
                     saved.file(), saved.version(), saved.keys(), saved.bytes(), saved.digest()));
+    if (!printsJson()) {
+      remark(judge.describe());
+      remark(describe(key));
+    }
     if (!check) {
       copyRevocations();
     }
     return Exit.OK;
   }
 
-  private StateDigest save() throws IOException, InterruptedException {
+  private String describe(BackupKeys.@Nullable Found key) {
+    if (key != null) {
+      return "It is encrypted with key %s. Keep a copy of %s apart from it: nothing else can read it."
+          .formatted(key.key().id(), key.keyring());
+    }
+    return "It is not encrypted."
+        + (check ? "" : " For that, give --keyring, or make one with 'tidemark key rotate'.");
+  }
+
+  private StateDigest save(BackupJudge judge) throws IOException, InterruptedException {
     TxId version = at == null ? null : TxId.parse(at);
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
     Path partial = folder.resolve(file.getFileName() + ".partial");
@@ -93,7 +137,7 @@ public final class BackupCommand extends ClientCommand {
         throw new IOException("another backup is writing to " + partial);
       }
       try {
-        return save(version, folder, partial);
+        return save(version, folder, partial, judge);
       } finally {
         if (!Files.exists(partial)) {
           Files.deleteIfExists(lockFile);
@@ -102,7 +146,7 @@ public final class BackupCommand extends ClientCommand {
     }
   }
 
-  private StateDigest save(@Nullable TxId version, Path folder, Path partial)
+  private StateDigest save(@Nullable TxId version, Path folder, Path partial, BackupJudge judge)
       throws IOException, InterruptedException {
     if (Files.exists(file, NOFOLLOW_LINKS)) {
       throw exists();
@@ -110,15 +154,15 @@ public final class BackupCommand extends ClientCommand {
     if (!resume) {
       create(partial);
     }
+    plainBytes = Files.size(partial);
     try {
       download(version, partial);
     } finally {
-      if (Files.size(partial) == 0) {
+      if (plainBytes == 0) {
         Files.delete(partial);
       }
     }
-    FileDisk.sync(partial);
-    StateDigest state = verify(partial);
+    StateDigest state = syncAndVerify(partial, judge);
     try {
       // Unlike a rename, a link fails if another file has taken the name meanwhile.
       Files.createLink(file, partial);
@@ -151,14 +195,15 @@ public final class BackupCommand extends ClientCommand {
   private void download(@Nullable TxId version, Path partial)
       throws IOException, InterruptedException {
     for (int failures = 1; ; failures++) {
-      PartialBackup kept = PartialBackup.trim(partial).orElse(null);
-      long before = Files.size(partial);
+      PartialBackup kept = PartialBackup.in(keys.readPartial(partial)).orElse(null);
+      long before = kept == null ? 0 : kept.wholeBytes();
+      plainBytes = before;
       try {
         append(version, kept, partial);
         return;
       } catch (TidemarkException e) {
-        failures = Files.size(partial) > before ? 0 : failures;
-        if (Files.size(partial) == 0) {
+        failures = plainBytes > before ? 0 : failures;
+        if (plainBytes == 0) {
           throw version != null || !e.code().retryable() ? e : withoutMajority(e);
         }
         if (!e.code().retryable() || failures == MOST_FAILURES) {
@@ -177,7 +222,10 @@ public final class BackupCommand extends ClientCommand {
       throws IOException, InterruptedException {
     Admin admin = client().admin();
     try (ProgressBar bar = progress("Bytes", -1);
-        OutputStream out = new Counted(Files.newOutputStream(partial, APPEND), bar)) {
+        OutputStream out =
+            new Counted(
+                kept == null ? keys.begin(partial) : keys.writeAfter(partial, kept.wholeBytes()),
+                bar)) {
       if (kept == null) {
         admin.backup(version, out);
         return;
@@ -187,19 +235,22 @@ public final class BackupCommand extends ClientCommand {
         throw new IOException(
             "%s is of version %s of cluster %s".formatted(partial, kept.version(), kept.cluster()));
       }
-      bar.stepTo(Files.size(partial));
+      bar.stepTo(plainBytes);
       admin.resumeBackup(kept.version(), kept.lastKey(), out);
     }
-    PartialBackup.finish(partial);
+    if (!kept.isSigned()) {
+      PartialBackup.finish(partial);
+    }
   }
 
   private static TidemarkException withoutMajority(TidemarkException e) {
     return new TidemarkException(
         e.code(),
-        e.getMessage() + ". Without a majority, give --at a version that 'status' shows committed");
+        e.getMessage()
+            + ". Without a majority, give --at a version that 'status' shows committed, on a node's own machine");
   }
 
-  private static final class Counted extends FilterOutputStream {
+  private final class Counted extends FilterOutputStream {
     private final ProgressBar bar;
 
     Counted(OutputStream out, ProgressBar bar) {
@@ -210,13 +261,32 @@ public final class BackupCommand extends ClientCommand {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       out.write(bytes, offset, length);
+      plainBytes += length;
       bar.stepBy(length);
     }
   }
 
-  private static StateDigest verify(Path backup) throws IOException {
-    try (InputStream in = Files.newInputStream(backup)) {
-      return new Restore(in).verify();
+  /** The one waits for the disk and the other for the processor, so they run at the same time. */
+  private StateDigest syncAndVerify(Path partial, BackupJudge judge)
+      throws IOException, InterruptedException {
+    try (var thread = Executors.newSingleThreadExecutor()) {
+      Future<?> synced =
+          thread.submit(
+              () -> {
+                FileDisk.sync(partial);
+                return true;
+              });
+      StateDigest state = verify(partial, judge);
+      synced.get();
+      return state;
+    } catch (ExecutionException e) {
+      throw new IOException("cannot sync %s: %s".formatted(partial, e.getMessage()), e);
+    }
+  }
+
+  private StateDigest verify(Path backup, BackupJudge judge) throws IOException {
+    try (InputStream in = keys.read(backup)) {
+      return new Restore(in, judge).verify();
     } catch (FormatException e) {
       throw new IOException(backup + ": " + e.getMessage(), e);
     }

@@ -5,6 +5,7 @@ import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Inventory.KeyFiles;
 import io.tidemark.admin.Nodes;
 import io.tidemark.admin.NotArchivedException;
+import io.tidemark.admin.UnreportedActs;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.cli.operate.Register.Entry;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -88,7 +90,8 @@ public final class CertCommand {
               defaultValue = "member",
               description = "member (default), operator, auditor or admin.")
           Role role,
-      @Mixin Terms terms)
+      @Mixin Terms terms,
+      @Mixin AdminOption admin)
       throws IOException {
     Inventory cluster = folder.cluster();
     var principal = new Principal(name, role);
@@ -104,6 +107,7 @@ public final class CertCommand {
       }
     }
     certifyClient(principal, terms, files);
+    report("cert_issue", files, admin);
   }
 
   @Command(
@@ -151,6 +155,7 @@ public final class CertCommand {
         "%nOnce its holder uses the new files, retire the old pair:%n"
             + "  tidemark cert revoke --dir %s --serial %s%n",
         folder.path(), old.serial());
+    report("cert_rotate", files, admin);
   }
 
   @Command(description = "Shut a certificate or an identity out of the running cluster.")
@@ -247,6 +252,26 @@ public final class CertCommand {
         && !(isRotation && (Files.notExists(key) || ArchiveKey.isAClients(key)))) {
       throw new IllegalArgumentException(
           key + " is the place of the archive's key; give the client another name");
+    }
+  }
+
+  private void report(String act, KeyFiles files, AdminOption admin) {
+    try {
+      Inventory cluster = folder.cluster();
+      Identity issued = Identity.read(Path.of(files.cert()));
+      var details =
+          Map.of(
+              "name",
+              issued.principal().name(),
+              "role",
+              role(issued),
+              "serial",
+              issued.serial(),
+              "expires",
+              issued.expiry().toString());
+      new UnreportedActs(folder.path()).report(act, details, cluster, admin.keyFiles(cluster));
+    } catch (IOException e) {
+      System.err.println("tidemark: warning: " + e.getMessage());
     }
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.admin.RemoteFounding;
+import io.tidemark.admin.UnreportedActs;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.replica.founding.FoundingOrder;
@@ -74,6 +75,8 @@ public final class FoundCommand implements Callable<Integer> {
           awaitService(nodes, order.history());
           cluster.pin().pin(order.history());
           System.out.printf("Founded history %s, %s.%n", order.history(), beginning(order));
+          Unfinished.after(
+              "The cluster is founded", () -> new UnreportedActs(folder.path()).tryDeliver(nodes));
         }
       }
       if (takesOver) {

@@ -1,6 +1,7 @@
 package io.tidemark.cli.operate;
 
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.FolderKeyrings;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.admin.SeenArchive;
@@ -171,11 +172,10 @@ public final class InitCommand implements Callable<Integer> {
       System.out.printf(
           "%nWithout an archive, every payment stays on every disk. A terabyte holds about 4 billion,%n"
               + "or 45 days at 1,000 a second. 'tidemark status' says how long yours last.%n");
-    } else {
-      System.out.printf(
-          "%nKeep a copy of %s in a safe place: the archive cannot be read without it.%n",
-          folder.resolve("certs"));
     }
+    System.out.printf(
+        "%nKeep a copy of %s in a safe place: backups%s cannot be read without it.%n",
+        folder.resolve("certs"), archiveAfter(old) == null ? "" : " and the archive");
     System.out.printf(
         "%nThen run 'tidemark start node.toml' on each, or the service that docs/operations.md%n"
             + "describes.%n");
@@ -231,7 +231,7 @@ public final class InitCommand implements Callable<Integer> {
     }
     var cluster =
         from == null
-            ? ClusterFolder.openOrCreate(folder)
+            ? ClusterFolder.create(folder)
             : newAuthority
                 ? ClusterFolder.open(from).renewedIn(folder)
                 : ClusterFolder.open(from).successorIn(folder);
@@ -274,9 +274,12 @@ public final class InitCommand implements Callable<Integer> {
     }
     cluster.writeAll(
         configs, roundTrips.isEmpty() ? RoundTrips.REFERENCE : new RoundTrips(roundTrips));
+    var keyrings = new FolderKeyrings(cluster);
+    keyrings.begin(from == null ? null : ClusterFolder.open(from));
     for (int i = 0; from != null && i < members.size(); i++) {
       String node = members.get(i).name();
       cluster.leaveNotesForRestore(node);
+      keyrings.handTo(node);
       ArchiveConfig parents = old.getFirst().archive();
       SeenArchive.handOn(from, parents == null ? null : parents.url(), cluster.configFile(node));
     }

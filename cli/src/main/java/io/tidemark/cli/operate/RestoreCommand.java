@@ -8,19 +8,26 @@ import io.tidemark.admin.ForkNote;
 import io.tidemark.admin.SeenArchive;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
-import io.tidemark.replica.founding.FoundingOrder.Restore;
+import io.tidemark.cli.user.SignatureOptions;
+import io.tidemark.cli.user.Text;
+import io.tidemark.log.disk.FileDisk;
+import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
 import io.tidemark.server.archive.Succession;
+import io.tidemark.server.audit.ActsFile;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.provenance.BackupJudge;
+import io.tidemark.server.provenance.Signers;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.history.Restore;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +39,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -83,6 +91,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @Nullable Long incarnation;
 
   @Mixin RestoreSuccession succession = new RestoreSuccession();
+  @Mixin BackupKeys keys = new BackupKeys();
+  @Mixin SignatureOptions signatures = new SignatureOptions();
 
   @Option(
       names = "--without-retired",
@@ -136,7 +146,21 @@ public final class RestoreCommand implements Callable<Integer> {
       succession.check(config, archive);
       Restoration done =
           archive == null ? fromBackup(config, noted) : fromArchive(archive, config, noted);
-      String next = order.write(new Restore(config.name(), done.position(), done.parent()));
+      String source = archive == null ? files.getFirst().toString() : archive.toString();
+      new ActsFile(new FileDisk(config.data()))
+          .leave(
+              config.name(),
+              "restore",
+              Map.of(
+                  "from",
+                  source,
+                  "unsigned",
+                  String.valueOf(signatures.takesUnsigned()),
+                  "take_over",
+                  String.valueOf(succession.takesOver)),
+              "restored through " + done.restored());
+      String next =
+          order.write(new FoundingOrder.Restore(config.name(), done.position(), done.parent()));
       command
           .getOut()
           .printf(
@@ -195,10 +219,16 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       Restoration.requireSuccessor(config, archivedTerm);
     }
+    keys.lookBeside(config.tls().ca());
+    Signers signers = signers(config);
+    // A successor takes any cluster's backup of 0.1.0, which is what a forger would claim to have.
+    boolean mustBeOwn =
+        config.incarnation() > 0 && signers.hasAlwaysSigned() && !signatures.takesUnsigned();
+    var judge = new BackupJudge(signers, mustBeOwn || signatures.namesAuthority());
     Consumer<String> progress = progress();
     long size = Files.size(files.getFirst());
     try (InputStream in =
-        new FilterInputStream(Files.newInputStream(files.getFirst())) {
+        new FilterInputStream(keys.read(files.getFirst())) {
           private long done;
 
           @Override
@@ -209,7 +239,9 @@ public final class RestoreCommand implements Callable<Integer> {
             return count;
           }
         }) {
-      return Restoration.run(in, config, since, withoutRetired);
+      Restoration done = Restoration.run(new Restore(in, judge), config, since, withoutRetired);
+      requireNonNull(spec).commandLine().getErr().println(Text.printable(judge.describe()));
+      return done;
     } catch (FormatException e) {
       throw new IOException(files.getFirst() + ": " + e.getMessage(), e);
     }
@@ -225,7 +257,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Archive source = Archive.open(new ArchiveConfig(url, own.key()).url(), own.key(), config);
     try (var _ = source.store();
         var helpers = Executors.newCachedThreadPool()) {
-      ArchiveRestore restore = plan(source);
+      ArchiveRestore restore = plan(source.checkedBy(signers(config)));
       return Restoration.run(
           config,
           Restoration.firstTerm(config, config.cluster(), Succession.of(source).highestTerm()),
@@ -237,6 +269,10 @@ public final class RestoreCommand implements Callable<Integer> {
                   AtOnce.withinHeap(helpers),
                   progress()));
     }
+  }
+
+  private Signers signers(NodeConfig config) throws IOException {
+    return signatures.signers(Optional.of(config.tls().ca()));
   }
 
   private static Hindsight hindsightIn(Archive archive) throws IOException {

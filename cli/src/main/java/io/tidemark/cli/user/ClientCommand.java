@@ -3,7 +3,9 @@ package io.tidemark.cli.user;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
 import io.tidemark.admin.SeenArchive;
+import io.tidemark.admin.UnreportedActs;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -151,8 +154,7 @@ public abstract class ClientCommand implements Callable<Integer> {
       return;
     }
     try {
-      Path certificate = Path.of(connection.keyFiles(connection.folder.cluster()).cert());
-      if (Identity.read(certificate).principal().role() != Role.ADMIN) {
+      if (!isFoldersAdmin()) {
         return;
       }
       Path folder = connection.folder.path();
@@ -204,6 +206,58 @@ public abstract class ClientCommand implements Callable<Integer> {
         warn("the archive's reach was not noted in the cluster's folder: " + e.getMessage());
       }
     }
+  }
+
+  private boolean isFoldersAdmin() throws IOException {
+    Path certificate = Path.of(connection.keyFiles(connection.folder.cluster()).cert());
+    return Identity.read(certificate).principal().role() == Role.ADMIN;
+  }
+
+  /** The certificate of the cluster's authority, if the options lead to one. */
+  protected final Optional<Path> caFile() throws IOException {
+    if (connection.direct != null) {
+      return Optional.of(connection.direct.ca);
+    }
+    return namesCluster() || Files.exists(connection.folder.path().resolve(Inventory.NAME))
+        ? Optional.of(Path.of(connection.folder.cluster().ca()))
+        : Optional.empty();
+  }
+
+  /** Whether the command line itself says which cluster is meant. */
+  protected final boolean namesCluster() {
+    return connection.direct != null
+        || requireNonNull(spec).commandLine().getParseResult().hasMatchedOption("--dir");
+  }
+
+  /** Adds what was done in the cluster's folder to the audit trail, now or at a later command. */
+  protected final void reportAct(String act, Map<String, String> details) {
+    try {
+      Inventory cluster = connection.folder.cluster();
+      new UnreportedActs(connection.folder.path())
+          .report(act, details, cluster, connection.keyFiles(cluster));
+    } catch (IOException e) {
+      warn(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Reports the acts that wait in the cluster's folder, or warns that they do. */
+  final void deliverActs() throws IOException {
+    var waiting = new UnreportedActs(connection.folder.path());
+    if (connection.direct != null || waiting.count() == 0) {
+      return;
+    }
+    String reason = "an administrator's 'audit-log' adds them";
+    try {
+      if (isFoldersAdmin()) {
+        waiting.deliver(client().admin()::reportAct);
+        return;
+      }
+    } catch (IOException | TidemarkException e) {
+      reason = e.getMessage();
+    }
+    warn(
+        "%d acts that were done in this folder are not in the trail: %s"
+            .formatted(waiting.count(), reason));
   }
 
   protected final Duration timeout() {

@@ -2,6 +2,7 @@ package io.tidemark.cli.user;
 
 import static java.util.function.Predicate.not;
 
+import com.google.common.collect.Maps;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param failuresSurvivable null if no leader answered
  * @param limitedBy what stops writes or limits their rate; null if nothing does
  * @param stop null unless the cluster has stopped for the sake of a proved commit
+ * @param volumeEncrypted for each node that answered, whether it sees encryption under its data
  */
 record ClusterStatus(
     String cluster,
@@ -40,6 +44,7 @@ record ClusterStatus(
     @Nullable TxId oldestPin,
     @Nullable Archive archive,
     DiskStatus disk,
+    Map<String, Boolean> volumeEncrypted,
     @Nullable TimeStatus time,
     List<Node> nodes,
     List<VersionStatus> applications) {
@@ -171,6 +176,7 @@ record ClusterStatus(
             .orElse(null),
         Archive.of(answers.values(), key),
         DiskStatus.of(answers.values()),
+        new TreeMap<>(Maps.transformValues(answers, NodeStatus::getVolumeEncrypted)),
         TimeStatus.of(best, answers.values()),
         best.getReplicasList().stream()
             .map(replica -> node(replica, answers.get(replica.getName()), best))
@@ -190,7 +196,8 @@ record ClusterStatus(
             List.of("Committed", committed + ", with " + pending + " pending"),
             List.of("Time", time == null ? "unknown" : time.text()),
             List.of("Archive", archive == null ? "none" : archive.text()),
-            List.of("Oldest pin", Objects.toString(oldestPin, "none")));
+            List.of("Oldest pin", Objects.toString(oldestPin, "none")),
+            List.of("Volumes", volumes()));
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NODE", "REGION", "ROLE", "APPLIED", "COMMITTED", "LAG", "NOTE"));
     for (Node node : nodes) {
@@ -243,6 +250,13 @@ record ClusterStatus(
       return "it cannot reach " + String.join(", ", node.unreached());
     }
     return node.role() == null ? "no answer" : node.voter() ? "" : "non-voter";
+  }
+
+  private String volumes() {
+    Set<String> plain = Maps.filterValues(volumeEncrypted, isEncrypted -> !isEncrypted).keySet();
+    return plain.isEmpty()
+        ? "encrypted on every node that answers"
+        : "not seen to be encrypted on " + String.join(", ", plain);
   }
 
   private String survives() {

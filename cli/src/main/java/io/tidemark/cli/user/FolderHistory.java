@@ -3,15 +3,20 @@ package io.tidemark.cli.user;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.founding.HistoryPin;
+import io.tidemark.server.identity.CertificateAuthority;
+import io.tidemark.server.provenance.SignedSince;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Optional;
 
 /**
  * Compares the history that a cluster serves with the one that its folder pins. A folder without a
  * pin, such as an old copy or one from before 0.3.0, learns it here, and can then found no other.
+ * An upgraded cluster's folder also learns since when backups are signed.
  */
 final class FolderHistory {
   private FolderHistory() {}
@@ -36,7 +41,11 @@ final class FolderHistory {
         }
         try {
           pin.pin(served);
-        } catch (UncheckedIOException | DiskFullException _) {
+          if (node.getSigns() && !CertificateAuthority.namesAKey(node.getClusterId())) {
+            new SignedSince(incarnation, Wire.txId(node.getCommitted()))
+                .noteBeside(Path.of(folder.cluster().ca()));
+          }
+        } catch (IOException | UncheckedIOException | DiskFullException _) {
           // Monitoring may use a folder that it cannot write. Nor could `found` pin an order there.
         }
       }

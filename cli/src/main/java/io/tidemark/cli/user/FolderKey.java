@@ -1,6 +1,7 @@
 package io.tidemark.cli.user;
 
 import io.tidemark.server.archive.ArchiveKey;
+import io.tidemark.server.keys.Keyring;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The archive's key in the cluster's folder, which is the one that a restore will use.
+ * The archive's newest key in the cluster's folder, which is the one that a restore will use.
  *
  * @param fingerprint empty if the command has no such key
  */
@@ -29,7 +30,9 @@ record FolderKey(String fingerprint) {
       // A client's copy of the folder has neither key.
       return Files.exists(file.resolveSibling("ca.key")) ? MISSING : UNKNOWN;
     }
-    return Files.isReadable(file) ? new FolderKey(ArchiveKey.read(file).fingerprint()) : UNKNOWN;
+    return Files.isReadable(file)
+        ? new FolderKey(Keyring.read(file).newest().fingerprint())
+        : UNKNOWN;
   }
 
   /** Names the nodes that have another key, if there are any. */
@@ -43,7 +46,7 @@ record FolderKey(String fingerprint) {
     return others.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "the key of %s is not certs/archive.key, which a restore uses. Put the key that the archive was begun with in all places"
+            "the key of %s is not certs/archive.key, which a restore uses. Put the file with the key that the archive was begun with, and every later one, in all places"
                 .formatted(String.join(", ", others)));
   }
 

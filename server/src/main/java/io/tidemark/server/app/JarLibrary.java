@@ -83,6 +83,7 @@ public final class JarLibrary implements Library {
       List<Procedure<?>> procedures,
       List<Sweep> sweeps,
       List<EventType> events,
+      Set<String> unaudited,
       @Nullable RecordIndexer recordIndexer,
       Application code)
       implements Application {
@@ -282,6 +283,7 @@ public final class JarLibrary implements Library {
                     List.copyOf(each.procedures()),
                     List.copyOf(each.sweeps()),
                     List.copyOf(each.events()),
+                    Set.copyOf(each.unaudited()),
                     each.recordIndexer(),
                     each))
         .toList();

@@ -7,6 +7,7 @@ import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.UnreadableException;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.provenance.Signers;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import java.io.IOException;
@@ -68,6 +69,15 @@ public record Archive(
   public static Archive open(URI url, Path keyFile, NodeConfig node) throws IOException {
     ObjectStore store = ObjectStore.open(url, node.cluster());
     return new Archive(store, ArchiveKey.read(keyFile), node.cluster(), node.incarnation());
+  }
+
+  /** The same archive, where reading an object fails unless it is as a node stored it. */
+  public Archive checkedBy(Signers signers) {
+    return with(new ObjectSignatures(null, signers, ""));
+  }
+
+  Archive with(ObjectSignatures signatures) {
+    return new Archive(store, key.with(signatures), cluster, incarnation, chunks);
   }
 
   /** The same archive, at the objects of another incarnation. */
@@ -133,12 +143,17 @@ public record Archive(
 
   /** Where the store refuses to overwrite a damaged object, this adds a spare under a new name. */
   void put(String name, byte[] plain) throws IOException {
-    byte[] sealed = key.seal(name, plain);
+    put(name, key.sign(name, plain));
+  }
+
+  /** The same, for content that keeps the signature that it has. */
+  void put(String name, ArchiveKey.Content content) throws IOException {
+    byte[] sealed = key.seal(name, content);
     try {
       store.put(name, sealed);
     } catch (RefusedException refusal) {
       try {
-        if (!Arrays.equals(get(name), plain)) {
+        if (!Arrays.equals(get(name), content.plain().array())) {
           throw refusal;
         }
       } catch (DamagedObjectException _) {
@@ -150,6 +165,10 @@ public record Archive(
   }
 
   byte[] get(String name) throws IOException {
+    return contentOf(name).plain().array();
+  }
+
+  ArchiveKey.Content contentOf(String name) throws IOException {
     try {
       return get(name, name);
     } catch (DamagedObjectException damage) {
@@ -187,10 +206,14 @@ public record Archive(
     }
   }
 
-  private byte[] get(String name, String storedAs) throws IOException {
+  private ArchiveKey.Content get(String name, String storedAs) throws IOException {
+    return key.open(name, fetch(name, storedAs));
+  }
+
+  private byte[] fetch(String name, String storedAs) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
-        return key.open(name, store.get(storedAs));
+        return store.get(storedAs);
       } catch (IOException e) {
         if (!UnreadableException.isCauseOf(e)) {
           throw e;

@@ -1,60 +1,66 @@
 package io.tidemark.server.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
-import com.google.crypto.tink.subtle.StreamSegmentDecrypter;
-import io.tidemark.log.disk.FileDisk;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import io.tidemark.api.Bytes;
+import io.tidemark.server.keys.DataKey;
+import io.tidemark.server.keys.Keyring;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * The secret of one cluster's archive. Each object is encrypted by AES-256-GCM, under a key of its
- * own that comes from the secret, a random salt and the object's name.
+ * The keys of one cluster's archive, and how an object is stored under them. Thread-safe.
+ *
+ * <pre>
+ * object = [label], {@link ObjectCipher}'s stream
+ * label  = LABELLED, key ID (8), check of that ID (8), length of the note (2), signed note
+ * </pre>
+ *
+ * An object with no label is unsigned and under the first key, as release 0.2.0 wrote them all. The
+ * first key also names pieces, and makes each label's check. So a key ID with a good check is
+ * neither damaged nor another cluster's, even if the key itself is missing here.
  */
 public final class ArchiveKey {
-  /** The key's file in a node's folder, and among the cluster's certificates. */
+  /** The keys' file in a node's folder, and among the cluster's certificates. */
   public static final String FILE_NAME = "archive.key";
 
-  private static final int BYTES = 32;
-  private static final int SEGMENT_BYTES = 64 << 10;
+  /** The cipher's own header begins with its length, which is 40. */
+  private static final byte LABELLED = 'K';
 
-  private final byte[] secret;
-  private final AesGcmHkdfStreaming cipher;
+  private static final int NOTE_OFFSET = 1 + 2 * DataKey.ID_BYTES + Short.BYTES;
 
-  private ArchiveKey(byte[] secret) {
-    this.secret = secret;
-    try {
-      cipher = new AesGcmHkdfStreaming(secret, "HmacSha256", BYTES, SEGMENT_BYTES, 0);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this Java has no AES-GCM", e);
-    }
+  /** An object's plain bytes, and the note that vouches for them or else nothing. */
+  record Content(Bytes plain, Bytes note) {}
+
+  private record Keys(Keyring ring, DataKey writing) {}
+
+  private final AtomicReference<Keys> keys;
+  private final ObjectSignatures signatures;
+
+  private ArchiveKey(AtomicReference<Keys> keys, ObjectSignatures signatures) {
+    this.keys = keys;
+    this.signatures = signatures;
+  }
+
+  ArchiveKey(Keyring ring) {
+    this(new AtomicReference<>(new Keys(ring, ring.newest())), ObjectSignatures.NONE);
   }
 
   public static ArchiveKey generate() {
-    byte[] secret = new byte[BYTES];
-    new SecureRandom().nextBytes(secret);
-    return new ArchiveKey(secret);
+    return new ArchiveKey(Keyring.generate());
   }
 
-  /** Reads 64 hexadecimal digits. */
+  /** Reads a {@link Keyring}. It asks no key service yet. */
   public static ArchiveKey read(Path file) throws IOException {
-    String text = new String(Files.readAllBytes(file), UTF_8).strip();
-    if (text.length() != 2 * BYTES || !text.chars().allMatch(HexFormat::isHexDigit)) {
-      throw new IOException(file + " is not an archive's key, which is 64 hexadecimal digits");
-    }
-    return new ArchiveKey(HexFormat.of().parseHex(text));
+    return new ArchiveKey(Keyring.read(file));
   }
 
   /** Whether it is a PEM file, as the key of a client named "archive" has the same file name. */
@@ -65,65 +71,112 @@ public final class ArchiveKey {
 
   /** Writes a new file that only its owner can read. */
   public void write(Path file) throws IOException {
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, HexFormat.of().formatHex(secret) + "\n");
-    FileDisk.sync(file);
+    ring().write(file);
   }
 
-  /** Tells keys apart, and nothing else about them. */
-  public String fingerprint() {
-    return nameOf("fingerprint".getBytes(UTF_8));
+  /** The same keys, also after a rotation, with other rules for signatures. */
+  ArchiveKey with(ObjectSignatures other) {
+    return new ArchiveKey(keys, other);
+  }
+
+  Keyring ring() {
+    return current().ring();
+  }
+
+  /** The key of new objects. */
+  DataKey writing() {
+    return current().writing();
+  }
+
+  void use(Keyring ring, DataKey writing) {
+    keys.set(new Keys(ring, writing));
+  }
+
+  /** That of the first key, which no rotation changes. */
+  String fingerprint() {
+    return first().fingerprint();
   }
 
   /** A name for some content, which tells nothing about it to those without the key. */
   String nameOf(byte[] content) {
-    return Hashing.hmacSha256(secret).hashBytes(content).toString();
-  }
-
-  byte[] seal(String name, byte[] plain) throws IOException {
-    var sealed = new ByteArrayOutputStream(plain.length + plain.length / 1024 + 128);
-    try (OutputStream out = cipher.newEncryptingStream(sealed, name.getBytes(UTF_8))) {
-      out.write(plain);
-    } catch (GeneralSecurityException e) {
-      throw new IOException("cannot encrypt " + name, e);
-    }
-    return sealed.toByteArray();
-  }
-
-  /** The number of the segment that holds this byte of an object's content. */
-  int segmentAt(int offset) {
-    return (offset + cipher.getCiphertextOffset()) / cipher.getPlaintextSegmentSize();
-  }
-
-  int plainStartOf(int segment) {
-    return Math.max(0, segment * cipher.getPlaintextSegmentSize() - cipher.getCiphertextOffset());
-  }
-
-  /** Where a segment lies in the stored object. The header is all that comes before the first. */
-  int sealedStartOf(int segment) {
-    return Math.max(cipher.getCiphertextOffset(), segment * SEGMENT_BYTES);
-  }
-
-  byte[] openSegment(String name, byte[] header, int segment, boolean isLast, byte[] sealed)
-      throws DamagedObjectException {
     try {
-      StreamSegmentDecrypter decrypter = cipher.newStreamSegmentDecrypter();
-      decrypter.init(ByteBuffer.wrap(header), name.getBytes(UTF_8));
-      var plain = ByteBuffer.allocate(sealed.length - cipher.getCiphertextOverhead());
-      decrypter.decryptSegment(ByteBuffer.wrap(sealed), segment, isLast, plain);
-      return plain.array();
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new DamagedObjectException(name, e);
+      return hashOf(content).toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  byte[] open(String name, byte[] sealed) throws DamagedObjectException {
-    try (InputStream in =
-        cipher.newDecryptingStream(new ByteArrayInputStream(sealed), name.getBytes(UTF_8))) {
-      return in.readAllBytes();
-    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
-      throw new DamagedObjectException(name, e);
+  /** The content with this node's signature, if such an object gets one. */
+  Content sign(String name, byte[] plain) {
+    return new Content(Bytes.wrap(plain), signatures.noteFor(name, plain));
+  }
+
+  byte[] seal(String name, Content content) throws IOException {
+    DataKey key = writing();
+    boolean needsLabel = !content.note().isEmpty() || !key.id().equals(first().id());
+    Bytes label = needsLabel ? label(key, content.note()) : Bytes.EMPTY;
+    return new ObjectCipher(name, label, key).seal(content.plain().array());
+  }
+
+  /** Throws {@link DamagedObjectException} only for damage, and never for a key that it lacks. */
+  Content open(String name, byte[] stored) throws IOException {
+    ObjectCipher cipher = cipherOf(name, stored);
+    Bytes label = cipher.label();
+    var content =
+        new Content(
+            Bytes.wrap(cipher.open(stored)),
+            label.isEmpty() ? label : label.slice(NOTE_OFFSET, label.length()));
+    signatures.check(name, content, this);
+    return content;
+  }
+
+  /** The length of the label with which these bytes begin. */
+  static int labelBytesIn(byte[] start) {
+    return start.length < NOTE_OFFSET || start[0] != LABELLED
+        ? 0
+        : NOTE_OFFSET + ByteBuffer.wrap(start).getChar(NOTE_OFFSET - Short.BYTES);
+  }
+
+  /** The cipher of an object, from as much of its start as holds the label. */
+  ObjectCipher cipherOf(String name, byte[] start) throws IOException {
+    int labelBytes = labelBytesIn(start);
+    if (labelBytes == 0) {
+      return new ObjectCipher(name, Bytes.EMPTY, first());
     }
+    var fields = ByteBuffer.wrap(start).position(1);
+    String id = HexFormat.of().toHexDigits(fields.getLong());
+    if (fields.getLong() != checkOf(id) || labelBytes > start.length) {
+      throw new DamagedObjectException(name, new IOException("its label is not this archive's"));
+    }
+    DataKey key = ring().find(id).orElseThrow(() -> lacking(name, id));
+    return new ObjectCipher(name, Bytes.wrap(start).slice(0, labelBytes), key);
+  }
+
+  private static IOException lacking(String name, String id) {
+    return new IOException(
+        "%s needs key %s, which this archive.key lacks. Copy the newest one here, from the cluster's certs/ or from another node"
+            .formatted(name, id));
+  }
+
+  private Bytes label(DataKey key, Bytes note) throws IOException {
+    var label = ByteBuffer.allocate(NOTE_OFFSET + note.length()).put(LABELLED);
+    label.putLong(HexFormat.fromHexDigitsToLong(key.id())).putLong(checkOf(key.id()));
+    return Bytes.wrap(label.putChar((char) note.length()).put(note.array()).array());
+  }
+
+  private long checkOf(String keyId) throws IOException {
+    return hashOf(("key " + keyId).getBytes(UTF_8)).asLong();
+  }
+
+  private HashCode hashOf(byte[] content) throws IOException {
+    return Hashing.hmacSha256(first().secret()).hashBytes(content);
+  }
+
+  private DataKey first() {
+    return ring().keys().getFirst();
+  }
+
+  private Keys current() {
+    return requireNonNull(keys.get());
   }
 }

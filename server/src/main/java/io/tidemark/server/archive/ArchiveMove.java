@@ -267,9 +267,9 @@ public final class ArchiveMove {
 
   /** False if the original is damaged. */
   private boolean copy(Archive source, String name) throws IOException {
-    byte[] content;
+    ArchiveKey.Content content;
     try {
-      content = source.get(name);
+      content = source.contentOf(name);
     } catch (DamagedObjectException _) {
       return false;
     } catch (NoSuchFileException _) {

@@ -28,6 +28,8 @@ import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.peer.Calls;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
+import io.tidemark.server.provenance.Attestor;
+import io.tidemark.server.provenance.Signers;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.Engine;
@@ -79,6 +81,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private static final String SURVEY_JOB = "reading what is due to retire";
   private static final String REVOCATIONS_JOB = "reading the revocations";
   private static final String SYNC_JOB = "reading what a restore needs";
+  private static final String KEYS_JOB = "reading its keys";
+  private static final String KEY_QUESTION = "key ";
   private static final String PLACE_JOB = "comparing its place with the other nodes'";
   private static final Duration PLACE_RETRY = Duration.ofSeconds(30);
   private static final Duration PLACE_PAUSE = Duration.ofHours(1);
@@ -134,7 +138,13 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     this.log = log;
     this.signer = signer;
     this.clock = clock;
-    archive = Archive.open(settings.url(), settings.key(), config);
+    var attestor = new Attestor(signer, this::replicaStatus, List::of);
+    archive =
+        Archive.open(settings.url(), settings.key(), config)
+            .with(new ObjectSignatures(attestor, null, ""));
+    Archive checked =
+        archive.with(
+            new ObjectSignatures(attestor, Signers.beside(config.tls().ca()), archive.root()));
     Path folder = NewArchive.folderOf(config);
     health = new ArchiveHealth(settings.delay());
     cycle = new ArchiveCycle(archive, settings, new FileDisk(folder), log, this, threads);
@@ -161,8 +171,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             AtOnce.withinHeap(threads),
             health::damaged);
     restoreCheck =
-        new RestoreCheck(archive, archiver, copier, AtOnce.withinHeap(threads), this::damaged);
-    tokens = peers.openCalls(Topic.ARCHIVE, (_, token) -> lookFor(token));
+        new RestoreCheck(checked, archiver, copier, AtOnce.withinHeap(threads), this::damaged);
+    tokens = peers.openCalls(Topic.ARCHIVE, (_, question) -> answer(question));
   }
 
   @Override
@@ -175,6 +185,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     threads.execute(
         () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
     threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
+    var rotation = new KeyRotation(settings.key(), archive.key(), this::peersHold);
+    threads.execute(() -> repeat(KEYS_JOB, rotation::step, new Semaphore(0)));
     // At a start, the links to the other nodes may still be opening.
     CompletableFuture.delayedExecutor(PLACE_RETRY.toNanos(), TimeUnit.NANOSECONDS, threads)
         .execute(() -> repeat(PLACE_JOB, this::comparePlaces, new Semaphore(0)));
@@ -464,7 +476,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             .setUrl(settings.url().toString())
             .setThrough(Wire.version(progress.through()))
             .setRestorable(progress.restorable())
-            .setKeyFingerprint(archive.key().fingerprint())
+            .setKeyFingerprint(archive.key().ring().newest().fingerprint())
+            .setWritingKey(archive.key().writing().id())
             .setWrites(watch.allows(Use.WRITES))
             .setReadOnly(watch.allows(Use.READS))
             .setAhead(cycle.aheadBy().filter(id -> !replicaStatus().terms().isLost(id)).isPresent())
@@ -529,6 +542,32 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   public CompletableFuture<Boolean> ask(String voter, UUID token) {
     byte[] text = Bytes.utf8(token.toString()).array();
     return tokens.call(voter, text, TOKEN_WAIT).thenApply(reply -> reply.length > 0);
+  }
+
+  /**
+   * A node that does not answer holds nothing up. It names the key that it lacks once it is back.
+   */
+  private boolean peersHold(String keyId) {
+    byte[] question = Bytes.utf8(KEY_QUESTION + keyId).array();
+    return members().stream()
+        .map(Overview.Member::name)
+        .filter(member -> !member.equals(config.name()))
+        .allMatch(
+            peer ->
+                tokens
+                    .call(peer, question, TOKEN_WAIT)
+                    .handle((reply, thrown) -> thrown != null || reply.length > 0)
+                    .join());
+  }
+
+  /** Repeats another node's question for a yes, and answers with nothing for a no. */
+  private CompletableFuture<byte[]> answer(byte[] question) {
+    String text = Bytes.wrap(question).asUtf8();
+    if (!text.startsWith(KEY_QUESTION)) {
+      return lookFor(question);
+    }
+    boolean holds = archive.key().ring().find(text.substring(KEY_QUESTION.length())).isPresent();
+    return CompletableFuture.completedFuture(holds ? question : new byte[0]);
   }
 
   /** Answers with the token if this node finds it, and else with nothing. */

@@ -14,6 +14,8 @@ import java.util.Objects;
 final class ObjectRanges {
   private static final long CACHED_BYTES = 32 << 20;
   private static final int HEADER = -1;
+  private static final int USUAL_LABEL_BYTES = 2 << 10;
+  private static final int HEADER_BYTES = 40;
 
   private record Piece(String object, int segment) {}
 
@@ -32,11 +34,13 @@ final class ObjectRanges {
   /** Some bytes of an object that has {@code size} bytes before its encryption. */
   byte[] read(String name, int size, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, size);
-    ArchiveKey key = archive.key();
+    byte[] start = startOf(name);
+    ObjectCipher cipher = archive.key().cipherOf(name, start);
     var out = ByteBuffer.allocate(length);
-    for (int segment = key.segmentAt(offset); out.hasRemaining(); segment++) {
-      byte[] plain = segment(name, segment, segment == key.segmentAt(size - 1));
-      int from = offset + out.position() - key.plainStartOf(segment);
+    for (int segment = cipher.segmentAt(offset); out.hasRemaining(); segment++) {
+      byte[] plain =
+          segment(new Piece(name, segment), cipher, start, segment == cipher.segmentAt(size - 1));
+      int from = offset + out.position() - cipher.plainStartOf(segment);
       out.put(plain, from, Math.min(out.remaining(), plain.length - from));
     }
     return out.array();
@@ -47,17 +51,29 @@ final class ObjectRanges {
     recent.cleanUp();
   }
 
-  private byte[] segment(String name, int segment, boolean isLast) throws IOException {
-    byte[] plain = recent.getIfPresent(new Piece(name, segment));
+  /** The stored object at least up to its first segment. */
+  private byte[] startOf(String name) throws IOException {
+    byte[] start = recent.getIfPresent(new Piece(name, HEADER));
+    if (start != null) {
+      return start;
+    }
+    start = archive.store().get(name, 0, USUAL_LABEL_BYTES + HEADER_BYTES);
+    int labelBytes = ArchiveKey.labelBytesIn(start);
+    return labelBytes > USUAL_LABEL_BYTES
+        ? archive.store().get(name, 0, labelBytes + HEADER_BYTES)
+        : start;
+  }
+
+  private byte[] segment(Piece piece, ObjectCipher cipher, byte[] start, boolean isLast)
+      throws IOException {
+    byte[] plain = recent.getIfPresent(piece);
     if (plain == null) {
-      ArchiveKey key = archive.key();
-      byte[] header = recent.getIfPresent(new Piece(name, HEADER));
-      header = header != null ? header : archive.store().get(name, 0, key.sealedStartOf(0));
-      int start = key.sealedStartOf(segment);
-      byte[] sealed = archive.store().get(name, start, key.sealedStartOf(segment + 1) - start);
-      plain = key.openSegment(name, header, segment, isLast, sealed);
-      recent.put(new Piece(name, HEADER), header);
-      recent.put(new Piece(name, segment), plain);
+      int from = cipher.sealedStartOf(piece.segment);
+      byte[] sealed =
+          archive.store().get(piece.object, from, cipher.sealedStartOf(piece.segment + 1) - from);
+      plain = cipher.openSegment(start, piece.segment, isLast, sealed);
+      recent.put(new Piece(piece.object, HEADER), start);
+      recent.put(piece, plain);
     }
     return plain;
   }

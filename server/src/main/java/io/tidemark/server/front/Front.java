@@ -19,6 +19,7 @@ import io.tidemark.server.front.heads.Heads;
 import io.tidemark.server.front.http.HttpApi;
 import io.tidemark.server.front.loop.Beat;
 import io.tidemark.server.front.loop.Loops;
+import io.tidemark.server.front.operation.AuditedRequests;
 import io.tidemark.server.front.operation.FeedTicker;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
@@ -33,6 +34,7 @@ import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.metrics.PendingAge;
 import io.tidemark.server.metrics.Probes;
 import io.tidemark.server.peer.Peers;
+import io.tidemark.server.provenance.Attestor;
 import io.tidemark.wire.v1.Leadership;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,7 @@ public final class Front implements AutoCloseable {
       NodeTls tls,
       Sources sources,
       Heads heads,
+      Attestor attestor,
       OrderIntake orders,
       Peers peers,
       PrometheusMeterRegistry registry) {}
@@ -75,6 +78,7 @@ public final class Front implements AutoCloseable {
   private final FeedTicker feedTicker;
   private final Admission admission;
   private final NodeStatuses statuses;
+  private final AuditedRequests acts;
   private final Operations operations;
   private final Sessions sessions;
   private final Server clientPort;
@@ -103,6 +107,7 @@ public final class Front implements AutoCloseable {
     statuses =
         new NodeStatuses(
             parts.config(), parts.sources(), tally, parts.peers()::sentBytes, this::connections);
+    acts = new AuditedRequests(parts.config().get(), parts.sources(), parts.attestor());
     operations =
         new Operations(
             parts.config(),
@@ -113,7 +118,9 @@ public final class Front implements AutoCloseable {
             forwarder,
             statuses,
             tally,
-            parts.heads());
+            parts.heads(),
+            parts.attestor(),
+            acts);
     forwardedTo.complete(operations);
     sessions = new Sessions(parts.config(), replica, operations, parts.sources().revocations());
 
@@ -185,6 +192,7 @@ public final class Front implements AutoCloseable {
     admission.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     saver.close();
+    acts.close();
   }
 
   private long connections() {

@@ -1,6 +1,7 @@
 package io.tidemark.server.identity;
 
 import com.google.common.collect.Comparators;
+import com.google.common.hash.Hashing;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -59,8 +61,21 @@ public final class CertificateAuthority {
 
   /** A new authority for the cluster with this ID. */
   public static CertificateAuthority create(String cluster) {
+    return create(_ -> cluster);
+  }
+
+  /**
+   * A new authority for a new cluster, whose ID is a hash of the authority's key. So whoever knows
+   * the ID can tell the real authority from a forged one.
+   */
+  public static CertificateAuthority create() {
+    return create(CertificateAuthority::clusterOf);
+  }
+
+  private static CertificateAuthority create(Function<PublicKey, String> naming) {
     try {
       KeyPair keys = newKeys();
+      String cluster = naming.apply(keys.getPublic());
       X500Name name = Identity.subject(cluster, "authority", "Tidemark " + cluster, 0);
       var draft =
           draft(name, keys.getPublic(), name, keys.getPublic(), OWN_VALIDITY)
@@ -72,6 +87,16 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("this Java runtime cannot make P-256 certificates", e);
     }
+  }
+
+  /** The ID of the cluster that {@link #create()} begins with this key. */
+  public static String clusterOf(PublicKey key) {
+    return "tm-" + Hashing.sha256().hashBytes(key.getEncoded()).toString().substring(0, 24);
+  }
+
+  /** Whether a cluster's ID has that form. Releases that signed nothing made only shorter IDs. */
+  public static boolean namesAKey(String cluster) {
+    return cluster.matches("tm-[0-9a-f]{24}");
   }
 
   /** Reads an authority that {@link #write} saved. */

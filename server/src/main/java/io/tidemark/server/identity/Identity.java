@@ -70,7 +70,8 @@ public record Identity(
     return new BigInteger(digits, 16).toString(16);
   }
 
-  static String clusterOf(X509Certificate certificate) throws CertificateException {
+  /** The cluster that any of its certificates names, its authority's too. */
+  public static String clusterOf(X509Certificate certificate) throws CertificateException {
     return field(subjectOf(certificate), BCStyle.O);
   }
 

@@ -39,6 +39,7 @@ import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.ProtocolVersions;
+import io.tidemark.server.provenance.Attestor;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.DeployedCatalogs;
@@ -212,11 +213,13 @@ final class Assembly implements AutoCloseable {
           new Heads(
               new ShownHeads(replica, new HeadVerifier(config.cluster(), tls::trusted, revoked)),
               new GivenHeads(replica::replicaStatus, leadersHash, signing));
+      var attestor = new Attestor(signer, replica::replicaStatus, tls::trusted);
       Startup.awaitArmeria();
       front =
           own(
               Front.start(
-                  new Front.Parts(() -> this.config, tls, sources, heads, orders, peers, meters)));
+                  new Front.Parts(
+                      () -> this.config, tls, sources, heads, attestor, orders, peers, meters)));
       // Clients can now show their heads, before a roll call or an election goes by old disks.
       core.onClientPortOpen();
     } catch (IOException | RuntimeException e) {

@@ -30,7 +30,6 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.history.Restore;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -82,9 +81,8 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
    * @param withoutRetired whether to go on even if this cluster can never read its retired rows
    */
   public static Restoration run(
-      InputStream in, NodeConfig config, Hindsight since, boolean withoutRetired)
+      Restore backup, NodeConfig config, Hindsight since, boolean withoutRetired)
       throws IOException {
-    var backup = new Restore(in);
     requireOnePast(backup, config);
     long term = firstTerm(config, backup.cluster(), backup.version().term());
     Loader loader =

@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.log.LogPosition;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
@@ -23,10 +24,11 @@ class PartialReadsTest {
   @Test
   void anyRangeOfAnObjectOfAnySizeIsReadFromAFolder() throws IOException {
     var folder = new Archive(new FolderStore(scratch, ""), archive.key(), "c", 0);
-    int twoSegments = archive.key().plainStartOf(2);
+    var cipher = new ObjectCipher("", Bytes.EMPTY, archive.key().writing());
+    int twoSegments = cipher.plainStartOf(2);
     for (int size :
         new int[] {
-          1, archive.key().plainStartOf(1), twoSegments - 1, twoSegments, twoSegments + 1, 500_000
+          1, cipher.plainStartOf(1), twoSegments - 1, twoSegments, twoSegments + 1, 500_000
         }) {
       byte[] content = new byte[size];
       random.nextBytes(content);

@@ -17,6 +17,7 @@ import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.Backup;
+import io.tidemark.store.history.Restore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -58,7 +59,10 @@ class RestorationTest {
 
   private Restoration restore(byte[] bytes, String node) throws IOException {
     return Restoration.run(
-        new ByteArrayInputStream(bytes), network.certified(node), Hindsight.NONE, false);
+        new Restore(new ByteArrayInputStream(bytes)),
+        network.certified(node),
+        Hindsight.NONE,
+        false);
   }
 
   @Test
@@ -108,7 +112,9 @@ class RestorationTest {
 
     assertThatThrownBy(() -> restore(lacking, "n1")).hasMessageContaining("--without-retired");
     var in = new ByteArrayInputStream(lacking);
-    assertThat(Restoration.run(in, network.certified("n1"), Hindsight.NONE, true).retired())
+    assertThat(
+            Restoration.run(new Restore(in), network.certified("n1"), Hindsight.NONE, true)
+                .retired())
         .isEqualTo(retired);
   }
 
@@ -117,13 +123,16 @@ class RestorationTest {
     for (boolean withoutRetired : new boolean[] {false, true}) {
       var foreign = new ByteArrayInputStream(backup);
       assertThatThrownBy(
-              () -> Restoration.run(foreign, successorOf("c1"), Hindsight.NONE, withoutRetired))
+              () ->
+                  Restoration.run(
+                      new Restore(foreign), successorOf("c1"), Hindsight.NONE, withoutRetired))
           .hasMessageContainingAll("of cluster c0", "continues cluster c1", "without --from");
     }
     assertThat(network.config("n1").data()).doesNotExist();
 
     var own = new ByteArrayInputStream(backup);
-    assertThat(Restoration.run(own, successorOf("c0"), Hindsight.NONE, false).restored())
+    assertThat(
+            Restoration.run(new Restore(own), successorOf("c0"), Hindsight.NONE, false).restored())
         .isEqualTo(new TxId(7, 20));
   }
 
@@ -150,7 +159,10 @@ class RestorationTest {
     assertThatThrownBy(
             () ->
                 Restoration.run(
-                    in, network.certified("n1"), new Hindsight(Map.of(key, key), 0), false))
+                    new Restore(in),
+                    network.certified("n1"),
+                    new Hindsight(Map.of(key, key), 0),
+                    false))
         .hasMessageContaining("n2 was revoked by name");
 
     var writer = new BatchWriter();
@@ -170,7 +182,7 @@ class RestorationTest {
     NodeConfig next = network.certified("n2").withData(network.config("n1").data());
     assertThatThrownBy(() -> new Machine(next)).hasMessageContaining("empty it");
 
-    Restoration.run(new ByteArrayInputStream(backup), next, Hindsight.NONE, false);
+    Restoration.run(new Restore(new ByteArrayInputStream(backup)), next, Hindsight.NONE, false);
 
     try (var restored = new Machine(next)) {
       assertThat(restored.digest().keys()).isEqualTo(20);

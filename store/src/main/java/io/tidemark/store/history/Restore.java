@@ -12,7 +12,6 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -26,9 +25,21 @@ import org.jspecify.annotations.Nullable;
  * FormatException}, which may come only at its end.
  */
 public final class Restore {
-  private static final int LONGEST_FRAME = 4 << 20;
+  private static final int HASH_BYTES = 32;
+
+  /** Decides whether a backup is genuine, and throws if not. One of its methods is called, once. */
+  public interface Judge {
+    /** Is called after the header of a format that has no signature. */
+    default void unsigned(Restore backup) throws IOException {}
+
+    /** Is called at the end, with what the note must state if nothing was changed. */
+    default void signed(Restore backup, Bytes note, String statement) throws IOException {}
+  }
 
   private final DataInputStream in;
+  private final Judge judge;
+  private final byte[] headerBytes;
+  private final boolean isSigned;
   private final String cluster;
   private final TxId version;
   private final long requestFloorMillis;
@@ -37,10 +48,17 @@ public final class Restore {
   private long count;
   private String hash = "";
 
-  /** Reads the header. The caller closes the stream. */
+  /** Looks only for damage, and takes any signature or none. */
   public Restore(InputStream stream) throws IOException {
+    this(stream, new Judge() {});
+  }
+
+  /** Reads the header. The caller closes the stream. */
+  public Restore(InputStream stream, Judge judge) throws IOException {
+    this.judge = judge;
     in = new DataInputStream(stream);
-    ByteReader header = readFrame(in);
+    headerBytes = BackupFrames.read(in);
+    var header = new ByteReader(headerBytes);
     if (!Bytes.wrap(header.getBytes(Backup.MAGIC.length())).equals(Backup.MAGIC)) {
       throw new FormatException("this is not a backup");
     }
@@ -54,6 +72,14 @@ public final class Restore {
     version = new TxId(header.getNumber(), header.getNumber());
     requestFloorMillis = header.getNumber();
     terms = format == 1 ? null : Bytes.wrap(header.getBytes(header.getLength()));
+    isSigned = format > Backup.UNSIGNED_FORMAT;
+    if (!isSigned) {
+      judge.unsigned(this);
+    }
+  }
+
+  boolean isSigned() {
+    return isSigned;
   }
 
   /** The cluster that was backed up. */
@@ -116,15 +142,9 @@ public final class Restore {
 
   /** The same rows, still encoded. The caller must count them. */
   private @Nullable ByteReader nextFrame() throws IOException {
-    ByteReader frame = readFrame(in);
+    var frame = new ByteReader(BackupFrames.read(in));
     if (frame.getByte() != Backup.ROWS) {
-      HashCode expected = hasher.hash();
-      if (frame.getNumber() != count
-          || !Arrays.equals(frame.getBytes(frame.remaining()), expected.asBytes())
-          || in.read() >= 0) {
-        throw new FormatException("the backup's rows do not match its digest");
-      }
-      hash = expected.toString();
+      checkEnd(frame);
       return null;
     }
     hasher.putBytes(frame.array(), frame.position(), frame.remaining());
@@ -133,24 +153,23 @@ public final class Restore {
 
   /** The frame that would end the backup after the rows read so far. */
   Bytes endFrame() {
-    return Backup.end(count, hasher.hash());
+    return Backup.end(count, null, hasher.hash());
   }
 
-  private static ByteReader readFrame(DataInputStream in) throws IOException {
-    try {
-      int length = in.readInt();
-      int checksum = in.readInt();
-      if (length < 0 || length > LONGEST_FRAME) {
-        throw new FormatException("this is not a backup, or it is damaged");
-      }
-      byte[] body = new byte[length];
-      in.readFully(body);
-      if (Backup.checksum(body, length) != checksum) {
-        throw new FormatException("the backup is damaged: a checksum does not match");
-      }
-      return new ByteReader(body);
-    } catch (EOFException e) {
-      throw new FormatException("the backup is cut short, or a length in it is damaged");
+  /** An unsigned backup that was resumed after the upgrade ends with a note, which is ignored. */
+  private void checkEnd(ByteReader end) throws IOException {
+    HashCode expected = hasher.hash();
+    long rows = end.getNumber();
+    Bytes note =
+        end.remaining() > HASH_BYTES ? Bytes.wrap(end.getBytes(end.getLength())) : Bytes.EMPTY;
+    if (rows != count
+        || !Arrays.equals(end.getBytes(end.remaining()), expected.asBytes())
+        || in.read() >= 0) {
+      throw new FormatException("the backup's rows do not match its digest");
     }
+    if (isSigned) {
+      judge.signed(this, note, Backup.statement(version, headerBytes, expected));
+    }
+    hash = expected.toString();
   }
 }

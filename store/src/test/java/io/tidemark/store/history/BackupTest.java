@@ -24,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,12 +62,12 @@ class BackupTest {
     byte[] whole = backUp(version);
     int resumed = 0;
     for (int cut = whole.length; cut > 0; cut -= 170_001) {
-      Path file = Files.write(folder.resolve("partial"), Arrays.copyOf(whole, cut));
-      PartialBackup kept = PartialBackup.trim(file).orElse(null);
+      PartialBackup kept = PartialBackup.in(new ByteArrayInputStream(whole, 0, cut)).orElse(null);
       if (kept == null) {
-        assertThat(file).isEmptyFile();
         continue;
       }
+      Path file =
+          Files.write(folder.resolve("partial"), Arrays.copyOf(whole, (int) kept.wholeBytes()));
       resumed++;
       byte[] rest = bytesOf(Backup.rest(engine.viewAt(kept.version()), kept.lastKey()));
       Files.write(file, rest, StandardOpenOption.APPEND);
@@ -74,6 +75,20 @@ class BackupTest {
       assertThat(restore(Files.readAllBytes(file)).verify()).isEqualTo(restore(whole).verify());
     }
     assertThat(resumed).isGreaterThan(2);
+  }
+
+  @Test
+  void aSignedBackupThatIsResumedEndsAsIfItHadNeverStopped() throws IOException {
+    TxId version = write("large".repeat(100_000));
+    Function<Bytes, byte[]> after =
+        key -> bytesOf(Backup.signed(engine.viewAt(version), "c1", Bytes.EMPTY, key, Bytes::utf8));
+    byte[] whole = after.apply(Bytes.EMPTY);
+    for (int cut : new int[] {whole.length / 2, whole.length - 1, whole.length}) {
+      PartialBackup kept = PartialBackup.in(new ByteArrayInputStream(whole, 0, cut)).orElseThrow();
+
+      assertThat(after.apply(kept.lastKey()))
+          .isEqualTo(Arrays.copyOfRange(whole, (int) kept.wholeBytes(), whole.length));
+    }
   }
 
   @Test

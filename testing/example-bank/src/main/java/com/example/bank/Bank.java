@@ -13,6 +13,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Table.Layout;
 import io.tidemark.api.procedure.Transaction;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Accounts named {@code BANK/NAME} in one currency, with transfers, holds and nettings. */
@@ -74,6 +75,11 @@ public final class Bank implements Application {
         new Procedure<>("bank.hold", Hold.class, Bank::hold),
         new Procedure<>("bank.close", Close.class, Bank::close),
         new Procedure<>("bank.net", Netting.class, Bank::net));
+  }
+
+  @Override
+  public Set<String> unaudited() {
+    return Set.of("bank.net");
   }
 
   private static @Nullable Object open(Transaction tx, Open open) {

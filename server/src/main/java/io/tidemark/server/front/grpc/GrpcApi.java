@@ -48,6 +48,7 @@ import io.tidemark.wire.v1.QueryReply;
 import io.tidemark.wire.v1.QueryRequest;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.ReportActRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.ScanRequest;
@@ -203,6 +204,11 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   @Override
   public void revoke(RevokeRequest request, StreamObserver<AdminReply> reply) {
     unary(Request.newBuilder().setRevoke(request), Reply::getAdmin, reply);
+  }
+
+  @Override
+  public void reportAct(ReportActRequest request, StreamObserver<AdminReply> reply) {
+    unary(Request.newBuilder().setReportAct(request), Reply::getAdmin, reply);
   }
 
   @Override

@@ -82,7 +82,7 @@ final class BackupStream implements Source<BackupChunk> {
   private Running begin() {
     Backups.Opened opened = backups.open(caller, request);
     try {
-      Backup backup = backups.read(opened.view(), Wire.bytes(request.getAfterKey()));
+      Backup backup = backups.read(caller, opened.view(), Wire.bytes(request.getAfterKey()));
       LOG.info("A backup of {} for {} begins", opened.view().position(), Audits.owner(caller));
       return new Running(opened, backup);
     } catch (RuntimeException e) {

@@ -8,6 +8,7 @@ import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
+import io.tidemark.server.provenance.Attestor;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.history.Backup;
 import io.tidemark.store.history.History;
@@ -36,6 +37,8 @@ final class Backups {
   private final ReadVersions versions;
   private final String cluster;
   private final Consumer<Caller> check;
+  private final Attestor attestor;
+  private final AuditedRequests acts;
 
   /** Only the last is kept, since each holds write buffers and replaced rows. */
   private final AtomicReference<@Nullable Opened> interrupted = new AtomicReference<>();
@@ -43,7 +46,15 @@ final class Backups {
   /** A version to read. If it is a past one, {@code hold} must run now and then. */
   record Opened(View view, Runnable hold) {}
 
-  Backups(Sources sources, ReadVersions versions, String cluster, Consumer<Caller> check) {
+  Backups(
+      Sources sources,
+      ReadVersions versions,
+      String cluster,
+      Consumer<Caller> check,
+      Attestor attestor,
+      AuditedRequests acts) {
+    this.attestor = attestor;
+    this.acts = acts;
     this.sources = sources;
     this.versions = versions;
     this.cluster = cluster;
@@ -109,15 +120,19 @@ final class Backups {
     return new Opened(sources.engine().viewAt(at), hold);
   }
 
-  Backup read(View view, Bytes afterKey) {
-    if (!afterKey.isEmpty()) {
-      return Backup.rest(view, afterKey);
-    }
+  /** Records the act, and begins to read. */
+  Backup read(Caller caller, View view, Bytes afterKey) {
+    acts.backupBegins(caller, view.position(), !afterKey.isEmpty());
     TermHistory terms =
         sources.replica().replicaStatus().terms().truncateAfter(view.position().seqno());
     var encoded = ByteBuffer.allocate(terms.encodedBytes());
     terms.encode(encoded);
-    return Backup.of(view, cluster, Bytes.wrap(encoded.array()));
+    if (attestor.isActive()) {
+      return Backup.signed(view, cluster, Bytes.wrap(encoded.array()), afterKey, attestor::sign);
+    }
+    return afterKey.isEmpty()
+        ? Backup.of(view, cluster, Bytes.wrap(encoded.array()))
+        : Backup.rest(view, afterKey);
   }
 
   void end(Caller caller, Opened opened) {

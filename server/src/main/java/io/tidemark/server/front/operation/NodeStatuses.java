@@ -18,9 +18,11 @@ import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Report;
 import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.keys.Volumes;
 import io.tidemark.server.metrics.PendingAge;
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.metrics.Waits;
+import io.tidemark.server.provenance.Attestor;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineStats;
@@ -60,6 +62,7 @@ public final class NodeStatuses {
   private final RequestCounts tally;
   private final LongSupplier sentBytes;
   private final LongSupplier connections;
+  private final boolean isVolumeEncrypted;
 
   /** Not the process's start: a node that meets damage starts afresh within its process. */
   private final long startNanos = System.nanoTime();
@@ -79,6 +82,7 @@ public final class NodeStatuses {
     this.tally = tally;
     this.sentBytes = sentBytes;
     this.connections = connections;
+    this.isVolumeEncrypted = Volumes.isEncrypted(config.get().data());
     this.disk = sample(config.get(), sources);
   }
 
@@ -164,6 +168,8 @@ public final class NodeStatuses {
         NodeStatus.newBuilder()
             .setNode(node.name())
             .setClusterId(node.cluster())
+            .setSigns(Attestor.signs(replicaStatus))
+            .setVolumeEncrypted(isVolumeEncrypted)
             .setIncarnation(node.incarnation())
             .setRegion(node.self().region())
             .setRole(report.role())

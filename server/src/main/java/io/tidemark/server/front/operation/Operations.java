@@ -20,6 +20,7 @@ import io.tidemark.server.front.request.ClientErrors;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.server.provenance.Attestor;
 import io.tidemark.store.rights.Rights;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
@@ -44,6 +45,7 @@ public final class Operations {
   private final NodeStatuses nodeStatuses;
   private final RequestCounts tally;
   private final Heads heads;
+  private final AuditedRequests acts;
   private final ReadVersions versions;
   private final Writes writes;
   private final Reads reads;
@@ -65,7 +67,10 @@ public final class Operations {
       Forwarder forwarder,
       NodeStatuses nodeStatuses,
       RequestCounts tally,
-      Heads heads) {
+      Heads heads,
+      Attestor attestor,
+      AuditedRequests acts) {
+    this.acts = acts;
     this.heads = heads;
     this.sources = sources;
     this.orders = orders;
@@ -78,7 +83,8 @@ public final class Operations {
     this.reads = new Reads(sources, versions);
     this.timeWaits = new TimeWaits(sources, versions);
     this.audits = new Audits(sources, versions);
-    this.backups = new Backups(sources, versions, config.get().cluster(), this::check);
+    this.backups =
+        new Backups(sources, versions, config.get().cluster(), this::check, attestor, acts);
     this.txStatuses = new TxStatuses(sources.replica());
     this.administration = new Administration(config, sources, forwarder);
     this.recoveries = new Recoveries(sources, forwarder, self);
@@ -188,7 +194,8 @@ public final class Operations {
       throw Tasks.overloaded("reads");
     }
     long tag = request.getTag();
-    CompletableFuture<Reply.Builder> answer = run(origin, request);
+    CompletableFuture<Reply.Builder> answer =
+        acts.around(origin, request, () -> run(origin, request));
     budget.take(bytes);
     var _ =
         answer.whenComplete(
@@ -283,6 +290,12 @@ public final class Operations {
         requireAdmin(caller);
         yield administration.revoke(origin, request).thenApply(reply::setAdmin);
       }
+      case REPORT_ACT ->
+          Tasks.run(
+                  Tasks.now(),
+                  caller.account().readers(),
+                  () -> acts.acknowledge(caller, request.getReportAct()))
+              .thenApply(reply::setAdmin);
       case WRITE, OPERATION_NOT_SET ->
           throw TidemarkException.badRequest("the request has no operation that this node knows");
     };

@@ -27,6 +27,7 @@ import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.audit.AuditedCalls;
 import io.tidemark.store.txn.execute.Prepared.Ending;
 import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.flat.FlatRunWriter;
@@ -410,6 +411,9 @@ public final class Preparer {
     try {
       Result result =
           resultOf(operate(request.operation(), context, snapshot, kind), Limits.RESULT_BYTES);
+      if (request.caller().role().runsTheCluster()) {
+        AuditedCalls.record(request, attempt.millis, context.readWriteSet().hasWrites(), context);
+      }
       if (record.refusalToWrite(context.readWriteSet().hasWrites())
           instanceof Outcome.Refused refused) {
         throw refused.error();

@@ -120,6 +120,7 @@ class MembersApartIT {
           "recover { accept_risk: true }",
           "found {}",
           "change_member { kind: REMOVE name: 'west-1' }",
+          "report_act { act: 'export' }",
           "revoke { name: 'alpha' }");
 
   private static final List<String> ANYONES_GRPC =

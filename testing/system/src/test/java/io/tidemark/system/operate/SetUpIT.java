@@ -147,7 +147,7 @@ class SetUpIT {
 
     shell.ok("tidemark init --dir next --from d");
     shell.ok("cp -r next/east-1 successor");
-    shell.ok(RESTORE + "successor/node.toml");
+    shell.ok(RESTORE + "--unsigned successor/node.toml");
   }
 
   @Test

@@ -1,0 +1,49 @@
+# Signed backups, exports and archived objects
+
+**Decided:** a node signs its head with one more line, which holds the content's hash. A new cluster's ID is a hash of its authority's key.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+## The problem
+
+A model trying the product as a new user changed a payment in a backup from 2,500 to 7,500, and made the checksums again as the manual describes them. It needed no key. The check, the restore and the full audit all passed.
+
+## Who signs
+
+The rejected options on this page were reasoned about, and not built.
+
+| Option | Verdict |
+| --- | --- |
+| The command, with the administrator's key | The administrator could edit the file and sign it again |
+| A majority, through a receipt for a row with the backup's hash | The others would only repeat one node's word, unless each read its whole state too. A backup must also work without a majority |
+| Checking the record against the Merkle tree | Balances and grants are in no tree |
+| **The node that reads the rows** | Chosen. It hashes them anyway, and a [signed head](signed-heads.md) takes further lines, so there is one format and one verifier |
+
+A resumed backup may go on from another node, which has not seen the first rows. It now reads them again without sending them. A signature for each frame would spare that, but every backup would pay for a second hash.
+
+An export is made by the client, so a node signs only that this caller reported that hash, and the report enters the audit trail. A node could vouch for the rows only by reading them all a second time, the archive's included.
+
+The archive was already safe from anybody without its key. Signing adds protection against somebody who has only that key, as after it was rotated out. It happens in `Archive.put`, so a new kind of object needs no code of its own.
+A bad signature is not damage. Nodes pass over damage or repair it, and either would hide the attempt.
+
+## Passing for an older release
+
+A forger strips the signature and writes format 2, or drops the terms too and writes format 1. Real files of those formats must still open, and nothing inside a file can settle it, since the forger writes all of it.
+Nor could `backup --check FILE`, which has no cluster's folder, tell the real authority from one that the forger had made.
+
+Our first plan was a note in the cluster's folder alone. That left the documented check, and an auditor's, with no defence. The one thing that a forger cannot change unseen is the cluster's name, so the name now carries the evidence.
+
+| The cluster | Evidence that it signs | Evidence for its authority |
+| --- | --- | --- |
+| Made by this release's `init` | Its ID has 24 digits, where earlier ones had 12 | Those digits are a hash of the authority's key |
+| Upgraded | `signed-since` in its folder, which `status` writes; or a term in the backup that has a hash | The folder, or `--authority`. Without either, the check warns |
+
+## Cost
+
+It is being measured.
+
+## What is left
+
+- Whoever has a node's key, or the authority's, can sign anything. A revocation does not help: every rotation revokes a certificate, and must not void the backups made under it.
+- For an upgraded cluster, a forgery that claims a version from before the upgrade passes as unsigned, with a warning. So does one that claims to be of some other old cluster, unless the reader names the cluster.
+- A holder of the archive's key can still delete objects, and forge revocations or the archive's identity. Reads of retired rows rely on the encryption, and `archive check` on the periods' committed hashes.

@@ -1,0 +1,61 @@
+package io.tidemark.server.provenance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who has vouched for a backup or an export.
+ *
+ * @param node the node that signed it
+ * @param certificate the serial number of that node's certificate
+ * @param head how far the history was Committed at that moment
+ * @param reportedBy whose word the node took for the content; null if it read the content itself
+ * @param unknownAuthority the SHA-256 of the authority behind the signature, if nothing but the
+ *     file itself says that this is the cluster's
+ */
+public record Provenance(
+    String node,
+    String certificate,
+    TxId head,
+    @Nullable String reportedBy,
+    @Nullable String unknownAuthority) {
+  /** In a statement, it comes before the name of the client who reported the act. */
+  public static final String BY = " by ";
+
+  /** What a node states about an act that a client reports, before it adds the client's name. */
+  public static String statementOf(String act, String details) {
+    return "reported " + act + " " + Hashing.sha256().hashString(details, UTF_8);
+  }
+
+  /** A sentence or two for a person. Null stands for an unsigned file. */
+  public static String describe(@Nullable Provenance found, String cluster) {
+    if (found == null) {
+      return "Warning: this is not signed, as nothing was before release 0.3.0, so an edit would not show. It claims to be of cluster %s."
+          .formatted(cluster);
+    }
+    return "Node %s of cluster %s signed this at %s%s."
+            .formatted(
+                found.node,
+                cluster,
+                found.head,
+                found.reportedBy == null ? "" : ", for " + found.reportedBy)
+        + (found.unknownAuthority == null
+            ? ""
+            : " Warning: nothing here shows that its authority, with SHA-256 %s, is that cluster's. Give --authority to check that."
+                .formatted(found.unknownAuthority));
+  }
+
+  static Bytes encode(X509Certificate certificate) {
+    try {
+      return Bytes.wrap(certificate.getEncoded());
+    } catch (CertificateException e) {
+      throw new IllegalStateException("a certificate that was read cannot be written", e);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.tidemark.server.provenance;
+
+import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.HeadNote;
+import io.tidemark.api.history.SignedHead;
+import io.tidemark.server.heads.HeadVerifier;
+import io.tidemark.server.identity.CertificateAuthority;
+import io.tidemark.server.identity.Identity;
+import io.tidemark.server.identity.Pem;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known here about who signs for a cluster, and since when. Thread-safe.
+ *
+ * <p>A signature stays good after its certificate has expired or was revoked. Every rotation ends
+ * in a revocation, and must not cost the backups that were made before it.
+ */
+public final class Signers {
+  /** For a reader who has no file of the cluster's. */
+  public static final Signers UNKNOWN = new Signers("", List.of(), null, false);
+
+  /** Beside the authority's certificate: those that {@code init --new-authority} has replaced. */
+  private static final String FORMER = "former-authorities";
+
+  private final String cluster;
+  private final List<X509Certificate> authorities;
+  private final @Nullable SignedSince since;
+  private final boolean takesUnsigned;
+  private final HeadVerifier verifier;
+
+  private Signers(
+      String cluster,
+      List<X509Certificate> authorities,
+      @Nullable SignedSince since,
+      boolean takesUnsigned) {
+    this.cluster = cluster;
+    this.authorities = authorities;
+    this.since = since;
+    this.takesUnsigned = takesUnsigned;
+    this.verifier = new HeadVerifier(cluster, () -> authorities, _ -> false);
+  }
+
+  /** Reads an authority's certificate, and the notes that lie beside it. */
+  public static Signers beside(Path caFile) throws IOException {
+    List<X509Certificate> authorities = new ArrayList<>(Pem.readCertificates(caFile));
+    if (Files.exists(caFile.resolveSibling(FORMER))) {
+      authorities.addAll(Pem.readCertificates(caFile.resolveSibling(FORMER)));
+    }
+    try {
+      return new Signers(
+          Identity.clusterOf(authorities.getFirst()),
+          authorities,
+          SignedSince.beside(caFile),
+          false);
+    } catch (CertificateException e) {
+      throw new IOException(caFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Leaves beside a successor's authority all that is needed to judge what its parent signed. */
+  public static void handOn(Path parentCaFile, Path caFile) throws IOException {
+    Path earlier = parentCaFile.resolveSibling(FORMER);
+    String former =
+        (Files.exists(earlier) ? Files.readString(earlier) : "")
+            + (Files.mismatch(parentCaFile, caFile) < 0 ? "" : Files.readString(parentCaFile));
+    if (!former.isEmpty()) {
+      Files.writeString(caFile.resolveSibling(FORMER), former);
+    }
+    SignedSince since = SignedSince.beside(parentCaFile);
+    if (since != null) {
+      since.noteBeside(caFile);
+    }
+  }
+
+  /** The same, where the operator may have vouched for whatever lacks a signature. */
+  public Signers takingUnsigned(boolean isVouchedFor) {
+    return new Signers(cluster, authorities, since, isVouchedFor);
+  }
+
+  /** Whether the cluster is known to have left release 0.2.0 for good. */
+  public boolean hasBegunToSign() {
+    return since != null || hasAlwaysSigned();
+  }
+
+  /** Whether the cluster began on a release that signs. */
+  public boolean hasAlwaysSigned() {
+    return CertificateAuthority.namesAKey(cluster);
+  }
+
+  /** Refuses a file that claims to be of another cluster than this one. */
+  public void requireOwn(String claimed) throws IOException {
+    if (!claimed.equals(cluster)) {
+      throw new IOException(
+          "it claims to be of cluster %s, and not of %s".formatted(Bytes.utf8(claimed), cluster));
+    }
+  }
+
+  /** Refuses an unsigned file, if its cluster signed at the version that it claims. */
+  public void judgeUnsigned(String claimed, TxId version) throws IOException {
+    refuseUnsignedIf(
+        CertificateAuthority.namesAKey(claimed)
+            || (claimed.equals(cluster) && since != null && version.compareTo(since.id()) >= 0));
+  }
+
+  /** The same for an object of the archive, which reaches to a sequence number. */
+  public void judgeUnsigned(long incarnation, long seqno) throws IOException {
+    refuseUnsignedIf(
+        hasAlwaysSigned()
+            || (since != null
+                && (incarnation == since.incarnation()
+                    ? seqno > since.id().seqno()
+                    : incarnation > since.incarnation())));
+  }
+
+  void refuseUnsignedIf(boolean wasSigning) throws IOException {
+    if (wasSigning && !takesUnsigned) {
+      throw new IOException(
+          "it has no signature, though its cluster signed everything by then, so it was changed. To vouch for it yourself, give --unsigned");
+    }
+  }
+
+  /** Says which node of the claimed cluster has signed the statement, or throws. */
+  public Provenance verify(String claimed, Bytes note, String statement) throws IOException {
+    try {
+      HeadNote parsed = HeadNote.parse(note);
+      String signed = parsed.text().asUtf8().lines().toList().getLast();
+      String reported = statement + Provenance.BY;
+      if (!signed.equals(statement) && !signed.startsWith(reported)) {
+        throw new IOException("it was changed after it was signed");
+      }
+      boolean isKnown = !authorities.isEmpty() && claimed.equals(cluster);
+      Signers trusted = isKnown ? this : carriedIn(parsed, claimed);
+      SignedHead head = trusted.verifier.verify(note).orElseThrow();
+      return new Provenance(
+          head.signer(),
+          HeadVerifier.serialOf(head),
+          head.head().id(),
+          signed.startsWith(reported) ? signed.substring(reported.length()) : null,
+          isKnown || trusted.hasAlwaysSigned() ? null : trusted.fingerprints());
+    } catch (TidemarkException | CertificateException e) {
+      throw new IOException(
+          "its signature is forged or damaged: no node of cluster %s made it"
+              .formatted(Bytes.utf8(claimed)),
+          e);
+    }
+  }
+
+  /** The authorities that a note brings along. A cluster's ID may say which is the real one. */
+  private static Signers carriedIn(HeadNote note, String claimed)
+      throws IOException, CertificateException {
+    List<X509Certificate> carried = new ArrayList<>();
+    for (HeadNote.Signature line : note.signatures()) {
+      if (line.name().equals(Attestor.AUTHORITY_LINE)) {
+        var der = new ByteArrayInputStream(line.value().array());
+        carried.add(
+            (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(der));
+      }
+    }
+    if (CertificateAuthority.namesAKey(claimed)) {
+      carried.removeIf(
+          authority -> !CertificateAuthority.clusterOf(authority.getPublicKey()).equals(claimed));
+      if (carried.isEmpty()) {
+        throw new IOException(
+            "it is signed under another authority than the one that began cluster %s. Unless 'init --new-authority' made that one, it is forged; give --authority the cluster's ca.pem to find out"
+                .formatted(claimed));
+      }
+    }
+    return new Signers(claimed, carried, null, false);
+  }
+
+  private String fingerprints() {
+    return authorities.stream()
+        .map(
+            authority ->
+                Hashing.sha256().hashBytes(Provenance.encode(authority).array()).toString())
+        .collect(Collectors.joining(" or "));
+  }
+}

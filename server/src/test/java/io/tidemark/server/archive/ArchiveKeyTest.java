@@ -1,0 +1,133 @@
+package io.tidemark.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.server.identity.CertificateAuthority;
+import io.tidemark.server.keys.Keyring;
+import io.tidemark.server.provenance.SignedSince;
+import io.tidemark.server.provenance.SigningNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rotation of the archive's keys, and its objects' signatures. */
+class ArchiveKeyTest {
+  private static final byte[] PAID = {2, 5};
+  private static final byte[] EDITED = {7, 5};
+
+  private final CertificateAuthority authority = CertificateAuthority.create();
+  private final FaultyStore store = new FaultyStore(new Random(1));
+  private final Keyring first = Keyring.generate();
+  private final String chunk = under(first).nameOf(new Archive.Span(1, 9));
+
+  @TempDir Path folder;
+
+  @Test
+  void aKeyThatIsMissingIsNamedAndIsNotDamage() throws IOException {
+    Keyring rotated = first.withNewKey();
+    under(first).put("c/old", PAID);
+    under(rotated).put(chunk, PAID);
+
+    assertThat(under(rotated).get("c/old")).isEqualTo(PAID);
+    assertThatThrownBy(() -> under(first).get(chunk))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("needs key " + rotated.newest().id());
+  }
+
+  @Test
+  void anyFlippedOrMissingByteIsDamageAndSoIsAnotherClustersObject() throws IOException {
+    Archive archive = signing(first.withNewKey());
+    archive.put(chunk, PAID);
+    byte[] whole = store.get(chunk).clone();
+    for (int at = 0; at < whole.length; at++) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= 1;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, at))) {
+        store.put(chunk, damaged);
+        assertThatThrownBy(() -> archive.get(chunk)).isInstanceOf(DamagedObjectException.class);
+      }
+    }
+    under(Keyring.generate().withNewKey()).put(chunk, PAID);
+    assertThatThrownBy(() -> archive.get(chunk)).isInstanceOf(DamagedObjectException.class);
+  }
+
+  @Test
+  void aRunningNodeWritesWithANewKeyOnlyOnceItsPeersHaveIt() throws IOException {
+    Keyring rotated = first.withNewKey();
+    Path file = folder.resolve("archive.key");
+    rotated.write(file);
+    var key = new ArchiveKey(first);
+
+    var _ = new KeyRotation(file, key, _ -> false).step();
+    assertThat(key.ring().keys()).hasSize(2);
+    assertThat(key.writing().id()).isEqualTo(first.newest().id());
+
+    var _ = new KeyRotation(file, key, _ -> true).step();
+    first.replace(file);
+    assertThatThrownBy(new KeyRotation(file, key, _ -> true)::step)
+        .hasMessageContaining("lacks keys");
+    assertThat(key.writing().id()).isEqualTo(rotated.newest().id());
+  }
+
+  @Test
+  void whoeverHasOnlyTheArchivesKeyCannotEditAnObject() throws IOException {
+    Archive checked = under(first).checkedBy(SigningNode.signersIn(folder, authority));
+    signing(first).put(chunk, PAID);
+    Bytes note = checked.contentOf(chunk).note();
+
+    under(first).put(chunk, new ArchiveKey.Content(Bytes.wrap(EDITED), note));
+    assertThatThrownBy(() -> checked.get(chunk))
+        .hasMessageContaining("changed after it was signed");
+
+    under(first).put(chunk, EDITED);
+    assertThatThrownBy(() -> checked.get(chunk)).hasMessageContaining("has no signature");
+
+    String piece = StateCopy.pieceFolder(checked, "n1") + checked.key().nameOf(PAID);
+    under(first).put(piece, EDITED);
+    assertThatThrownBy(() -> checked.get(piece)).hasMessageContaining("its name is not its hash");
+  }
+
+  @Test
+  void anUpgradedClustersChunksNeedASignatureFromTheUpgradeOn() throws IOException {
+    var old = CertificateAuthority.create("tm-0123456789ab");
+    new SignedSince(0, new TxId(1, 9)).noteBeside(folder.resolve("ca.pem"));
+    Archive archive =
+        new Archive(store, new ArchiveKey(first), old.cluster(), 0)
+            .checkedBy(SigningNode.signersIn(folder, old));
+    String before = archive.nameOf(new Archive.Span(1, 9));
+    String after = archive.nameOf(new Archive.Span(5, 10));
+    archive.put(before, PAID);
+    archive.put(after, EDITED);
+
+    assertThat(archive.get(before)).isEqualTo(PAID);
+    assertThatThrownBy(() -> archive.get(after)).hasMessageContaining("has no signature");
+  }
+
+  @Test
+  void aRangeOfASignedObjectUnderALaterKeyIsRead() throws IOException {
+    Archive archive = signing(first.withNewKey());
+    byte[] content = new byte[200_000];
+    new Random(1).nextBytes(content);
+    archive.put(chunk, content);
+
+    assertThat(new ObjectRanges(archive).read(chunk, content.length, 60_000, 140_000))
+        .isEqualTo(Arrays.copyOfRange(content, 60_000, 200_000));
+  }
+
+  private Archive signing(Keyring ring) {
+    return under(ring)
+        .with(new ObjectSignatures(SigningNode.under(authority, Role.NODE), null, ""));
+  }
+
+  private Archive under(Keyring ring) {
+    return new Archive(store, new ArchiveKey(ring), authority.cluster(), 0);
+  }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.server.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.log.disk.FileDisk;
+import io.tidemark.store.txn.audit.Act;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditTrailTest implements AuditTrail.Committer {
+  private final Map<String, Act> table = new TreeMap<>();
+  private boolean hasMajority = true;
+  private boolean losesReplies;
+  private int writes;
+
+  @TempDir Path data;
+
+  @Test
+  void anActDoneWithoutAMajorityIsCommittedAfterARestart() {
+    hasMajority = false;
+    AuditTrail trail = start();
+    assertThat(trail.end(trail.begin(actBy("ada")), "recovered")).isDone();
+    assertThat(table).isEmpty();
+
+    hasMajority = true;
+    start().commitEnded();
+
+    assertThat(table.values()).containsExactly(actBy("ada").withOutcome("recovered"));
+    assertThat(data).isEmptyDirectory();
+  }
+
+  @Test
+  void anActThatACrashInterruptedIsCommittedAsUnknownAndARefusedOneIsNot() {
+    AuditTrail trail = start();
+    var _ = trail.begin(actBy("ada"));
+    trail.drop(trail.begin(actBy("bob")));
+    trail.commitEnded();
+    assertThat(table).isEmpty();
+
+    start().commitEnded();
+
+    assertThat(table.values()).containsExactly(actBy("ada").withOutcome(AuditTrail.INTERRUPTED));
+  }
+
+  @Test
+  void aRowWhoseCommitWentUnseenIsNotWrittenAgain() {
+    losesReplies = true;
+    AuditTrail trail = start();
+    CompletableFuture<?> committed = trail.end(trail.begin(actBy("ada")), "done");
+    assertThat(committed).isNotDone();
+
+    trail.commitEnded();
+
+    assertThat(committed).isDone();
+    assertThat(writes).isOne();
+  }
+
+  @Test
+  void anIdentityWhoseActsPileUpIsRefusedAndNoOtherIs() {
+    var trail = new AuditTrail(new ActsFile(new FileDisk(data)), this, _ -> {});
+    for (int i = 0; i < AuditTrail.MOST_WAITING_PER_IDENTITY; i++) {
+      var _ = trail.begin(actBy("eve"));
+    }
+
+    assertThatThrownBy(() -> trail.begin(actBy("eve"))).hasMessageContaining("too many acts");
+    assertThat(trail.begin(actBy("ada")).act().by()).isEqualTo("ada");
+  }
+
+  @Override
+  public boolean mayCommit() {
+    return hasMajority;
+  }
+
+  @Override
+  public boolean has(String key) {
+    return table.containsKey(key);
+  }
+
+  @Override
+  public CompletableFuture<?> commit(Map<String, Act> rows) {
+    writes++;
+    table.putAll(rows);
+    return losesReplies
+        ? CompletableFuture.failedFuture(new IOException("no reply"))
+        : CompletableFuture.completedFuture(true);
+  }
+
+  private AuditTrail start() {
+    return new AuditTrail(new ActsFile(new FileDisk(data)), this, Runnable::run);
+  }
+
+  private static Act actBy(String name) {
+    return Act.of(
+        Instant.EPOCH, new Principal(name, Role.ADMIN), "0a", "n1", "recover", Bytes.utf8("{\n}"));
+  }
+}
